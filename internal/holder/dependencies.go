@@ -1,0 +1,65 @@
+package holder
+
+import "custody/internal/protocol"
+
+// The interfaces in this file are the holder's only access to disks and data
+// connections. No method may block. Each callback runs exactly once, as its own
+// reactor event, never before the method returns.
+
+// Store holds the copies on the local disk.
+type Store interface {
+	// GetAvailableBytes returns how many more object bytes fit within the quota and the file system.
+	GetAvailableBytes() int64
+	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
+	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))
+}
+
+// StoredBatch is what the disk holds of one transfer when the peer starts.
+type StoredBatch struct {
+	Group    protocol.GroupID
+	Transfer protocol.TransferID
+	StoredAt protocol.Timestamp
+	Labels   []protocol.Label
+}
+
+// Streamer sends copies to other peers.
+type Streamer interface {
+	// Send streams the copies named by Sources and waits for the receiver's final reply.
+	// It fails if the stream stalls. It skips a copy that is unreadable or was wiped.
+	Send(stream OutgoingStream, done func(SendResult)) SendHandle
+}
+
+// OutgoingStream describes one handoff stream.
+type OutgoingStream struct {
+	Receiver protocol.PeerID
+	Header   protocol.StreamHeader
+	Sources  []protocol.CopyRef // The local copy for each label of Header.
+}
+
+// SendResult reports how a stream ended. It says nothing about custody.
+type SendResult struct {
+	Err     error
+	Missing []protocol.CopyRef // Sources whose bytes are absent from the disk.
+	Corrupt []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
+}
+
+// SendHandle controls a running Send.
+type SendHandle interface {
+	GetSentBytes() int64
+	// Cancel ends the stream early. The callback of Send still runs.
+	Cancel()
+}
+
+// IncomingStream is a transfer whose header has arrived.
+// The holder calls ReceiveBytes and WriteKeys at most once each, in that order, and then Finish exactly once.
+type IncomingStream interface {
+	// ReceiveBytes stores the objects, encrypted under keys that are still only in memory.
+	// verified holds the labels whose bytes match their digest; the rest are discarded.
+	// It fails if the stream stalls.
+	ReceiveBytes(done func(verified []protocol.Label, err error))
+	// WriteKeys makes the bytes and keys of the verified objects durable and readable.
+	// After a failure some copies may be readable, so the holder treats all of them as present.
+	WriteKeys(done func(error))
+	// Finish sends the final reply, an Outcome or an Error. It discards the bytes unless WriteKeys was called.
+	Finish(reply protocol.Message)
+}

@@ -1,0 +1,142 @@
+package protocol
+
+// Command is a GroupRequest body that changes the ledger, and so goes through the log.
+// Every command is idempotent.
+type Command interface {
+	Message
+	markCommand()
+}
+
+// LogEntry is the payload of one Raft entry.
+type LogEntry struct {
+	Proposal uint64 // Matches the entry to the waiting call on the leader.
+	Caller   Caller
+	Time     Timestamp
+	Command  Operation
+}
+
+// Attempt orders the Prepare commands of one sender across its restarts.
+type Attempt struct {
+	Boot   uint64
+	Number uint64
+}
+
+// IsLess reports whether a precedes other.
+func (a Attempt) IsLess(other Attempt) bool {
+	return a.Boot < other.Boot || a.Boot == other.Boot && a.Number < other.Number
+}
+
+// PrepareHandoff opens a transfer of the caller's copies to Receiver. The reply is Prepared.
+type PrepareHandoff struct {
+	Attempt  Attempt
+	Receiver PeerID
+	Copies   []CopyRef
+}
+
+// StoreItem is one object of a PrepareStore.
+type StoreItem struct {
+	Object       ObjectID
+	Name         SealedName
+	Attributes   []byte
+	Size         int64
+	Digest       Digest
+	Precondition Precondition
+}
+
+// PrepareStore opens a transfer from a client. A higher Attempt cancels the
+// pending transfer of the same request. The reply is Prepared, or Outcome if
+// the request has already committed.
+type PrepareStore struct {
+	Token   WriteToken
+	Attempt Attempt
+	Items   []StoreItem // Distinct objects; at most MaxBatchCount.
+	Avoid   []PeerID    // Receivers that failed in earlier attempts.
+	// Receiver is set by the leader before it proposes the command.
+	Receiver PeerID
+}
+
+// Prepared is the reply to PrepareHandoff and PrepareStore.
+type Prepared struct {
+	Transfer TransferID
+	Receiver PeerID
+	Codes    []Code // One per requested object. The transfer includes those with CodeOK.
+}
+
+// VerifiedObject names an object whose digest the receiver computed.
+type VerifiedObject struct {
+	Object ObjectID
+	Digest Digest
+}
+
+// Commit makes the caller the holder of each listed object for which Transfer
+// is still pending, and closes the transfer. The caller must have made the
+// copies durable. The reply is Outcome, or CodeSuperseded if the transfer is
+// no longer pending, which does not tell whether an earlier Commit succeeded.
+type Commit struct {
+	Transfer TransferID
+	Objects  []VerifiedObject
+}
+
+// Outcome is the recorded result of a commit or delete.
+type Outcome struct {
+	Transfer TransferID // For a store, this is also the new version.
+	// Codes has one element per prepared object, in the order of the Prepare command.
+	// An object whose code is not CodeOK is unchanged.
+	Codes []Code
+	// KeptHolder is set if a store replaced a copy on the same peer, whose tenure therefore continues.
+	KeptHolder bool
+}
+
+// Abort closes a pending transfer. It competes with Commit, and the first in the log wins.
+// The reply is Done in both cases.
+type Abort struct {
+	Transfer TransferID
+}
+
+// Delete removes an object and cancels its pending handoff. The reply is an
+// Outcome with one code: CodeOK, CodeNotFound or CodePreconditionFailed.
+type Delete struct {
+	Token        WriteToken
+	Object       ObjectID
+	Precondition Precondition
+}
+
+// ReportDamage marks current copies of the caller as unreadable. The reply is Verdicts.
+type ReportDamage struct {
+	Damage Code // CodeMissing or CodeCorrupt.
+	Copies []CopyRef
+}
+
+// ConfirmWipes removes copies from the list of unconfirmed wipes. Only the leader proposes it.
+type ConfirmWipes struct {
+	Copies []CopyRef
+}
+
+// Adopt offers the copies on Holder's disk to a recovering group. The reply is
+// an Outcome with one code per label.
+type Adopt struct {
+	Holder PeerID
+	Labels []Label
+}
+
+// Describe restores the name and attributes of an adopted object. The reply is Done.
+type Describe struct {
+	Object     ObjectID
+	Version    Version
+	Name       SealedName
+	Attributes []byte
+}
+
+// FinishRecovery declares that the copies of every peer were offered to the group. The reply is Done.
+type FinishRecovery struct{}
+
+func (*PrepareHandoff) markCommand() {}
+func (*PrepareStore) markCommand()   {}
+func (*Commit) markCommand()         {}
+func (*Abort) markCommand()          {}
+func (*Delete) markCommand()         {}
+func (*ReportDamage) markCommand()   {}
+func (*ConfirmWipes) markCommand()   {}
+func (*Adopt) markCommand()          {}
+func (*Describe) markCommand()       {}
+func (*FinishRecovery) markCommand() {}

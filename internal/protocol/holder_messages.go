@@ -1,0 +1,61 @@
+package protocol
+
+// Purpose is the reason for a transfer.
+type Purpose uint8
+
+// The purposes of a transfer.
+const (
+	PurposeRotation Purpose = iota
+	PurposeEvacuation
+	PurposeStore
+)
+
+// Offer asks a peer to reserve capacity for a handoff. The reply is Done or a refusal.
+type Offer struct {
+	Group       GroupID
+	Purpose     Purpose
+	ObjectCount int
+	ByteCount   int64
+	// LoadLimit makes the peer refuse if it would then hold more objects. Zero means no limit.
+	LoadLimit int
+}
+
+// Recheck tells a holder that some of its copies in a group may be obsolete.
+// It is a hint that makes the holder ask the group; it never causes a wipe itself.
+// The reply is Done if the holder has none of the copies, and otherwise CodeOverloaded.
+type Recheck struct {
+	Group     GroupID
+	Transfers []TransferID
+	Copies    []CopyRef
+}
+
+// Remind lists copies that the group records on a holder, which reports those that it lacks.
+// The reply is Done.
+type Remind struct {
+	Group  GroupID
+	Copies []CopyRef
+}
+
+// StreamHeader opens a transfer on a data connection. The objects follow in label order.
+// The receiver's final reply is the Outcome of its Commit, or an Error.
+type StreamHeader struct {
+	Group    GroupID
+	Transfer TransferID
+	Purpose  Purpose
+	Labels   []Label // Each has the header's Transfer.
+}
+
+// ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.
+type ReadRequest struct {
+	Object ObjectID
+	Offset int64 // Within the sealed object; clamped to its size.
+	Length int64 // Negative means to the end; clamped likewise.
+}
+
+// ReadHeader answers a ReadRequest with the majority-confirmed location.
+// If the answering peer is the holder, Length bytes of the object follow.
+type ReadHeader struct {
+	Location Location
+	Size     int64
+	Length   int64
+}

@@ -1,0 +1,161 @@
+package protocol
+
+// GroupRequest asks a witness group to execute a Command or a query.
+// A follower forwards it to the leader once. The reply is GroupResponse.
+type GroupRequest struct {
+	Group GroupID
+	// Origin is the original caller. Only a witness of the group may set it, when it forwards.
+	Origin Caller
+	Body   Operation
+}
+
+// GroupResponse is the reply to GroupRequest. Body may be an Error.
+type GroupResponse struct {
+	Leader  PeerID   // Zero if unknown.
+	Applied Position // The position that the answering replica has applied.
+	Route   Route
+	Body    Operation
+}
+
+// Locate returns an object's Location from the leader's state, which may be stale. It never proves absence.
+type Locate struct {
+	Object ObjectID
+	// DelayStores asks the leader to delay store commits of the object until the next
+	// ConfirmRead, for at most 2 s, so that reads of a hot key do not starve.
+	DelayStores bool
+}
+
+// ConfirmRead returns an object's Location after a ReadIndex round that began after the request arrived.
+type ConfirmRead struct {
+	Object ObjectID
+}
+
+// Location names the current copy of an object. Holder is zero if Locate found no record.
+type Location struct {
+	Holder PeerID
+	Copy   CopyRef
+}
+
+// GetRecord returns an object's Record after a ReadIndex round.
+type GetRecord struct {
+	Object ObjectID
+}
+
+// ListRecords returns a RecordPage in object ID order after a ReadIndex round.
+type ListRecords struct {
+	Prefix SealedName // Zero or more whole segments.
+	// Shallow replaces records more than one segment below Prefix by their directory.
+	Shallow bool
+	Holder  PeerID   // If not zero, only this holder's records match.
+	Start   ObjectID // The first ID to consider.
+	// OmitDetails clears Name and Attributes in the reply.
+	OmitDetails bool
+}
+
+// RecordPage is one page of a listing.
+type RecordPage struct {
+	Records     []Record
+	Directories []SealedName // Distinct within the page.
+	HasMore     bool
+	Next        ObjectID // Start of the next page.
+	// Incomplete is set if the group is recovering, or if the page omits a record that has no name.
+	Incomplete bool
+}
+
+// CheckCopies asks for the Verdicts on copies that the caller has.
+type CheckCopies struct {
+	Copies []CopyRef
+}
+
+// Verdict is the status of one copy in a committed state of the ledger.
+type Verdict uint8
+
+// The verdicts. Only VerdictObsolete permits a wipe; it is final, so it needs no ReadIndex round.
+const (
+	VerdictUnknown  Verdict = iota // The state has not reached the transfer, or recovery has not decided.
+	VerdictPending                 // The transfer that created the copy may still commit.
+	VerdictCurrent                 // The copy is the recognized one.
+	VerdictLeaving                 // The copy is the recognized one, and a handoff of it is pending.
+	VerdictObsolete                // The copy is not current and can never become current.
+)
+
+// Verdicts has one element per requested copy.
+type Verdicts struct {
+	Verdicts []Verdict
+}
+
+// GetHandoffAdvice asks the leader for HandoffAdvice.
+type GetHandoffAdvice struct{}
+
+// HandoffAdvice holds hints that keep batches large and load even.
+type HandoffAdvice struct {
+	FairLoad   int // Estimated mean number of objects per peer.
+	BatchLimit int // Preferred maximum number of objects in one transfer.
+	// Collector is the receiver of the group's last small batch, or zero.
+	Collector     PeerID
+	CollectorRoom int // Number of objects that would fill the collector's batch.
+}
+
+// GetGroupStatus returns GroupStatus after a ReadIndex round.
+type GetGroupStatus struct {
+	IncludeHolders   bool
+	IncludeTransfers bool
+}
+
+// GroupStatus summarizes one group.
+type GroupStatus struct {
+	ObjectCount          int64
+	ByteCount            int64
+	HandoffCount         uint64 // Cumulative, per object.
+	HandoffByteCount     uint64 // Cumulative.
+	OverdueCount         int64
+	DamagedCount         int64
+	PendingTransferCount int64
+	UnconfirmedWipeCount int64
+	OldestHeldSince      Timestamp // Zero if the group has no objects.
+	Time                 Timestamp // The leader's clock.
+	Term                 uint64
+	ReachableVoterCount  int
+	Recovering           bool
+	Holders              []HolderLoad
+	Transfers            []TransferStatus
+}
+
+// HolderLoad counts one holder's objects in one group.
+type HolderLoad struct {
+	Holder       PeerID
+	ObjectCount  int64
+	ByteCount    int64
+	OverdueCount int64
+	DamagedCount int64
+}
+
+// TransferStatus describes a pending transfer.
+type TransferStatus struct {
+	ID          TransferID
+	Sender      PeerID
+	Receiver    PeerID
+	IsStore     bool
+	ObjectCount int
+	PreparedAt  Timestamp
+}
+
+// GetEvents returns the epochs committed after a position; zero means from now.
+// The leader retains events only while a client polls at least every 30 s. The reply is EventPage.
+type GetEvents struct {
+	After Position
+}
+
+// Event is one committed epoch.
+type Event struct {
+	Object ObjectID
+	Epoch  uint64
+	Tenure Tenure
+}
+
+// EventPage is the reply to GetEvents.
+type EventPage struct {
+	Events []Event
+	Next   Position // After of the next call.
+	HasGap bool     // Events between After and the first returned event may be lost.
+}

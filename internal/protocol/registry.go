@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+)
+
+// kind is the wire tag of a message type. A released kind is never reassigned.
+type kind uint8
+
+type registration struct {
+	kind   kind
+	roles  Role // The roles that may send the message as a request.
+	create func() Message
+}
+
+func register[Struct any, Pointer interface {
+	*Struct
+	Message
+}](tag kind, roles Role) registration {
+	return registration{kind: tag, roles: roles, create: func() Message { return Pointer(new(Struct)) }}
+}
+
+// custodyRegistrations uses kinds 1 to 99.
+var custodyRegistrations = []registration{
+	register[Error](1, noRoles),
+	register[Done](2, noRoles),
+	register[Ping](3, allRoles),
+	register[GroupRequest](4, allRoles),
+	register[GroupResponse](5, noRoles),
+
+	register[PrepareHandoff](10, RolePeer),
+	register[PrepareStore](11, writerRoles),
+	register[Prepared](12, noRoles),
+	register[Commit](13, RolePeer),
+	register[Outcome](14, noRoles),
+	register[Abort](15, RolePeer|writerRoles),
+	register[Delete](16, writerRoles),
+	register[ReportDamage](17, RolePeer),
+	register[ConfirmWipes](18, noRoles),
+	register[Adopt](19, RoleAdministrator),
+	register[Describe](20, RoleAdministrator),
+	register[FinishRecovery](21, RoleAdministrator),
+
+	register[Locate](30, readerRoles),
+	register[ConfirmRead](31, allRoles),
+	register[Location](32, noRoles),
+	register[GetRecord](33, readerRoles),
+	register[Record](34, noRoles),
+	register[ListRecords](35, readerRoles),
+	register[RecordPage](36, noRoles),
+	register[CheckCopies](37, RolePeer|RoleAdministrator),
+	register[Verdicts](38, noRoles),
+	register[GetHandoffAdvice](39, RolePeer),
+	register[HandoffAdvice](40, noRoles),
+	register[GetGroupStatus](41, readerRoles),
+	register[GroupStatus](42, noRoles),
+	register[GetEvents](43, readerRoles),
+	register[EventPage](44, noRoles),
+
+	register[Offer](50, RolePeer),
+	register[Recheck](51, RolePeer),
+	register[Remind](52, RolePeer),
+	register[StreamHeader](53, RolePeer|writerRoles),
+	register[ReadRequest](54, readerRoles),
+	register[ReadHeader](55, noRoles),
+
+	register[RaftBatch](60, RolePeer),
+	register[SnapshotChunk](61, RolePeer),
+	register[ReplicaGone](62, RolePeer),
+	register[RecordWatermarks](63, RolePeer),
+	register[PollReplica](64, allRoles),
+	register[ReplicaState](65, noRoles),
+	register[ProbeSeat](66, RolePeer),
+	register[SeatCount](67, noRoles),
+	register[CreateReplica](68, RolePeer),
+	register[Member](69, noRoles),
+	register[RecoverGroup](70, RoleAdministrator),
+	register[Route](71, noRoles),
+}
+
+var registrationsByKind, registrationsByType = indexRegistrations(
+	slices.Concat(custodyRegistrations, directoryRegistrations, peerRegistrations))
+
+func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
+	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}
+	for _, entry := range entries {
+		if _, exists := byKind[entry.kind]; exists {
+			panic(fmt.Sprintf("message kind %d is registered twice", entry.kind))
+		}
+		byKind[entry.kind], byType[reflect.TypeOf(entry.create())] = entry, entry
+	}
+	return byKind, byType
+}
+
+// Authorize returns a CodeDenied error unless the caller's role may send the message as a request.
+func Authorize(caller Caller, message Message) *Error {
+	if registrationsByType[reflect.TypeOf(message)].roles&caller.Role == 0 {
+		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))
+	}
+	return nil
+}
+
+// GetMessageName returns the name of a message's type, for logs and errors.
+func GetMessageName(message Message) string { return reflect.TypeOf(message).Elem().Name() }

@@ -1,0 +1,72 @@
+package protocol
+
+// LedgerSnapshot is the complete state of one group's ledger.
+type LedgerSnapshot struct {
+	Applied          Position
+	Route            Route
+	Records          []Record
+	Transfers        []PendingTransfer
+	Outcomes         []RequestOutcome // Oldest first.
+	OutcomeHorizon   Position         // Position of the newest discarded outcome.
+	Wipes            []UnconfirmedWipe
+	HandoffCount     uint64
+	HandoffByteCount uint64
+	Recovering       bool
+	Tombstones       []ObjectID // Objects deleted while the group is recovering.
+}
+
+// PendingTransfer is a transfer that was prepared and is neither committed nor aborted.
+type PendingTransfer struct {
+	ID         TransferID
+	Sender     PeerID
+	Receiver   PeerID
+	Attempt    Attempt
+	PreparedAt Timestamp
+	Codes      []Code      // One per requested object; CodeOK while the object is pending.
+	Objects    []ObjectID  // One per requested object.
+	Request    RequestID   // Stores only.
+	Items      []StoreItem // Stores only; one per requested object.
+}
+
+// RequestOutcome is the retained result of a store or delete.
+type RequestOutcome struct {
+	Request  RequestID
+	Position Position
+	Outcome  Outcome
+}
+
+// UnconfirmedWipe is a deleted or overwritten copy that its holder may still have.
+type UnconfirmedWipe struct {
+	Holder PeerID
+	Copy   CopyRef
+}
+
+// WitnessRecord is one record of a peer's witness log. Its writes are durable together.
+type WitnessRecord struct {
+	Writes []ReplicaWrite
+}
+
+// ReplicaWrite is one change to the durable state of a replica.
+type ReplicaWrite struct {
+	Group     GroupID
+	Replica   ReplicaID
+	Sequence  uint64 // The replica's watermark once this write is durable.
+	IsDeleted bool
+	IsRetired bool
+	// Snapshot, if not empty, is an encoded LedgerSnapshot that replaces the ledger and all entries.
+	Snapshot     []byte
+	SnapshotTerm uint64
+	Term         uint64
+	Vote         ReplicaID
+	Commit       uint64
+	Entries      []RaftEntry // Replace any entries at or after the first one's index.
+	Watermarks   []Watermark // Of the other members.
+}
+
+// RaftEntry is a Raft log entry.
+type RaftEntry struct {
+	Term  uint64
+	Index uint64
+	Type  int32
+	Data  []byte
+}

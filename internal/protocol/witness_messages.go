@@ -1,0 +1,126 @@
+package protocol
+
+// Member is one witness of a group.
+type Member struct {
+	Peer      PeerID
+	Replica   ReplicaID
+	IsLearner bool
+}
+
+// Route is a committed configuration of a group. The route with the higher Position is newer.
+type Route struct {
+	Group    GroupID
+	Position Position
+	Members  []Member
+}
+
+// FindPeer returns the member that runs on a peer.
+func (r Route) FindPeer(peer PeerID) (Member, bool) {
+	for _, member := range r.Members {
+		if member.Peer == peer {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// FindReplica returns the member with a replica ID.
+func (r Route) FindReplica(replica ReplicaID) (Member, bool) {
+	for _, member := range r.Members {
+		if member.Replica == replica {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// CountVoters returns the number of members that are not learners.
+func (r Route) CountVoters() int {
+	count := 0
+	for _, member := range r.Members {
+		if !member.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
+// Watermark states that a replica has completed Sequence fsynced log writes.
+// A replica whose disk shows fewer has been rolled back.
+type Watermark struct {
+	Replica  ReplicaID
+	Sequence uint64
+}
+
+// RaftPacket carries one encoded Raft message and the watermarks that its sender knows.
+type RaftPacket struct {
+	Group      GroupID
+	Watermarks []Watermark
+	Message    []byte
+}
+
+// RaftBatch carries the packets of one event from one witness to another. It has no reply.
+type RaftBatch struct {
+	Packets []RaftPacket
+}
+
+// SnapshotChunk carries part of an encoded Raft snapshot message. The reply is Done.
+type SnapshotChunk struct {
+	Group   GroupID
+	Replica ReplicaID
+	Index   uint64 // Raft index of the snapshot.
+	Offset  int
+	IsLast  bool
+	Data    []byte
+}
+
+// ReplicaGone tells a witness that the sender will never again act as Replica. It has no reply.
+type ReplicaGone struct {
+	Group   GroupID
+	Replica ReplicaID
+}
+
+// RecordWatermarks gives a group's watermarks to a peer outside the group. It has no reply.
+type RecordWatermarks struct {
+	Group      GroupID
+	Watermarks []Watermark
+}
+
+// PollReplica asks any peer what it knows about a group. The reply is ReplicaState.
+type PollReplica struct {
+	Group GroupID
+}
+
+// ReplicaState describes the answering peer's replica. Replica is zero if it has none.
+type ReplicaState struct {
+	Replica    ReplicaID
+	Route      Route // The newest durably applied configuration.
+	LastTerm   uint64
+	LastIndex  uint64
+	IsRetired  bool
+	Leader     PeerID // Zero if unknown.
+	Watermarks []Watermark
+}
+
+// ProbeSeat asks whether a peer would become a witness of a group. The reply is SeatCount or a refusal.
+type ProbeSeat struct {
+	Group GroupID
+}
+
+// SeatCount is the number of replicas that a peer runs.
+type SeatCount struct {
+	Count int
+}
+
+// CreateReplica makes a peer create an empty replica. The reply is Member.
+// The peer chooses the replica ID, so a delayed request cannot revive an ID that a lost disk used.
+type CreateReplica struct {
+	Group GroupID
+}
+
+// RecoverGroup makes a peer the only witness of a new generation, built from its
+// surviving replica if it has one. Repair then adds witnesses. The reply is Route.
+type RecoverGroup struct {
+	Group      GroupID
+	Generation Generation
+}

@@ -1,0 +1,144 @@
+package reactor
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// suspicionPeriod is how long a peer that failed a call stays suspect without further evidence.
+const suspicionPeriod = 30 * time.Second
+
+// Request is the context of one received message.
+type Request struct {
+	Caller protocol.Caller
+	call   uint64
+	send   func(protocol.Envelope)
+}
+
+// Reply answers the request. It does nothing if the sender expects no reply.
+func (q Request) Reply(message protocol.Message) {
+	if q.call != 0 {
+		q.send(protocol.Envelope{Call: q.call, IsReply: true, Body: protocol.Payload{Message: message}})
+	}
+}
+
+// Handle registers the handler of one message type. The handler runs only for authorized roles.
+func Handle[Message protocol.Message](r *Reactor, handler func(Request, Message)) {
+	r.handlers[reflect.TypeFor[Message]()] = func(request Request, message protocol.Message) {
+		handler(request, message.(Message))
+	}
+}
+
+type pendingCall struct {
+	peer     protocol.PeerID
+	timer    *Timer
+	callback func(protocol.Message, error)
+}
+
+// Call sends a request and later runs callback exactly once, never before Call returns.
+// Without a reply within timeout, or if the connection fails, the error has CodeUnreachable.
+func Call[Reply protocol.Message](
+	r *Reactor, peer protocol.PeerID, request protocol.Message, timeout time.Duration, callback func(Reply, error),
+) {
+	r.lastCallID++
+	id := r.lastCallID
+	r.calls[id] = &pendingCall{
+		peer:     peer,
+		callback: func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+		timer: r.RunAfter(timeout, func() {
+			r.MarkSuspect(peer)
+			r.finishCall(id, nil, protocol.NewError(protocol.CodeUnreachable, "peer %s did not reply within %s", peer, timeout))
+		}),
+	}
+	r.send(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
+}
+
+// Notify sends a message that has no reply.
+func (r *Reactor) Notify(peer protocol.PeerID, message protocol.Message) {
+	r.send(peer, protocol.Envelope{Body: protocol.Payload{Message: message}})
+}
+
+func (r *Reactor) send(peer protocol.PeerID, envelope protocol.Envelope) {
+	if peer == r.Self {
+		r.sendToSelf(envelope)
+	} else {
+		r.Network.Send(peer, envelope)
+	}
+}
+
+func (r *Reactor) sendToSelf(envelope protocol.Envelope) {
+	r.Defer(func() { r.Deliver(protocol.Caller{ID: r.Self, Role: protocol.RolePeer}, envelope, r.sendToSelf) })
+}
+
+func (r *Reactor) finishCall(id uint64, reply protocol.Message, err error) {
+	if call := r.calls[id]; call != nil {
+		delete(r.calls, id)
+		call.timer.Stop()
+		call.callback(reply, err)
+	}
+}
+
+// Deliver processes an envelope from an authenticated caller. sendReply
+// returns an envelope to that caller, under the same rules as Network.Send.
+func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, sendReply func(protocol.Envelope)) {
+	message := envelope.Body.Message
+	if message == nil {
+		return
+	}
+	delete(r.lastFailure, caller.ID)
+	if envelope.IsReply {
+		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
+			r.finishCall(envelope.Call, message, nil)
+		}
+		return
+	}
+	request := Request{Caller: caller, call: envelope.Call, send: sendReply}
+	if denial := protocol.Authorize(caller, message); denial != nil {
+		request.Reply(denial)
+	} else if handler := r.handlers[reflect.TypeOf(message)]; handler != nil {
+		handler(request, message)
+	} else {
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "%s is not a control request", protocol.GetMessageName(message)))
+	}
+}
+
+// ReportDisconnect fails the calls to a peer whose connection broke or could not be made.
+// A cause with CodeDenied keeps that code; any other becomes CodeUnreachable.
+func (r *Reactor) ReportDisconnect(peer protocol.PeerID, cause error) {
+	r.MarkSuspect(peer)
+	code := protocol.CodeUnreachable
+	if protocol.GetCode(cause) == protocol.CodeDenied {
+		code = protocol.CodeDenied
+	}
+	var ids []uint64
+	for id, call := range r.calls {
+		if call.peer == peer {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		r.finishCall(id, nil, protocol.NewError(code, "peer %s: %v", peer, cause))
+	}
+	for _, observer := range r.disconnectObservers {
+		observer(peer)
+	}
+}
+
+// ObserveDisconnects registers a callback that runs after each ReportDisconnect.
+func (r *Reactor) ObserveDisconnects(observer func(protocol.PeerID)) {
+	r.disconnectObservers = append(r.disconnectObservers, observer)
+}
+
+// MarkSuspect records that a peer failed to respond.
+func (r *Reactor) MarkSuspect(peer protocol.PeerID) { r.lastFailure[peer] = r.GetNow() }
+
+// IsSuspect reports whether a peer failed recently and has sent nothing since.
+// Suspicion orders choices; it never decides custody.
+func (r *Reactor) IsSuspect(peer protocol.PeerID) bool {
+	failedAt, found := r.lastFailure[peer]
+	return found && r.GetNow()-failedAt < suspicionPeriod
+}
