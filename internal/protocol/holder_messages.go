@@ -59,3 +59,10 @@ type ReadHeader struct {
 	Size     int64
 	Length   int64
 }
+
+// ProbeTransfer asks a receiver about a pending transfer. The reply is Done if
+// the receiver is storing it, and otherwise CodeMissing.
+type ProbeTransfer struct {
+	Group    GroupID
+	Transfer TransferID
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // kind is the wire tag of a message type. A released kind is never reassigned.
@@ -65,6 +66,7 @@ var custodyRegistrations = []registration{
 	register[StreamHeader](53, RolePeer|writerRoles),
 	register[ReadRequest](54, readerRoles),
 	register[ReadHeader](55, noRoles),
+	register[ProbeTransfer](56, RolePeer),
 
 	register[RaftBatch](60, RolePeer),
 	register[SnapshotChunk](61, RolePeer),
@@ -103,4 +105,6 @@ func Authorize(caller Caller, message Message) *Error {
 }
 
 // GetMessageName returns the name of a message's type, for logs and errors.
-func GetMessageName(message Message) string { return reflect.TypeOf(message).Elem().Name() }
+func GetMessageName(message Message) string {
+	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*protocol.")
+}
