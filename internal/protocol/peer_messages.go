@@ -1,4 +1,145 @@
 package protocol
 
+import "time"
+
 // peerRegistrations uses kinds 130 to 179.
-var peerRegistrations = []registration{}
+var peerRegistrations = []registration{
+	register[GetPeerStatus](130, readerRoles),
+	register[PeerStatus](131, noRoles),
+	register[ListCopies](132, RoleAdministrator),
+	register[CopyPage](133, noRoles),
+	register[VerifyCopies](134, readerRoles),
+	register[AbsentCopies](135, noRoles),
+	register[RenewCertificate](136, RoleAdministrator),
+	register[GetCertificate](137, RoleAdministrator),
+	register[PeerCertificate](138, noRoles),
+	register[ObserveAddress](139, RolePeer),
+	register[ObservedAddress](140, noRoles),
+}
+
+// GetPeerStatus asks a peer for its PeerStatus.
+type GetPeerStatus struct {
+	IncludeHistograms bool
+}
+
+// PeerStatus is a peer's report about itself. Cumulative fields count from StartedAt.
+type PeerStatus struct {
+	Record            PeerRecord
+	IsFleeing         bool // Evacuating for any reason, including an alert or a drain.
+	IsEmpty           bool // The disk has no copy and no custody log.
+	StartedAt         Timestamp
+	Time              Timestamp // The peer's clock.
+	CertificateExpiry Timestamp
+	Holder            HolderCounters
+	Witness           WitnessCounters
+	Process           ProcessCounters
+	Tenure            Histogram // Cumulative, per object handed off: how long the peer held it.
+	// Overlap is cumulative, per object handed off: the time from the last byte sent until the
+	// local wipe was durable. It is an upper bound of the time for which two readable copies existed.
+	Overlap Histogram
+}
+
+// HolderCounters describes a peer's copies and transfers.
+type HolderCounters struct {
+	CopyCount          int
+	ByteCount          int64
+	AvailableByteCount int64 // Within the quota and the file system.
+	UnconfirmedCount   int   // Copies on which the witnesses have not yet given a verdict.
+	DamagedCount       int
+	ActiveHandoffCount int
+	BlockedGroupCount  int // Groups with copies here that do not answer.
+	LacksReceiver      bool
+	UploadRate         int64 // Bytes per second.
+	OldestTenure       time.Duration
+	SentCount          uint64 // Cumulative, as are all following fields.
+	ReceivedCount      uint64
+	SentByteCount      uint64
+	WipedCount         uint64
+	FailedHandoffCount uint64
+	ReadCount          uint64
+	RefusedReadCount   uint64
+}
+
+// WitnessCounters describes a peer's witness seats.
+type WitnessCounters struct {
+	SeatCount        int
+	LeaderCount      int
+	ElectionCount    uint64 // Cumulative, as are all following fields.
+	ReplacementCount uint64
+	RetiredCount     uint64
+}
+
+// ProcessCounters describes a peer's use of its machine. A value that the platform does not report is zero.
+type ProcessCounters struct {
+	ResidentByteCount        int64
+	ThreadCount              int
+	ConnectionCount          int
+	CPUTime                  time.Duration // User plus system. Cumulative, as are all following fields.
+	NetworkSentByteCount     uint64        // Including TLS framing.
+	NetworkReceivedByteCount uint64
+	DiskWrittenByteCount     uint64 // As the operating system accounts them to the process.
+}
+
+// ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by group and transfer.
+type ListCopies struct {
+	Start CopyCursor
+	// IsSingleGroup restricts the listing to Start.Group.
+	IsSingleGroup bool
+}
+
+// CopyCursor is the first batch that a ListCopies considers.
+type CopyCursor struct {
+	Group    GroupID
+	Transfer TransferID
+}
+
+// ListedCopy is a copy whose key is on a peer's disk.
+type ListedCopy struct {
+	Label    Label
+	HasBytes bool
+}
+
+// CopyPage is the reply to ListCopies. It holds whole batches, and at most MaxCopyRefCount copies.
+type CopyPage struct {
+	Copies  []ListedCopy
+	HasMore bool
+	Next    CopyCursor // Start of the next page.
+}
+
+// VerifyCopies asks which of at most MaxCopyRefCount copies are absent from a peer's disk.
+// The copies may belong to any groups. The reply is AbsentCopies.
+type VerifyCopies struct {
+	Copies []CopyRef
+}
+
+// AbsentCopies lists the requested copies whose key or bytes are not on the disk.
+type AbsentCopies struct {
+	Copies []CopyRef
+}
+
+// GetCertificate asks a peer for its PeerCertificate, whose public key the administrator certifies again.
+type GetCertificate struct{}
+
+// PeerCertificate is the reply to GetCertificate.
+type PeerCertificate struct {
+	Certificate []byte // DER.
+}
+
+// RenewCertificate replaces a peer's certificate by one of the same authority for the same ID, role and key.
+// The reply is Done once the certificate is durable and in use.
+type RenewCertificate struct {
+	Certificate []byte // DER.
+}
+
+// ObserveAddress asks a peer for the caller's ObservedAddress.
+type ObserveAddress struct {
+	// DialPort, if not zero, makes the peer connect to this port at the caller's observed IP address.
+	DialPort uint16
+}
+
+// ObservedAddress is the reply to ObserveAddress.
+type ObservedAddress struct {
+	Host      string    // The IP address from which the request came.
+	DialError string    // Empty if the caller itself accepted the connection, or if none was requested.
+	Time      Timestamp // The answering peer's clock.
+}
