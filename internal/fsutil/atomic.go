@@ -1,0 +1,103 @@
+// Package fsutil provides durable file operations that behave alike on Linux,
+// macOS and Windows. No function creates a directory: a missing directory is
+// an error that matches fs.ErrNotExist.
+package fsutil
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// temporaryInfix separates the destination's name from the random suffix of its temporary file.
+const temporaryInfix = ".tmp-"
+
+// WriteFile atomically and durably replaces path with data and the permission bits of mode.
+// After a crash or an error, path has either its previous contents or data.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	return ReplaceFile(path, mode, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// ReplaceFile is like WriteFile for contents that writeContents streams.
+func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) error) error {
+	directory := filepath.Dir(path)
+	temporary, err := os.CreateTemp(directory, filepath.Base(path)+temporaryInfix)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	err = errors.Join(fillFile(temporary, mode, writeContents), temporary.Close())
+	if err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, removeIfPresent(temporary.Name())))
+	}
+	return SyncDirectory(directory)
+}
+
+func fillFile(file *os.File, mode fs.FileMode, writeContents func(io.Writer) error) error {
+	if err := file.Chmod(mode); err != nil {
+		return err
+	}
+	if err := writeContents(file); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// RemoveFile durably removes path. An absent file is not an error, but an absent directory is.
+func RemoveFile(path string) error {
+	if err := removeIfPresent(path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveTemporaryFiles removes what interrupted replacements of path left behind.
+// No replacement of path may be in progress.
+func RemoveTemporaryFiles(path string) error {
+	directory := filepath.Dir(path)
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), filepath.Base(path)+temporaryInfix) {
+			if err := RemoveFile(filepath.Join(directory, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// CheckLinked returns an error that matches fs.ErrNotExist if file was removed
+// or replaced since it was opened. Writes to such a file succeed but are not durable.
+func CheckLinked(file *os.File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	current, err := os.Stat(file.Name())
+	if err != nil {
+		return err
+	}
+	if !os.SameFile(opened, current) {
+		return fmt.Errorf("%s was replaced while it was open: %w", file.Name(), fs.ErrNotExist)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package fsutil
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// SyncData makes the contents and the size of file durable, but not its timestamps.
+func SyncData(file *os.File) error { return callWithDescriptor(file, "fdatasync", unix.Fdatasync) }
+
+// AllocateRange assigns disk blocks to a range of file and extends the file to include it.
+// The error matches errors.ErrUnsupported if the file system cannot do so.
+func AllocateRange(file *os.File, offset, length int64) error {
+	return callWithDescriptor(file, "fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, 0, offset, length)
+	})
+}
+
+// PunchHole frees the disk blocks of a range of file, which then reads as zeros.
+// The error matches errors.ErrUnsupported if the file system cannot do so.
+func PunchHole(file *os.File, offset, length int64) error {
+	return callWithDescriptor(file, "punch hole in", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+// DropCache evicts the clean pages of file from the page cache. After a failed
+// fsync, Linux marks pages clean although the disk does not have their contents.
+func DropCache(file *os.File) error {
+	return callWithDescriptor(file, "fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+	})
+}
+
+// EnableDirectIO makes reads and writes of file bypass the page cache if the
+// file system accepts direct I/O at multiples of alignment, and otherwise does
+// nothing. Offsets and lengths must then be multiples of alignment, and
+// buffers must come from NewAlignedBuffer.
+func EnableDirectIO(file *os.File, alignment int) error {
+	return callWithDescriptor(file, "enable direct I/O on", func(descriptor int) error {
+		var status unix.Statx_t
+		isReported := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil &&
+			status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align != 0
+		if !isReported || int(max(status.Dio_offset_align, status.Dio_mem_align)) > alignment {
+			return nil
+		}
+		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
+		return err
+	})
+}
+
+// callWithDescriptor runs a system call while file cannot be closed, and repeats it after EINTR.
+func callWithDescriptor(file *os.File, operation string, call func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = connection.Control(func(descriptor uintptr) {
+		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err = errors.Join(err, callErr); err != nil {
+		return &os.PathError{Op: operation, Path: file.Name(), Err: err}
+	}
+	return nil
+}

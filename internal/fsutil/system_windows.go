@@ -1,0 +1,40 @@
+package fsutil
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/windows"
+)
+
+// SyncDirectory makes the creation, renaming and removal of the directory's entries durable.
+func SyncDirectory(directory string) error {
+	// FlushFileBuffers needs write access, which a directory grants only with backup semantics.
+	file, err := os.OpenFile(directory, os.O_RDWR|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// GetFreeBytes returns the space available to the current user on the file system of directory.
+func GetFreeBytes(directory string) (int64, error) {
+	var freeBytes uint64
+	name, err := windows.UTF16PtrFromString(directory)
+	if err == nil {
+		err = windows.GetDiskFreeSpaceEx(name, &freeBytes, nil, nil)
+	}
+	if err != nil {
+		return 0, &os.PathError{Op: "GetDiskFreeSpaceEx", Path: directory, Err: err}
+	}
+	return int64(freeBytes), nil
+}
+
+func lockFile(file *os.File) error {
+	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
+	err := windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))
+	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		return ErrLocked
+	}
+	return err
+}
