@@ -2774,8 +2774,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -2818,6 +2818,7 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HandoffCount)
 	o = msgp.AppendUint64(o, z.HandoffByteCount)
 	o = msgp.AppendBool(o, z.Recovering)
+	o = msgp.AppendUint64(o, uint64(z.RecoveryBase))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
 	for za0005 := range z.Tombstones {
 		o = msgp.AppendBytes(o, (z.Tombstones[za0005])[:])
@@ -2974,16 +2975,28 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryBase")
+				return
+			}
+			z.RecoveryBase = Position(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tombstones")
 			return
 		}
-		if cap(z.Tombstones) >= int(zb0008) {
-			z.Tombstones = (z.Tombstones)[:zb0008]
+		if cap(z.Tombstones) >= int(zb0009) {
+			z.Tombstones = (z.Tombstones)[:zb0009]
 		} else {
-			z.Tombstones = make([]ObjectID, zb0008)
+			z.Tombstones = make([]ObjectID, zb0009)
 		}
 		for za0005 := range z.Tombstones {
 			bts, err = msgp.ReadExactBytes(bts, (z.Tombstones[za0005])[:])
@@ -3025,7 +3038,7 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0004 := range z.Wipes {
 		s += z.Wipes[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Tombstones) * (16 * (msgp.ByteSize)))
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Tombstones) * (16 * (msgp.ByteSize)))
 	return
 }
 
@@ -5677,18 +5690,14 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
-	for za0001 := range z.Transfers {
-		o = msgp.AppendUint64(o, uint64(z.Transfers[za0001]))
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
-	for za0002 := range z.Copies {
-		o, err = z.Copies[za0002].MarshalMsg(o)
+	for za0001 := range z.Copies {
+		o, err = z.Copies[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0002)
+			err = msgp.WrapError(err, "Copies", za0001)
 			return
 		}
 	}
@@ -5719,43 +5728,18 @@ func (z *Recheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Transfers")
-			return
-		}
-		if cap(z.Transfers) >= int(zb0003) {
-			z.Transfers = (z.Transfers)[:zb0003]
-		} else {
-			z.Transfers = make([]TransferID, zb0003)
-		}
-		for za0001 := range z.Transfers {
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Transfers", za0001)
-					return
-				}
-				z.Transfers[za0001] = TransferID(zb0004)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Copies")
 			return
 		}
-		if cap(z.Copies) >= int(zb0005) {
-			z.Copies = (z.Copies)[:zb0005]
+		if cap(z.Copies) >= int(zb0003) {
+			z.Copies = (z.Copies)[:zb0003]
 		} else {
-			z.Copies = make([]CopyRef, zb0005)
+			z.Copies = make([]CopyRef, zb0003)
 		}
-		for za0002 := range z.Copies {
-			bts, err = z.Copies[za0002].UnmarshalMsg(bts)
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Copies", za0002)
+				err = msgp.WrapError(err, "Copies", za0001)
 				return
 			}
 		}
@@ -5776,9 +5760,9 @@ func (z *Recheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Recheck) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Transfers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Copies {
-		s += z.Copies[za0002].Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
 	}
 	return
 }
@@ -6212,6 +6196,66 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RecoverGroup) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RejectedObjects) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
+	for za0001 := range z.Indexes {
+		o = msgp.AppendInt(o, z.Indexes[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RejectedObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexes")
+			return
+		}
+		if cap(z.Indexes) >= int(zb0002) {
+			z.Indexes = (z.Indexes)[:zb0002]
+		} else {
+			z.Indexes = make([]int, zb0002)
+		}
+		for za0001 := range z.Indexes {
+			z.Indexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Indexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RejectedObjects) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize))
 	return
 }
 

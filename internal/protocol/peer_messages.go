@@ -15,6 +15,7 @@ var peerRegistrations = []registration{
 	register[PeerCertificate](138, noRoles),
 	register[ObserveAddress](139, RolePeer),
 	register[ObservedAddress](140, noRoles),
+	register[RejectedObjects](141, noRoles),
 }
 
 // GetPeerStatus asks a peer for its PeerStatus.
@@ -142,4 +143,9 @@ type ObservedAddress struct {
 	Host      string    // The IP address from which the request came.
 	DialError string    // Empty if the caller itself accepted the connection, or if none was requested.
 	Time      Timestamp // The answering peer's clock.
+}
+
+// RejectedObjects precedes the final reply to a StreamHeader if objects failed their digest check.
+type RejectedObjects struct {
+	Indexes []int // Into StreamHeader.Labels.
 }
