@@ -1,7 +1,15 @@
 package protocol
 
+import "time"
+
 // directoryRegistrations uses kinds 100 to 129.
-var directoryRegistrations = []registration{}
+var directoryRegistrations = []registration{
+	register[CompareDirectory](100, allRoles),
+	register[DirectoryDigests](101, noRoles),
+	register[PullDirectory](102, allRoles),
+	register[DirectoryPage](103, noRoles),
+	register[DirectoryEntries](104, RolePeer|RoleAdministrator),
+}
 
 // PeerState is the state that a peer announces about itself.
 type PeerState uint8
@@ -28,4 +36,77 @@ type PeerRecord struct {
 	Domain          string // Failure domain.
 	State           PeerState
 	SoftwareVersion string
+}
+
+// OrderKind selects the effect of an Order.
+type OrderKind uint8
+
+// The kinds of order. A peer relays an order of a kind that it does not know, and ignores its effect.
+const (
+	OrderSettings   OrderKind = iota + 1 // Replaces the settings by Epoch and RotationPaused.
+	OrderAlert                           // Puts Peers, and every present or future peer of Domain, in danger.
+	OrderClearAlert                      // Cancels earlier alerts for Peers and for the peers of Domain.
+	OrderDrain                           // Makes Peers evacuate permanently.
+	OrderRevoke                          // Revokes the certificates of Peers, which may be clients, permanently.
+)
+
+var orderKindNames = map[OrderKind]string{
+	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
+}
+
+func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }
+
+// Order is an instruction of the administrator. Orders take effect in Serial order, whatever their order of arrival.
+type Order struct {
+	Serial         uint64
+	Kind           OrderKind
+	Peers          []PeerID
+	Domain         string // Empty means none.
+	Epoch          time.Duration
+	RotationPaused bool
+}
+
+// SignedOrder is an encoded Order with its Ed25519 signature under the archive's order key.
+type SignedOrder struct {
+	Body      []byte
+	Signature []byte
+}
+
+// CompareDirectory starts an anti-entropy exchange. The reply is DirectoryDigests.
+type CompareDirectory struct {
+	Root uint64 // Digest of the caller's whole directory.
+	// Subscribe asks the peer to push its changes to the caller, which must be a peer, for the next minute.
+	Subscribe bool
+}
+
+// DirectoryDigests has the digest of every bucket, or none if the root digests are equal.
+type DirectoryDigests struct {
+	Buckets []uint64
+}
+
+// PullDirectory asks for the entries of some buckets. The reply is DirectoryPage.
+type PullDirectory struct {
+	Buckets []uint16
+	Offset  int // Number of entries to skip in the first bucket.
+}
+
+// DirectoryPage is one page of the reply to PullDirectory.
+type DirectoryPage struct {
+	Entries             DirectoryEntries
+	CompleteBucketCount int // Number of requested buckets that this page finishes.
+	NextOffset          int // Offset of the next page in the first unfinished bucket.
+}
+
+// DirectoryEntries is a set of directory entries. As a request it is a push, whose reply is Done.
+// An administrator may push only Orders.
+type DirectoryEntries struct {
+	Peers  []PeerRecord
+	Routes []Route
+	Orders []SignedOrder
+}
+
+// DirectorySnapshot is the body of a directory file.
+type DirectorySnapshot struct {
+	OrderKey []byte // Identifies the archive.
+	Entries  DirectoryEntries
 }

@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// A directory file is the magic, a version byte, the CRC-32 of the body, and the body: a DirectorySnapshot.
+// The checksum keeps a damaged revision or position from spreading through gossip.
+const (
+	fileMagic      = "CDIR"
+	fileVersion    = 1
+	versionOffset  = len(fileMagic)
+	checksumOffset = versionOffset + 1
+	fileHeaderSize = checksumOffset + crc32.Size
+)
+
+// Encode returns every entry in the directory file format.
+func (t *Table) Encode() []byte {
+	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: t.peers}}
+	for _, route := range t.routes {
+		if len(route.Members) > 0 {
+			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)
+		}
+	}
+	for _, order := range t.orders {
+		snapshot.Entries.Orders = append(snapshot.Entries.Orders, order.signed)
+	}
+	return frameFile(protocol.Encode(&snapshot))
+}
+
+func frameFile(body []byte) []byte {
+	header := binary.BigEndian.AppendUint32(append([]byte(fileMagic), fileVersion), crc32.ChecksumIEEE(body))
+	return slices.Concat(header, body)
+}
+
+// MergeEncoded merges the result of Encode. A file that is damaged, or belongs to another archive, changes nothing.
+func (t *Table) MergeEncoded(encoded []byte) error {
+	if len(encoded) < fileHeaderSize || !bytes.HasPrefix(encoded, []byte(fileMagic)) {
+		return protocol.NewError(protocol.CodeCorrupt, "directory file of %d bytes does not start with a %q header", len(encoded), fileMagic)
+	}
+	if version := encoded[versionOffset]; version != fileVersion {
+		return protocol.NewError(protocol.CodeInvalid, "directory file has format version %d, expected %d: upgrade custody", version, fileVersion)
+	}
+	body := encoded[fileHeaderSize:]
+	if actual, expected := crc32.ChecksumIEEE(body), binary.BigEndian.Uint32(encoded[checksumOffset:]); actual != expected {
+		return protocol.NewError(protocol.CodeCorrupt, "directory file has checksum %08x, expected %08x", actual, expected)
+	}
+	var snapshot protocol.DirectorySnapshot
+	if err := protocol.Decode(body, &snapshot); err != nil {
+		return err
+	}
+	if !bytes.Equal(snapshot.OrderKey, t.archive.OrderKey) {
+		return protocol.NewError(protocol.CodeInvalid, "directory file belongs to another archive: its order key is %x", snapshot.OrderKey)
+	}
+	t.peers = slices.Grow(t.peers, max(0, len(snapshot.Entries.Peers)-len(t.peers)))
+	return t.mergeEntries(&snapshot.Entries)
+}

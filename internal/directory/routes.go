@@ -1,0 +1,104 @@
+package directory
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// maxMemberCount bounds the voters and learners of one route.
+const maxMemberCount = 32
+
+// GetRoute returns the newest known route of a group. It has no members if the
+// group is unknown or out of range. The caller must not modify Members.
+func (t *Table) GetRoute(group protocol.GroupID) protocol.Route {
+	if uint64(group) >= uint64(len(t.routes)) {
+		return protocol.Route{Group: group}
+	}
+	return t.routes[group]
+}
+
+// GetSeatCount returns the number of known routes' members that run on a peer.
+func (t *Table) GetSeatCount(peer protocol.PeerID) int { return int(t.seatCounts[peer]) }
+
+// MergeRoute stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
+// Between different routes at one position, which concurrent recoveries can produce, the higher digest wins.
+func (t *Table) MergeRoute(route protocol.Route) bool {
+	if !t.isRouteValid(route) {
+		return false
+	}
+	previous := t.routes[route.Group]
+	if route.Position < previous.Position || route.Position == previous.Position && slices.Equal(route.Members, previous.Members) {
+		return false
+	}
+	b, previousDigest, nextDigest := t.getRouteBucket(route.Group), digest(0), hashRoute(&route)
+	if len(previous.Members) == 0 {
+		b.indexes = append(b.indexes, int32(route.Group))
+	} else if previousDigest = hashRoute(&previous); route.Position == previous.Position && nextDigest <= previousDigest {
+		return false
+	}
+	route.Members = slices.Clone(route.Members)
+	t.routes[route.Group] = route
+	t.replaceDigest(b, previousDigest, nextDigest)
+	t.addSeats(route, 1)
+	t.addSeats(previous, -1)
+	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, int32(route.Group)}, false)
+	return true
+}
+
+func (t *Table) isRouteValid(route protocol.Route) bool {
+	_, hasZeroPeer := route.FindPeer(0)
+	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !hasZeroPeer
+}
+
+func (t *Table) addSeats(route protocol.Route, delta int32) {
+	for _, member := range route.Members {
+		if t.seatCounts[member.Peer] += delta; t.seatCounts[member.Peer] == 0 {
+			delete(t.seatCounts, member.Peer)
+		}
+	}
+}
+
+// GetMonitors returns up to count peers that keep a group's watermarks: the first
+// eligible peers outside its route on the ring of peer IDs, from a hash of the group.
+// Equal tables give equal results.
+func (t *Table) GetMonitors(group protocol.GroupID, count int) []protocol.PeerID {
+	route := t.GetRoute(group)
+	var monitors []protocol.PeerID
+	for record := range t.iterateRing(getRingStart(group)) {
+		if len(monitors) >= count {
+			break
+		}
+		if _, isMember := route.FindPeer(record.ID); !isMember && t.isRecordEligible(record) {
+			monitors = append(monitors, record.ID)
+		}
+	}
+	return monitors
+}
+
+func getRingStart(group protocol.GroupID) protocol.PeerID {
+	return protocol.PeerID(hashBytes(binary.BigEndian.AppendUint32(nil, uint32(group))))
+}
+
+// iterateRing yields every record once, in ID order from start and wrapping around.
+func (t *Table) iterateRing(start protocol.PeerID) iter.Seq[*protocol.PeerRecord] {
+	return func(yield func(*protocol.PeerRecord) bool) {
+		startOffset, _ := t.searchBucket(t.getPeerBucket(start), start)
+		for step := range protocol.PeerID(peerBucketCount + 1) {
+			indexes := t.getPeerBucket(start + step<<56).indexes
+			switch step {
+			case 0:
+				indexes = indexes[startOffset:]
+			case peerBucketCount:
+				indexes = indexes[:startOffset]
+			}
+			for _, index := range indexes {
+				if !yield(&t.peers[index]) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+// Package directory keeps the table of peers, group routes and signed orders
+// that every process has, and spreads it by gossip.
+//
+// The table is a join semilattice: merging the same entries in any order gives
+// the same table. Peer records and routes are hints and never decide custody.
+// The package is deterministic, performs no I/O and is not safe for concurrent use.
+package directory
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Archive holds the parameters that are fixed when an archive is created.
+type Archive struct {
+	GroupCount   int
+	WitnessCount int
+	Epoch        time.Duration // Applies until the first settings order.
+	OrderKey     ed25519.PublicKey
+}
+
+// Settings holds the parameters that the administrator may change.
+type Settings struct {
+	Epoch          time.Duration
+	RotationPaused bool
+}
+
+// ChangeKind tells which part of a Table changed.
+type ChangeKind uint8
+
+// The kinds of change.
+const (
+	ChangePeer  ChangeKind = iota // The record of Change.Peer.
+	ChangeRoute                   // The route of Change.Group.
+	ChangeOrder                   // The settings, or the status of any number of peers.
+)
+
+// Change describes one accepted entry.
+type Change struct {
+	Kind  ChangeKind
+	Peer  protocol.PeerID
+	Group protocol.GroupID
+}
+
+// Table is one process's copy of the directory. Entries are added or replaced, never removed.
+type Table struct {
+	archive Archive
+
+	peers         []protocol.PeerRecord // In order of arrival.
+	eligibleCount int
+	routes        []protocol.Route // Indexed by group.
+	seatCounts    map[protocol.PeerID]int32
+	orders        []storedOrder // In order of arrival.
+	effects       orderEffects
+
+	buckets    [bucketCount]bucket
+	rootDigest digest
+
+	observers []func(Change)
+	// entryObserver is the gossip's view of each change. An urgent change is relayed without batching.
+	entryObserver func(key entryKey, isUrgent bool)
+}
+
+// NewTable returns a table without entries.
+func NewTable(archive Archive) *Table {
+	t := &Table{
+		archive:       archive,
+		routes:        make([]protocol.Route, archive.GroupCount),
+		seatCounts:    map[protocol.PeerID]int32{},
+		effects:       newOrderEffects(Settings{Epoch: archive.Epoch}),
+		entryObserver: func(entryKey, bool) {},
+	}
+	for group := range t.routes {
+		t.routes[group].Group = protocol.GroupID(group)
+	}
+	return t
+}
+
+// GetArchive returns the fixed parameters.
+func (t *Table) GetArchive() Archive { return t.archive }
+
+// GetSettings returns the settings of the newest settings order, or the initial ones.
+func (t *Table) GetSettings() Settings { return t.effects.settings }
+
+// Observe registers a callback that runs synchronously after each change. It may modify the table.
+func (t *Table) Observe(observer func(Change)) { t.observers = append(t.observers, observer) }
+
+func (t *Table) publishChange(change Change, key entryKey, isUrgent bool) {
+	t.entryObserver(key, isUrgent)
+	for _, observer := range t.observers {
+		observer(change)
+	}
+}
+
+// mergeEntries merges every acceptable entry, and returns the error of the first rejected order.
+func (t *Table) mergeEntries(entries *protocol.DirectoryEntries) (firstErr error) {
+	for _, order := range entries.Orders {
+		if _, err := t.MergeOrder(order); firstErr == nil {
+			firstErr = err
+		}
+	}
+	for _, record := range entries.Peers {
+		t.MergePeer(record)
+	}
+	for _, route := range entries.Routes {
+		t.MergeRoute(route)
+	}
+	return firstErr
+}
