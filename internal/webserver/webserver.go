@@ -1,0 +1,112 @@
+// Package webserver runs the HTTP servers of the S3 gateway and the dashboard.
+// It permits plain HTTP on loopback addresses only.
+package webserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	shutdownTimeout   = 5 * time.Second
+	maxHeaderSize     = 32 << 10
+)
+
+// ErrTLSRequired is returned by Listen for a non-loopback address without a certificate.
+var ErrTLSRequired = errors.New("TLS is required on a non-loopback address")
+
+// Config selects the address and the optional TLS certificate of a Listener.
+type Config struct {
+	Address         string // host:port
+	CertificatePath string // PEM certificate chain; empty for plain HTTP.
+	KeyPath         string // PEM private key.
+}
+
+// Listener is a bound TCP socket that satisfies the TLS requirement.
+type Listener struct {
+	net.Listener
+	isTLS      bool
+	isLoopback bool
+}
+
+// Listen binds config.Address.
+func Listen(config Config) (*Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("resolve listen address %q: %w", config.Address, err)
+	}
+	tlsConfig, err := loadTLSConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	if tlsConfig == nil && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen on %q: %w; pass --tls-cert and --tls-key, or listen on 127.0.0.1", config.Address, ErrTLSRequired)
+	}
+	socket, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	listener := &Listener{Listener: socket, isTLS: tlsConfig != nil, isLoopback: address.IP.IsLoopback()}
+	if listener.isTLS {
+		listener.Listener = tls.NewListener(socket, tlsConfig)
+	}
+	return listener, nil
+}
+
+// loadTLSConfig returns nil if config names neither a certificate nor a key.
+func loadTLSConfig(config Config) (*tls.Config, error) {
+	if config.CertificatePath == "" && config.KeyPath == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(config.CertificatePath, config.KeyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", config.CertificatePath, config.KeyPath, err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// IsLoopback reports whether only the local host can connect.
+func (l *Listener) IsLoopback() bool { return l.isLoopback }
+
+// GetURL returns the base URL of the listener, without a trailing slash.
+func (l *Listener) GetURL() string {
+	base := url.URL{Scheme: "http", Host: l.Addr().String()}
+	if l.isTLS {
+		base.Scheme = "https"
+	}
+	return base.String()
+}
+
+// Serve answers requests until ctx ends, then gives active requests 5 s to finish and returns nil.
+// It closes the listener.
+func (l *Listener) Serve(ctx context.Context, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(l) }()
+	select {
+	case err := <-failure:
+		return fmt.Errorf("serve %s: %w", l.GetURL(), err)
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
