@@ -1,0 +1,103 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+
+	"custody/internal/protocol"
+)
+
+// Founder is one line of the list of founding peers.
+type Founder struct {
+	Address string
+	Domain  string
+}
+
+// ParseFounders parses lines of the form "host:port [failure_domain]". The default domain is the host.
+// It ignores blank lines and comments, which start with #.
+func ParseFounders(reader io.Reader) ([]Founder, error) {
+	var founders []Founder
+	lineNumbers := map[string]int{}
+	err := parseLines(reader, func(lineNumber int, first, rest string) error {
+		address, host, err := ParseAddress(first)
+		if err != nil {
+			return err
+		}
+		if earlier, isDuplicate := lineNumbers[address]; isDuplicate {
+			return fmt.Errorf("address %s is also on line %d", address, earlier)
+		}
+		lineNumbers[address] = lineNumber
+		if strings.ContainsAny(rest, ":,;") {
+			return fmt.Errorf("failure domain %q contains a separator: expected one host:port and at most one domain per line", rest)
+		}
+		domain, err := ParseDomain(cmp.Or(rest, host))
+		founders = append(founders, Founder{Address: address, Domain: domain})
+		return err
+	})
+	return founders, err
+}
+
+// PeerReference names a peer by exactly one of its ID and its address.
+type PeerReference struct {
+	ID      protocol.PeerID
+	Address string
+}
+
+func (r PeerReference) String() string { return cmp.Or(r.Address, r.ID.String()) }
+
+// ParsePeerReferences parses lines that start with a peer ID or with host:port, and ignores the rest of each line.
+// It therefore accepts lines of a founder list and rows that "custody peers" prints.
+func ParsePeerReferences(reader io.Reader) ([]PeerReference, error) {
+	var references []PeerReference
+	err := parseLines(reader, func(_ int, first, rest string) (err error) {
+		if len(references) == 0 && strings.EqualFold(first, "id") {
+			return nil // The header of a table.
+		}
+		var reference PeerReference
+		second, _ := cutField(rest)
+		if strings.Contains(first, ":") {
+			reference.Address, _, err = ParseAddress(first)
+		} else {
+			reference.ID, err = protocol.ParsePeerID(first)
+		}
+		if _, idError := protocol.ParsePeerID(second); idError == nil && reference.ID != 0 ||
+			strings.Contains(second, ":") && reference.Address != "" {
+			return fmt.Errorf("%q follows %q: expected one peer per line", second, first)
+		}
+		references = append(references, reference)
+		return err
+	})
+	return references, err
+}
+
+// parseLines calls parseLine with the first field and the remainder of each line that has a field.
+func parseLines(reader io.Reader, parseLine func(lineNumber int, first, rest string) error) error {
+	text, err := readText(reader)
+	if err != nil {
+		return err
+	}
+	for index, line := range strings.Split(text, "\n") {
+		content, _, _ := strings.Cut(line, "#")
+		first, rest := cutField(content)
+		if first == "" {
+			continue
+		}
+		if err := parseLine(index+1, first, rest); err != nil {
+			return fmt.Errorf("line %d: %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+// cutField splits text after its first field, and removes separators and quotes from both ends of each part.
+func cutField(text string) (first, rest string) {
+	isSeparator := func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(`,;"`, character) }
+	text = strings.TrimFunc(text, isSeparator)
+	if end := strings.IndexFunc(text, isSeparator); end >= 0 {
+		return text[:end], strings.TrimFunc(text[end:], isSeparator)
+	}
+	return text, ""
+}

@@ -1,0 +1,92 @@
+package roster
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func checkParsedForms[Item comparable](t *testing.T, parse func(io.Reader) ([]Item, error), expected []Item, forms ...string) {
+	t.Helper()
+	utf16Form, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(forms[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, form := range append(forms, utf16Form, "\ufeff"+forms[0], strings.ReplaceAll(forms[0], "\n", "\r\n")) {
+		if actual, err := parse(strings.NewReader(form)); err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("parse(%q) = %v, %v; expected %v", form, actual, err, expected)
+		}
+	}
+}
+
+func checkRejectedForms[Item any](t *testing.T, parse func(io.Reader) ([]Item, error), expectedMessages map[string]string) {
+	t.Helper()
+	for form, expected := range expectedMessages {
+		if _, err := parse(strings.NewReader(form)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("parse(%q) error = %v, expected one that contains %q", form, err, expected)
+		}
+	}
+}
+
+func TestParseFounders(t *testing.T) {
+	checkParsedForms(t, ParseFounders, []Founder{{"a.example:7100", "north côte"}, {"[::1]:7101", "::1"}},
+		"a.example:7100 north côte\n[::1]:7101\n",
+		"# Founders\n\n  A.Example:7100\tNorth  CÔTE # first\n[0:0::1]:07101",
+		"\"a.example:7100\",\"north côte\"\n[::1]:7101,\n,\n",
+		"a.example:7100;north côte\r[::1]:7101")
+	checkRejectedForms(t, ParseFounders, map[string]string{
+		"a:1\nb\n":          `line 2: invalid address "b"`,
+		"a:70000":           `invalid port "70000"`,
+		"a:1\n\nA:1\n":      "line 3: address a:1 is also on line 1",
+		"0.0.0.0:7100":      `invalid host "0.0.0.0"`,
+		"10.0.0.256:7100":   `invalid host "10.0.0.256"`,
+		"a:1, b:2":          "expected one host:port",
+		"a:1 north c\xf4te": "not UTF-8",
+	})
+}
+
+func TestParsePeerReferences(t *testing.T) {
+	checkParsedForms(t, ParsePeerReferences, []PeerReference{{ID: 0xab}, {Address: "b:2"}},
+		"00000000000000ab\nb:2\n",
+		"ID  ADDRESS\n00000000000000AB  a:1  active\nB:2 south\n")
+	checkRejectedForms(t, ParsePeerReferences, map[string]string{
+		"ab":                                `line 1: invalid ID "ab"`,
+		"00000000000000ab,00000000000000ac": "one peer per line",
+		"a:1 b:2":                           "one peer per line",
+	})
+}
+
+func TestParseVolunteers(t *testing.T) {
+	checkParsedForms(t, ParseVolunteers, []Volunteer{{"Roe, Zoë", "north"}, {"Sam", ""}},
+		"name,domain\n\"Roe, Zoë\",north\nSam,\n",
+		"Volunteers 2027;;\n;;\nPhone;Failure_Domain;Name\n1; North ;Roe, Zoë\n;;\n2;;Sam\n",
+		"domain\tNAME\nnorth\tRoe, Zoë\n\tSam",
+		"name, domain\n \"Roe, Zoë\", north,\nSam\n")
+	checkRejectedForms(t, ParseVolunteers, map[string]string{
+		"Sam,north\n":                   `no header row`,
+		"name,domain\nRoe, Zoë,north\n": "line 2: row has 3 fields",
+		"title\nname,domain\n,north\n":  "line 3: name is empty",
+		"name\nSam\nsam\n":              `line 3: name "sam" is also on line 2`,
+	})
+}
+
+func FuzzParseLists(f *testing.F) {
+	f.Add("a.example:7100 north\n[::1]:7101\n")
+	f.Add("name;domain\nSam;north\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		_, _ = ParsePeerReferences(strings.NewReader(text))
+		_, _ = ParseVolunteers(strings.NewReader(text))
+		founders, err := ParseFounders(strings.NewReader(text))
+		if err != nil {
+			return
+		}
+		for _, founder := range founders {
+			if address, _, err := ParseAddress(founder.Address); err != nil || address != founder.Address {
+				t.Errorf("ParseAddress(%q) = %q, %v; expected the same address", founder.Address, address, err)
+			}
+		}
+	})
+}
