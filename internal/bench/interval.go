@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Interval is one element of the time series. Its bounds are multiples of the
+// sampling period on the wall clock, so the Intervals of all shards coincide.
+type Interval struct {
+	Start      time.Time     `json:"start"`
+	Length     time.Duration `json:"length_ns"`
+	IsWarmup   bool          `json:"is_warmup,omitempty"`
+	ShardCount int           `json:"shard_count"` // The number of shards that reported this Interval.
+	Flows      Flows         `json:"flows"`
+	Levels     Levels        `json:"levels"`
+}
+
+func (i *Interval) getEnd() time.Time { return i.Start.Add(i.Length) }
+
+// Flows holds what happened during an Interval. It adds up over shards and over time.
+type Flows struct {
+	HandoffCount     uint64 `json:"handoff_count,omitzero"`
+	HandoffByteCount uint64 `json:"handoff_byte_count,omitzero"`
+	// DueHandoffCount is the number of objects multiplied by the epochs that passed.
+	DueHandoffCount    float64            `json:"due_handoff_count,omitzero"`
+	FailedHandoffCount uint64             `json:"failed_handoff_count,omitzero"`
+	ElectionCount      uint64             `json:"election_count,omitzero"`
+	ReplacementCount   uint64             `json:"replacement_count,omitzero"`
+	PeerRestartCount   uint64             `json:"peer_restart_count,omitzero"`
+	CPUTime            time.Duration      `json:"cpu_ns,omitzero"`
+	NetworkByteCount   uint64             `json:"network_byte_count,omitzero"` // Sent by peers.
+	DiskByteCount      uint64             `json:"disk_byte_count,omitzero"`    // Written by peers.
+	Tenure             protocol.Histogram `json:"tenure,omitzero"`
+	Overlap            protocol.Histogram `json:"overlap,omitzero"`
+	Reads              Operations         `json:"reads,omitzero"`
+	Writes             Operations         `json:"writes,omitzero"`
+}
+
+func (f *Flows) add(other *Flows) {
+	f.HandoffCount += other.HandoffCount
+	f.HandoffByteCount += other.HandoffByteCount
+	f.DueHandoffCount += other.DueHandoffCount
+	f.FailedHandoffCount += other.FailedHandoffCount
+	f.ElectionCount += other.ElectionCount
+	f.ReplacementCount += other.ReplacementCount
+	f.PeerRestartCount += other.PeerRestartCount
+	f.CPUTime += other.CPUTime
+	f.NetworkByteCount += other.NetworkByteCount
+	f.DiskByteCount += other.DiskByteCount
+	f.Tenure.Add(other.Tenure)
+	f.Overlap.Add(other.Overlap)
+	f.Reads.add(&other.Reads)
+	f.Writes.add(&other.Writes)
+}
+
+// Levels holds the state at the end of an Interval. It combines over shards, but not over time.
+type Levels struct {
+	ObjectCount           int64         `json:"object_count,omitzero"`
+	OverdueCount          int64         `json:"overdue_count,omitzero"`
+	PendingTransferCount  int64         `json:"pending_transfer_count,omitzero"`
+	GroupsWithoutMajority int64         `json:"groups_without_majority,omitzero"`
+	OldestTenure          time.Duration `json:"oldest_tenure_ns,omitzero"`
+	// ReachablePeerCount is the number of peers that the fields after UnreachablePeerCount describe.
+	ReachablePeerCount   int64 `json:"reachable_peer_count,omitzero"`
+	UnreachablePeerCount int64 `json:"unreachable_peer_count,omitzero"`
+	ActivePeerCount      int64 `json:"active_peer_count,omitzero"`     // Not fleeing.
+	EvacuatingPeerCount  int64 `json:"evacuating_peer_count,omitzero"` // Fleeing and not yet empty.
+	CopyCount            int64 `json:"copy_count,omitzero"`            // On active peers.
+	MaxCopyCount         int64 `json:"max_copy_count,omitzero"`
+	ResidentByteCount    int64 `json:"resident_byte_count,omitzero"`
+	MaxResidentByteCount int64 `json:"max_resident_byte_count,omitzero"`
+	ConnectionCount      int64 `json:"connection_count,omitzero"`
+	MaxConnectionCount   int64 `json:"max_connection_count,omitzero"`
+	// MaxHolderConnectionCount covers only peers without a witness seat.
+	MaxHolderConnectionCount int64 `json:"max_holder_connection_count,omitzero"`
+}
+
+func (l *Levels) add(other *Levels) {
+	l.ObjectCount += other.ObjectCount
+	l.OverdueCount += other.OverdueCount
+	l.PendingTransferCount += other.PendingTransferCount
+	l.GroupsWithoutMajority += other.GroupsWithoutMajority
+	l.OldestTenure = max(l.OldestTenure, other.OldestTenure)
+	l.ReachablePeerCount += other.ReachablePeerCount
+	l.UnreachablePeerCount += other.UnreachablePeerCount
+	l.ActivePeerCount += other.ActivePeerCount
+	l.EvacuatingPeerCount += other.EvacuatingPeerCount
+	l.CopyCount += other.CopyCount
+	l.MaxCopyCount = max(l.MaxCopyCount, other.MaxCopyCount)
+	l.ResidentByteCount += other.ResidentByteCount
+	l.MaxResidentByteCount = max(l.MaxResidentByteCount, other.MaxResidentByteCount)
+	l.ConnectionCount += other.ConnectionCount
+	l.MaxConnectionCount = max(l.MaxConnectionCount, other.MaxConnectionCount)
+	l.MaxHolderConnectionCount = max(l.MaxHolderConnectionCount, other.MaxHolderConnectionCount)
+}
+
+// Verdict classifies the result of one read or write.
+type Verdict string
+
+// The verdicts. VerdictWrong and VerdictLost break a promise.
+const (
+	VerdictAnswered          Verdict = "answered"
+	VerdictHolderUnreachable Verdict = "holder_unreachable"
+	VerdictNoMajority        Verdict = "no_majority"
+	VerdictOtherRefusal      Verdict = "other_refusal"
+	VerdictOutcomeUnknown    Verdict = "outcome_unknown"
+	VerdictNotSent           Verdict = "not_sent" // The generator had too many operations in flight.
+	VerdictWrong             Verdict = "wrong"    // Stale or altered contents, or a false "not found".
+	VerdictLost              Verdict = "lost"     // The holder's copy is missing or corrupt.
+)
+
+// Operations counts reads or writes.
+type Operations struct {
+	Counts map[Verdict]uint64 `json:"counts,omitempty"`
+	// Latency covers the answered operations, from their scheduled time.
+	Latency protocol.Histogram `json:"latency,omitzero"`
+}
+
+func (o *Operations) addCount(verdict Verdict, count uint64) {
+	if o.Counts == nil {
+		o.Counts = map[Verdict]uint64{}
+	}
+	o.Counts[verdict] += count
+}
+
+func (o *Operations) add(other *Operations) {
+	for verdict, count := range other.Counts {
+		o.addCount(verdict, count)
+	}
+	o.Latency.Add(other.Latency)
+}
+
+func (o *Operations) getTotal() (total uint64) {
+	for _, count := range o.Counts {
+		total += count
+	}
+	return total
+}

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Report is what a benchmark prints.
+type Report struct {
+	Dataset Dataset      `json:"dataset"`
+	Load    *LoadSummary `json:"load,omitempty"`
+	// Run covers every Interval after the warm-up.
+	Run      *Summary             `json:"run,omitempty"`
+	Ranges   []Summary            `json:"ranges,omitempty"`
+	Figures  []Figure             `json:"figures,omitempty"`
+	ReadBack map[Verdict]uint64   `json:"read_back,omitempty"`
+	Audit    *AuditResult         `json:"audit,omitempty"`
+	Examples map[Verdict][]string `json:"examples,omitempty"`
+	// ShardCounts has, for each phase, the number of shards reported out of the total.
+	ShardCounts map[Phase]string `json:"shard_counts"`
+	// Violations is empty if the figures count.
+	Violations []string `json:"violations"`
+}
+
+// LoadSummary holds the figures of the initial load.
+type LoadSummary struct {
+	ObjectCount int64   `json:"object_count"`
+	Seconds     float64 `json:"seconds"`
+	ObjectRate  float64 `json:"objects_per_second"`
+	ByteRate    float64 `json:"bytes_per_second"`
+	RetryCount  int64   `json:"retry_count"`
+}
+
+// NewReport computes the figures of a result.
+func NewReport(result *Result) *Report {
+	report := &Report{
+		Dataset: result.Dataset, Figures: result.Figures, ReadBack: result.ReadBack.Counts, Audit: result.Audit,
+		Examples: result.Examples, ShardCounts: map[Phase]string{}, Violations: findViolations(result),
+	}
+	for phase, shards := range result.Shards {
+		if len(shards) > 0 {
+			report.ShardCounts[phase] = fmt.Sprintf("%d of %d", len(shards), shards[0].Count)
+		}
+	}
+	if load := result.Load; load.ObjectCount > 0 {
+		seconds := load.End.Sub(load.Start).Seconds()
+		report.Load = &LoadSummary{
+			ObjectCount: load.ObjectCount, Seconds: seconds, RetryCount: load.RetryCount,
+			ObjectRate: divide(load.ObjectCount, seconds), ByteRate: divide(load.ByteCount, seconds),
+		}
+	}
+	report.Run = summarizeMatching(result, "run", func(interval *Interval) bool { return !interval.IsWarmup })
+	for _, timeRange := range result.Ranges {
+		if summary := summarizeMatching(result, timeRange.Name, timeRange.overlaps); summary != nil {
+			report.Ranges = append(report.Ranges, *summary)
+		}
+	}
+	return report
+}
+
+// summarizeMatching returns nil if no Interval matches.
+func summarizeMatching(result *Result, name string, matches func(*Interval) bool) *Summary {
+	intervals := slices.DeleteFunc(slices.Clone(result.Intervals), func(interval Interval) bool { return !matches(&interval) })
+	if len(intervals) == 0 {
+		return nil
+	}
+	return new(summarizeIntervals(name, intervals))
+}
+
+// findViolations considers every phase, including the warm-up. Where faults are
+// expected, objects may be overdue during the run, and may stay on unreachable peers.
+func findViolations(result *Result) []string {
+	violations := []string{}
+	addViolation := func(count int64, description string) {
+		if count > 0 {
+			violations = append(violations, fmt.Sprintf("%d %s", count, description))
+		}
+	}
+	var operations Operations
+	var overdueCount int64
+	operations.add(&result.Load.Fragmentation)
+	operations.add(&result.ReadBack)
+	for index := range result.Intervals {
+		operations.add(&result.Intervals[index].Flows.Reads)
+		operations.add(&result.Intervals[index].Flows.Writes)
+		overdueCount = max(overdueCount, result.Intervals[index].Levels.OverdueCount)
+	}
+	addViolation(int64(operations.Counts[VerdictWrong]), "wrong answers")
+	addViolation(int64(operations.Counts[VerdictLost]), "reads of a missing or corrupt copy")
+
+	readBack := result.ReadBack.Counts
+	addViolation(int64(readBack[VerdictNoMajority]+readBack[VerdictOtherRefusal]), "objects refused in the read-back")
+	var audit AuditResult
+	if result.Audit != nil {
+		audit = *result.Audit
+	}
+	addViolation(audit.MissingCount, "missing copies in the audit")
+	addViolation(audit.DuplicateCount, "duplicate copies in the audit")
+	addViolation(audit.OverdueCount, "overdue objects in the audit")
+	addViolation(audit.GroupsWithoutMajority, "groups without a majority in the audit")
+	if !result.ExpectsFaults {
+		addViolation(overdueCount, "overdue objects during the run")
+		addViolation(int64(readBack[VerdictHolderUnreachable]), "objects on unreachable holders in the read-back")
+		addViolation(audit.UnreachablePeerCount, "unreachable peers in the audit")
+	}
+	return violations
+}

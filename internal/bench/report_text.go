@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// textReport aligns the values of labelled rows.
+type textReport struct{ *tabwriter.Writer }
+
+func (t textReport) printRow(label, format string, arguments ...any) {
+	fmt.Fprintf(t, "%s\t%s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+// WriteText prints the report for a person.
+func (r *Report) WriteText(output io.Writer) error {
+	text := textReport{tabwriter.NewWriter(output, 24, 0, 2, ' ', 0)}
+	text.printRow("dataset", "%d objects, sizes %s, seed %d", r.Dataset.ObjectCount, r.Dataset.Sizes, r.Dataset.Seed)
+	text.printRow("shards", "%s", formatMap(r.ShardCounts))
+	if load := r.Load; load != nil {
+		text.printRow("load", "%d objects in %.1f s: %.0f objects/s, %.1f MB/s, %d retries",
+			load.ObjectCount, load.Seconds, load.ObjectRate, load.ByteRate/1e6, load.RetryCount)
+	}
+	if r.Run != nil {
+		text.printSummary(r.Run)
+	}
+	for index := range r.Ranges {
+		text.printSummary(&r.Ranges[index])
+	}
+	for _, figure := range r.Figures {
+		text.printRow(figure.Name, "%.5g", figure.Value)
+	}
+	if r.ReadBack != nil {
+		text.printRow("read-back", "%s", formatMap(r.ReadBack))
+	}
+	if audit := r.Audit; audit != nil {
+		text.printRow("audit", "%d checked, %d missing, %d duplicated, %d overdue, %d unreachable peers",
+			audit.CheckedCount, audit.MissingCount, audit.DuplicateCount, audit.OverdueCount, audit.UnreachablePeerCount)
+	}
+	for _, verdict := range slices.Sorted(maps.Keys(r.Examples)) {
+		text.printRow("example", "%s: %q", verdict, r.Examples[verdict][0])
+	}
+	if len(r.Violations) == 0 {
+		text.printRow("violations", "none")
+	}
+	for _, violation := range r.Violations {
+		text.printRow("VIOLATION", "%s", violation)
+	}
+	return text.Flush()
+}
+
+func (t textReport) printSummary(s *Summary) {
+	t.printRow(s.Name, "%.0f s from %s, %.0f peers", s.Seconds, s.Start.UTC().Format(time.RFC3339), s.PeerCount)
+	t.printRow("  handoffs", "%.0f handoffs/s counted, %.0f raw, %.1f MB/s, %d failed transfers",
+		s.HandoffRate, s.RawHandoffRate, s.HandoffByteRate/1e6, s.FailedHandoffCount)
+	t.printRow("  CPU per handoff", "%.1f µs counted, %.1f µs raw", s.CPUPerHandoff, s.CPUPerRawHandoff)
+	t.printRow("  per payload byte", "%.3f network bytes, %.3f disk bytes", s.NetworkPerPayload, s.DiskPerPayload)
+	t.printRow("  longest tenure", "%.1f s, at most %d objects overdue", s.LongestTenure, s.MaxOverdueCount)
+	t.printRow("  two-copy window", "p99 %.1f ms", s.TwoCopyWindowP99)
+	t.printRow("  fullest peer", "%.2f x the mean", s.FullestOverMean)
+	t.printOperations("reads", &s.Reads)
+	t.printOperations("writes", &s.Writes)
+	t.printRow("  per peer", "%.2f%% of a core, %.1f MB resident (max %.1f), %.0f connections (max %d, without a seat %d)",
+		s.PeerCorePercent, s.PeerResidentMegabytes, s.MaxResidentMegabytes,
+		s.PeerConnectionCount, s.MaxConnectionCount, s.MaxHolderConnectionCount)
+	t.printRow("  groups", "%d elections, %d witness replacements, at most %d without a majority and %d pending transfers",
+		s.ElectionCount, s.ReplacementCount, s.MaxGroupsWithoutMajority, s.MaxPendingTransferCount)
+	if s.MaxUnreachablePeerCount > 0 || s.PeerRestartCount > 0 || s.EvacuatingSeconds > 0 {
+		t.printRow("  faults", "at most %d peers unreachable, %d restarts, evacuating for %.0f s",
+			s.MaxUnreachablePeerCount, s.PeerRestartCount, s.EvacuatingSeconds)
+	}
+}
+
+func (t textReport) printOperations(name string, s *OperationSummary) {
+	if len(s.Counts) == 0 {
+		return
+	}
+	t.printRow("  "+name, "%.0f/s, %.3f%% answered, %.3f%% where holder and majority are up (%s)",
+		s.AnsweredRate, s.AnsweredPercent, s.AnsweredWhereUpPercent, formatMap(s.Counts))
+	t.printRow("    latency", "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms", s.P50, s.P99, s.P999, s.Max)
+}
+
+func formatMap[Key ~string, Value string | uint64](values map[Key]Value) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		parts = append(parts, fmt.Sprintf("%s %v", key, values[key]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,146 @@
+package bench
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Summary holds the figures of one part of a run. Maxima are over its Intervals.
+type Summary struct {
+	Name    string    `json:"name"`
+	Start   time.Time `json:"start"`
+	Seconds float64   `json:"seconds"`
+
+	RawHandoffRate float64 `json:"raw_handoffs_per_second"`
+	// HandoffRate counts at most as many handoffs as there are objects in each epoch.
+	HandoffRate      float64 `json:"handoffs_per_second"`
+	HandoffByteRate  float64 `json:"handoff_bytes_per_second"` // Of the counted handoffs.
+	CPUPerHandoff    float64 `json:"cpu_microseconds_per_handoff"`
+	CPUPerRawHandoff float64 `json:"cpu_microseconds_per_raw_handoff"`
+	// The payload is the sealed bytes of all committed handoffs. The cost includes reads and writes.
+	NetworkPerPayload  float64 `json:"network_bytes_per_payload_byte"`
+	DiskPerPayload     float64 `json:"disk_bytes_per_payload_byte"`
+	FailedHandoffCount uint64  `json:"failed_handoff_count"`
+	LongestTenure      float64 `json:"longest_tenure_seconds"`
+	TwoCopyWindowP99   float64 `json:"two_copy_window_p99_milliseconds"`
+	FullestOverMean    float64 `json:"fullest_peer_over_mean"`
+
+	Reads  OperationSummary `json:"reads"`
+	Writes OperationSummary `json:"writes"`
+
+	PeerCount                float64 `json:"mean_peer_count"`
+	PeerCorePercent          float64 `json:"peer_cpu_percent_of_core"`
+	PeerResidentMegabytes    float64 `json:"peer_resident_megabytes"`
+	MaxResidentMegabytes     float64 `json:"max_peer_resident_megabytes"`
+	PeerConnectionCount      float64 `json:"peer_connection_count"`
+	MaxConnectionCount       int64   `json:"max_peer_connection_count"`
+	MaxHolderConnectionCount int64   `json:"max_holder_connection_count"`
+
+	ElectionCount            uint64  `json:"election_count"`
+	ReplacementCount         uint64  `json:"witness_replacement_count"`
+	PeerRestartCount         uint64  `json:"peer_restart_count"`
+	MaxOverdueCount          int64   `json:"max_overdue_count"`
+	MaxPendingTransferCount  int64   `json:"max_pending_transfer_count"`
+	MaxGroupsWithoutMajority int64   `json:"max_groups_without_majority"`
+	MaxUnreachablePeerCount  int64   `json:"max_unreachable_peer_count"`
+	MaxEvacuatingPeerCount   int64   `json:"max_evacuating_peer_count"`
+	EvacuatingSeconds        float64 `json:"evacuating_seconds"` // Of Intervals that ended with a fleeing peer not yet empty.
+}
+
+// OperationSummary holds the figures of reads or writes.
+type OperationSummary struct {
+	Counts          map[Verdict]uint64 `json:"counts"`
+	AnsweredRate    float64            `json:"answered_per_second"`
+	AnsweredPercent float64            `json:"answered_percent"`
+	// AnsweredWhereUpPercent disregards refusals for an unreachable holder or a missing majority.
+	AnsweredWhereUpPercent float64 `json:"answered_where_up_percent"`
+	P50                    float64 `json:"p50_milliseconds"`
+	P99                    float64 `json:"p99_milliseconds"`
+	P999                   float64 `json:"p999_milliseconds"`
+	Max                    float64 `json:"max_milliseconds"`
+}
+
+// summarizeIntervals computes the figures of intervals, which must not be empty.
+func summarizeIntervals(name string, intervals []Interval) Summary {
+	summary := Summary{Name: name, Start: intervals[0].Start}
+	var flows Flows
+	var levelSum Levels
+	for index := range intervals {
+		interval := &intervals[index]
+		summary.Seconds += interval.Length.Seconds()
+		flows.add(&interval.Flows)
+		levelSum.add(&interval.Levels)
+		summary.recordMaxima(interval)
+	}
+	summary.recordFlows(&flows)
+	summary.LongestTenure = max(levelSum.OldestTenure, flows.Tenure.GetQuantile(1)).Seconds()
+	summary.PeerCount = divide(levelSum.ReachablePeerCount, len(intervals))
+	summary.PeerCorePercent = 100 * divide(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
+	summary.PeerResidentMegabytes = divide(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
+	summary.MaxResidentMegabytes = divide(levelSum.MaxResidentByteCount, 1e6)
+	summary.PeerConnectionCount = divide(levelSum.ConnectionCount, levelSum.ReachablePeerCount)
+	summary.MaxConnectionCount = levelSum.MaxConnectionCount
+	summary.MaxHolderConnectionCount = levelSum.MaxHolderConnectionCount
+	return summary
+}
+
+func (s *Summary) recordMaxima(interval *Interval) {
+	levels := &interval.Levels
+	s.FullestOverMean = max(s.FullestOverMean, divide(levels.MaxCopyCount*levels.ActivePeerCount, levels.CopyCount))
+	s.MaxOverdueCount = max(s.MaxOverdueCount, levels.OverdueCount)
+	s.MaxPendingTransferCount = max(s.MaxPendingTransferCount, levels.PendingTransferCount)
+	s.MaxGroupsWithoutMajority = max(s.MaxGroupsWithoutMajority, levels.GroupsWithoutMajority)
+	s.MaxUnreachablePeerCount = max(s.MaxUnreachablePeerCount, levels.UnreachablePeerCount)
+	s.MaxEvacuatingPeerCount = max(s.MaxEvacuatingPeerCount, levels.EvacuatingPeerCount)
+	if levels.EvacuatingPeerCount > 0 {
+		s.EvacuatingSeconds += interval.Length.Seconds()
+	}
+}
+
+func (s *Summary) recordFlows(flows *Flows) {
+	counted := min(float64(flows.HandoffCount), flows.DueHandoffCount)
+	s.RawHandoffRate = divide(flows.HandoffCount, s.Seconds)
+	s.HandoffRate = divide(counted, s.Seconds)
+	s.HandoffByteRate = s.HandoffRate * divide(flows.HandoffByteCount, flows.HandoffCount)
+	s.CPUPerHandoff = divide(flows.CPUTime.Microseconds(), counted)
+	s.CPUPerRawHandoff = divide(flows.CPUTime.Microseconds(), flows.HandoffCount)
+	s.NetworkPerPayload = divide(flows.NetworkByteCount, flows.HandoffByteCount)
+	s.DiskPerPayload = divide(flows.DiskByteCount, flows.HandoffByteCount)
+	s.FailedHandoffCount = flows.FailedHandoffCount
+	s.TwoCopyWindowP99 = getMilliseconds(&flows.Overlap, 0.99)
+	s.Reads = summarizeOperations(&flows.Reads, s.Seconds)
+	s.Writes = summarizeOperations(&flows.Writes, s.Seconds)
+	s.ElectionCount, s.ReplacementCount, s.PeerRestartCount = flows.ElectionCount, flows.ReplacementCount, flows.PeerRestartCount
+}
+
+func summarizeOperations(operations *Operations, seconds float64) OperationSummary {
+	counts, total := operations.Counts, operations.getTotal()
+	answered := counts[VerdictAnswered]
+	return OperationSummary{
+		Counts:                 counts,
+		AnsweredRate:           divide(answered, seconds),
+		AnsweredPercent:        100 * divide(answered, total),
+		AnsweredWhereUpPercent: 100 * divide(answered, total-counts[VerdictHolderUnreachable]-counts[VerdictNoMajority]),
+		P50:                    getMilliseconds(&operations.Latency, 0.5),
+		P99:                    getMilliseconds(&operations.Latency, 0.99),
+		P999:                   getMilliseconds(&operations.Latency, 0.999),
+		Max:                    getMilliseconds(&operations.Latency, 1),
+	}
+}
+
+func getMilliseconds(histogram *protocol.Histogram, quantile float64) float64 {
+	return divide(histogram.GetQuantile(quantile), time.Millisecond)
+}
+
+type number interface {
+	~int | ~int64 | ~uint64 | ~float64
+}
+
+// divide returns zero if divisor is zero, because JSON has no infinity.
+func divide[Dividend, Divisor number](dividend Dividend, divisor Divisor) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return float64(dividend) / float64(divisor)
+}
