@@ -800,12 +800,16 @@ func (z *ConfirmWipes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CopyCursor) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CopyCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.After.Object)[:])
+	o = msgp.AppendUint64(o, uint64(z.After.Transfer))
+	o = msgp.AppendUint64(o, uint64(z.After.Version))
 	return
 }
 
@@ -830,14 +834,52 @@ func (z *CopyCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.After.Object)[:])
 			if err != nil {
-				err = msgp.WrapError(err, "Transfer")
+				err = msgp.WrapError(err, "After", "Object")
 				return
 			}
-			z.Transfer = TransferID(zb0003)
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "After", "Transfer")
+					return
+				}
+				z.After.Transfer = TransferID(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "After", "Version")
+					return
+				}
+				z.After.Version = Version(zb0005)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -855,8 +897,8 @@ func (z *CopyCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CopyCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+func (z *CopyCursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -81,17 +81,17 @@ type ProcessCounters struct {
 	DiskWrittenByteCount     uint64 // As the operating system accounts them to the process.
 }
 
-// ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by group and transfer.
+// ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by object ID and thus by group.
 type ListCopies struct {
 	Start CopyCursor
 	// IsSingleGroup restricts the listing to Start.Group.
 	IsSingleGroup bool
 }
 
-// CopyCursor is the first batch that a ListCopies considers.
+// CopyCursor is the start of a page of copies.
 type CopyCursor struct {
-	Group    GroupID
-	Transfer TransferID
+	Group GroupID // The first group to consider.
+	After CopyRef // If not zero, the last copy of the previous page.
 }
 
 // ListedCopy is a copy whose key is on a peer's disk.
@@ -100,7 +100,7 @@ type ListedCopy struct {
 	HasBytes bool
 }
 
-// CopyPage is the reply to ListCopies. It holds whole batches, and at most MaxCopyRefCount copies.
+// CopyPage is the reply to ListCopies. It holds at most MaxCopyRefCount copies.
 type CopyPage struct {
 	Copies  []ListedCopy
 	HasMore bool

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"sync"
 
@@ -14,8 +15,6 @@ const (
 	bufferSize      = 128 << 10
 	chunkHeaderSize = 4
 	abortFlag       = 1 << 31
-	// minChunkSize keeps a nearly full buffer from splitting a small object.
-	minChunkSize = 8 << 10
 )
 
 // PacedWriteSize is the largest byteCount that a Pacer is asked for. It is small
@@ -27,64 +26,76 @@ type Pacer func(ctx context.Context, byteCount int) error
 
 var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// bodyWriter collects a message and its bodies into large writes. Sources read straight into its buffer.
+// Source writes the bytes of one body to destination.
+type Source func(destination io.Writer) error
+
+// bodyWriter collects a message and its bodies into large writes.
 type bodyWriter struct {
-	conn    *Conn
-	pace    Pacer               // Optional.
-	onWrite func(byteCount int) // Optional.
-	storage *[bufferSize]byte
-	pending []byte // A prefix of storage.
+	ctx       context.Context
+	conn      *Conn
+	pace      Pacer               // Optional.
+	onWrite   func(byteCount int) // Optional.
+	storage   *[bufferSize]byte
+	pending   []byte // A prefix of storage.
+	remaining int64  // Bytes of the current body.
+	err       error  // The failure of the connection.
 }
 
-func (c *Conn) newBodyWriter(message protocol.Message, pace Pacer, onWrite func(int)) *bodyWriter {
+func (c *Conn) newBodyWriter(ctx context.Context, message protocol.Message, pace Pacer) *bodyWriter {
 	storage := bufferPool.Get().(*[bufferSize]byte)
-	return &bodyWriter{conn: c, pace: pace, onWrite: onWrite, storage: storage, pending: appendMessage(storage[:0], message)}
+	return &bodyWriter{ctx: ctx, conn: c, pace: pace, storage: storage, pending: appendMessage(storage[:0], message)}
 }
 
 func (w *bodyWriter) releaseBuffer() { bufferPool.Put(w.storage) }
 
-// writeBody appends size bytes of source. If source fails, it ends the body early and returns sourceErr.
-func (w *bodyWriter) writeBody(ctx context.Context, source io.Reader, size int64) (sourceErr, connErr error) {
-	for size > 0 {
-		if int64(bufferSize-len(w.pending)) < chunkHeaderSize+min(size, minChunkSize) {
-			if err := w.flush(ctx); err != nil {
-				return nil, err
-			}
-		}
-		start := len(w.pending) + chunkHeaderSize
-		chunk := w.storage[start : start+int(min(size, int64(bufferSize-start)))]
-		if err := fillChunk(source, chunk); err != nil {
-			w.pending = binary.BigEndian.AppendUint32(w.pending, abortFlag|uint32(protocol.GetCode(err)))
-			return err, nil
-		}
-		w.pending = binary.BigEndian.AppendUint32(w.pending, uint32(len(chunk)))[:start+len(chunk)]
-		size -= int64(len(chunk))
+// writeBody appends a body of size bytes. If source fails, it ends the body early and returns
+// the source's error. A failure of the connection is recorded in w.err instead.
+func (w *bodyWriter) writeBody(size int64, source Source) error {
+	w.remaining = size
+	err := source(w)
+	if err == nil && w.remaining > 0 {
+		err = fmt.Errorf("source ended after %d bytes, expected %d", size-w.remaining, size)
 	}
-	return nil, nil
+	if w.remaining > 0 && w.reserveSpace(chunkHeaderSize) {
+		w.pending = binary.BigEndian.AppendUint32(w.pending, abortFlag|uint32(protocol.GetCode(err)))
+	}
+	if w.err != nil {
+		return nil
+	}
+	return err
 }
 
-// fillChunk differs from io.ReadFull in keeping an error that accompanies the last bytes,
-// which is how a source may report that they failed verification.
-func fillChunk(source io.Reader, chunk []byte) error {
-	for len(chunk) > 0 {
-		count, err := source.Read(chunk)
-		chunk = chunk[count:]
-		if err == io.EOF && len(chunk) > 0 {
-			return io.ErrUnexpectedEOF
-		}
-		if err != nil && err != io.EOF {
-			return err
-		}
+// Write appends data to the current body.
+func (w *bodyWriter) Write(data []byte) (written int, err error) {
+	if int64(len(data)) > w.remaining {
+		return 0, fmt.Errorf("source wrote %d bytes, expected at most %d more", len(data), w.remaining)
 	}
-	return nil
+	for len(data) > 0 && w.reserveSpace(chunkHeaderSize+1) {
+		count := min(len(data), bufferSize-len(w.pending)-chunkHeaderSize)
+		w.pending = append(binary.BigEndian.AppendUint32(w.pending, uint32(count)), data[:count]...)
+		w.remaining -= int64(count)
+		data, written = data[count:], written+count
+	}
+	return written, w.err
 }
 
-func (w *bodyWriter) flush(ctx context.Context) error {
+// reserveSpace flushes unless byteCount bytes fit, and reports whether the connection is intact.
+func (w *bodyWriter) reserveSpace(byteCount int) bool {
+	if w.err == nil && bufferSize-len(w.pending) < byteCount {
+		w.err = w.flush()
+	}
+	return w.err == nil
+}
+
+func (w *bodyWriter) flush() error {
+	if w.err != nil {
+		return w.err
+	}
 	for data := w.pending; len(data) > 0; {
 		count := len(data)
 		if w.pace != nil {
 			count = min(count, PacedWriteSize)
-			if err := w.pace(ctx, count); err != nil {
+			if err := w.pace(w.ctx, count); err != nil {
 				return w.conn.convertFailure(err)
 			}
 		}

@@ -40,7 +40,7 @@ func NewConn(socket net.Conn, stallTimeout time.Duration) *Conn {
 func (c *Conn) IsReusable() bool { return !c.isBusy && !c.isBroken.Load() }
 
 // ReceiveRequest waits up to idleTimeout for the message that opens the next exchange.
-// The caller continues with ReceiveBatch for a StreamHeader, and otherwise with ServeRead or Refuse.
+// The caller continues with ReceiveBatch for a StreamHeader, and otherwise with ServeRead, Redirect or Refuse.
 func (c *Conn) ReceiveRequest(idleTimeout time.Duration) (protocol.Message, error) {
 	c.isBusy = true
 	c.setReadTimeout(idleTimeout)

@@ -55,15 +55,23 @@ func (b *readBody) Close() error {
 	return nil
 }
 
-// ServeRead answers a ReadRequest with header and header.Length bytes of source, which may be nil for none.
-// If source fails, the reader learns the error's protocol.Code, and ServeRead returns that error. pace may be nil.
-func (c *Conn) ServeRead(ctx context.Context, header *protocol.ReadHeader, source io.Reader, pace Pacer) error {
-	writer := c.newBodyWriter(header, pace, nil)
+// Redirect answers a ReadRequest with the location of another holder.
+func (c *Conn) Redirect(location protocol.Location) error {
+	c.isBusy = false
+	return c.writeMessages(&protocol.ReadHeader{Location: location})
+}
+
+// ServeRead answers a ReadRequest with header and the header.Length bytes of source. pace may be nil.
+//
+// If source fails before its first byte, nothing is sent, isAnswered is false, and the caller must answer again.
+// If it fails later, the reader learns the error's protocol.Code. In both cases err is the source's error.
+func (c *Conn) ServeRead(ctx context.Context, header *protocol.ReadHeader, source Source, pace Pacer) (isAnswered bool, err error) {
+	writer := c.newBodyWriter(ctx, header, pace)
 	defer writer.releaseBuffer()
-	sourceErr, connErr := writer.writeBody(ctx, source, header.Length)
-	if connErr == nil {
-		connErr = writer.flush(ctx)
+	sourceErr := writer.writeBody(header.Length, source)
+	if sourceErr != nil && writer.remaining == header.Length {
+		return false, sourceErr
 	}
 	c.isBusy = false
-	return cmp.Or(sourceErr, connErr)
+	return true, cmp.Or(sourceErr, writer.flush())
 }

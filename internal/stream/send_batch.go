@@ -16,11 +16,11 @@ const replyTimeoutFactor = 2
 // Batch is an outgoing transfer.
 type Batch struct {
 	Header *protocol.StreamHeader
-	// OpenObject returns the bytes of Header.Labels[index]. It is called in index order, and
-	// the reader is closed before the next call. An object that fails to open or read is skipped.
-	OpenObject func(index int) (io.ReadCloser, error)
-	Pace       Pacer               // Optional.
-	OnWrite    func(byteCount int) // Optional. Runs after each write to the socket.
+	// WriteObject writes the bytes of Header.Labels[index] to destination. It is called in index
+	// order. If it fails, even midway, the object is skipped and the batch continues.
+	WriteObject func(destination io.Writer, index int) error
+	Pace        Pacer               // Optional.
+	OnWrite     func(byteCount int) // Optional. Runs after each write to the socket.
 }
 
 // SkippedObject is an object of a Batch whose source failed.
@@ -76,23 +76,16 @@ func (c *Conn) SendBatch(ctx context.Context, batch Batch) (BatchResult, error) 
 }
 
 func (c *Conn) writeBatch(ctx context.Context, batch Batch) (skipped []SkippedObject, err error) {
-	writer := c.newBodyWriter(batch.Header, batch.Pace, batch.OnWrite)
+	writer := c.newBodyWriter(ctx, batch.Header, batch.Pace)
+	writer.onWrite = batch.OnWrite
 	defer writer.releaseBuffer()
-	for index, label := range batch.Header.Labels {
-		source, openErr := batch.OpenObject(index)
-		if openErr != nil {
-			source = failedSource{openErr}
-		}
-		sourceErr, connErr := writer.writeBody(ctx, source, label.Size)
-		source.Close()
-		if connErr != nil {
-			return skipped, connErr
-		}
-		if sourceErr != nil {
-			skipped = append(skipped, SkippedObject{Index: index, Err: sourceErr})
+	for index := 0; index < len(batch.Header.Labels) && writer.err == nil; index++ {
+		source := func(destination io.Writer) error { return batch.WriteObject(destination, index) }
+		if err := writer.writeBody(batch.Header.Labels[index].Size, source); err != nil {
+			skipped = append(skipped, SkippedObject{Index: index, Err: err})
 		}
 	}
-	return skipped, writer.flush(ctx)
+	return skipped, writer.flush()
 }
 
 func (c *Conn) readBatchReply(objectCount int) (reply batchReply) {
@@ -110,10 +103,3 @@ func (c *Conn) readBatchReply(objectCount int) (reply batchReply) {
 	reply.outcome, reply.err = protocol.CastReply[*protocol.Outcome](message, err)
 	return reply
 }
-
-// failedSource stands in for an object that could not be opened.
-type failedSource struct{ err error }
-
-func (s failedSource) Read([]byte) (int, error) { return 0, s.err }
-
-func (failedSource) Close() error { return nil }

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -35,9 +35,17 @@ func createBatch(objects ...[]byte) Batch {
 	for _, object := range objects {
 		header.Labels = append(header.Labels, protocol.Label{Size: int64(len(object))})
 	}
-	return Batch{Header: header, OpenObject: func(index int) (io.ReadCloser, error) {
-		return io.NopCloser(bytes.NewReader(objects[index])), nil
+	return Batch{Header: header, WriteObject: func(destination io.Writer, index int) error {
+		return createSource(objects[index], nil)(destination)
 	}}
+}
+
+// createSource returns a Source that writes data and then returns failure.
+func createSource(data []byte, failure error) Source {
+	return func(destination io.Writer) error {
+		_, err := destination.Write(data)
+		return cmp.Or(err, failure)
+	}
 }
 
 type receivedObject struct {
@@ -95,27 +103,22 @@ func TestUnreadableObjectsDoNotStopTheBatch(t *testing.T) {
 	client, server := connectPair(t)
 	data := generateBytes(3 * bufferSize)
 	corrupt := protocol.NewError(protocol.CodeCorrupt, "authentication failed")
-	sources := []io.Reader{
-		nil,
-		io.MultiReader(bytes.NewReader(data[:2*bufferSize]), iotest.ErrReader(corrupt)),
-		iotest.DataErrReader(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(corrupt))),
-		bytes.NewReader(data[:10]),
-		bytes.NewReader(data),
+	sources := []Source{
+		createSource(nil, protocol.NewError(protocol.CodeMissing, "absent")),
+		createSource(data[:2*bufferSize], corrupt),
+		createSource(slices.Concat(data, data), nil),
+		createSource(data[:10], nil),
+		createSource(data, nil),
 	}
 	batch := createBatch(data, data, data, data, data)
-	batch.OpenObject = func(index int) (io.ReadCloser, error) {
-		if sources[index] == nil {
-			return nil, protocol.NewError(protocol.CodeMissing, "absent")
-		}
-		return io.NopCloser(sources[index]), nil
-	}
+	batch.WriteObject = func(destination io.Writer, index int) error { return sources[index](destination) }
 	received := receiveBatch(t, server, []int{4})
 	result, err := client.SendBatch(t.Context(), batch)
 	if err != nil || len(result.Skipped) != 4 || !slices.Equal(result.Rejected, []int{4}) {
 		t.Fatalf("result %+v, error %v; expected 4 skipped objects and index 4 rejected", result, err)
 	}
 	objects := <-received
-	for index, expected := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeCorrupt, protocol.CodeInternal} {
+	for index, expected := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInternal, protocol.CodeInternal} {
 		if err := objects[index].err; !errors.Is(err, ErrAborted) || protocol.GetCode(err) != expected {
 			t.Errorf("object %d has error %v, expected an abort with code %s", index, err, expected)
 		}
@@ -180,21 +183,22 @@ func TestReadReportsBytesRefusalAndAbort(t *testing.T) {
 	client, server := connectPair(t)
 	data := generateBytes(2*bufferSize + 1)
 	header := &protocol.ReadHeader{Size: int64(len(data)), Length: int64(len(data))}
-	moved := iotest.ErrReader(protocol.NewError(protocol.CodeSuperseded, "wiped"))
+	moved := protocol.NewError(protocol.CodeSuperseded, "wiped")
 	cases := []struct {
-		answer   func() error
+		source   Source
 		expected protocol.Code
 	}{
-		{func() error { return server.Refuse(protocol.NewError(protocol.CodeNotFound, "absent")) }, protocol.CodeNotFound},
-		{func() error {
-			return server.ServeRead(t.Context(), header, io.MultiReader(bytes.NewReader(data[:bufferSize]), moved), nil)
-		}, protocol.CodeSuperseded},
-		{func() error { return server.ServeRead(t.Context(), header, bytes.NewReader(data), nil) }, protocol.CodeOK},
+		{createSource(nil, moved), protocol.CodeNotFound},
+		{createSource(data[:bufferSize], moved), protocol.CodeSuperseded},
+		{createSource(data, nil), protocol.CodeOK},
 	}
 	go func() {
 		for _, testCase := range cases {
-			if _, err := server.ReceiveRequest(testTimeout); err == nil {
-				_ = testCase.answer()
+			if _, err := server.ReceiveRequest(testTimeout); err != nil {
+				return
+			}
+			if isAnswered, _ := server.ServeRead(t.Context(), header, testCase.source, nil); !isAnswered {
+				_ = server.Refuse(protocol.NewError(protocol.CodeNotFound, "absent"))
 			}
 		}
 	}()
