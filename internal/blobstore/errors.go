@@ -1,0 +1,20 @@
+package blobstore
+
+import "custody/internal/protocol"
+
+// The errors of this package. Test for them with errors.Is; protocol.GetCode classifies them.
+var (
+	// ErrWiped is returned by reads if the store does not have the copy's key:
+	// it was wiped before or during the read, or was never stored.
+	ErrWiped error = protocol.NewError(protocol.CodeSuperseded, "the copy was wiped or never stored")
+	// ErrMissing is returned by reads if the copy has a label but its bytes are absent.
+	ErrMissing error = protocol.NewError(protocol.CodeMissing, "the copy's bytes are missing")
+	// ErrCorrupt is returned by reads if the copy's bytes are unreadable or fail authentication.
+	ErrCorrupt error = protocol.NewError(protocol.CodeCorrupt, "the copy's bytes are corrupt")
+	// ErrDigestMismatch is returned by WriteObject if the object's SHA-256 differs from its label.
+	ErrDigestMismatch error = protocol.NewError(protocol.CodeCorrupt, "the object does not match its digest")
+	// ErrBatchExists is returned by CreateBatch if the transfer is stored or being written.
+	ErrBatchExists error = protocol.NewError(protocol.CodeIneligible, "the transfer is already stored or being written")
+	// ErrFull is returned by CreateBatch if the batch exceeds the quota or the file system's free space.
+	ErrFull error = protocol.NewError(protocol.CodeIneligible, "not enough storage space")
+)

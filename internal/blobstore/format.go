@@ -1,0 +1,198 @@
+package blobstore
+
+import (
+	"bufio"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"strings"
+
+	"custody/internal/protocol"
+)
+
+// Format version 1. The version is part of the file names, so no header exists whose damage could hide every copy.
+//
+// The label file is an array of slots, which never straddle a sector. A free slot is all zeros.
+// Integers are little-endian.
+//
+//	object ID [16], transfer u64, version u64, size u64, digest [32],
+//	group u32, stored at i64, offset u64, CRC-32C of the preceding bytes u32, key [32]
+//
+// The checksum excludes the key, so a copy with a damaged key is still listed, and reads as corrupt.
+//
+// A copy's bytes start at its offset in the object file: AES-256-GCM chunks of chunkSize bytes
+// (the last may be shorter), each followed by its tag. The nonce is the chunk's index,
+// which is safe because a key encrypts only one copy. An empty object has no chunks.
+const (
+	labelFilePrefix = "labels."
+	labelFileName   = labelFilePrefix + "v1"
+	objectFileName  = "objects.v1"
+
+	slotSize       = 128
+	checksumOffset = 92
+	keyOffset      = 96
+	keySize        = 32
+
+	chunkSize       = 64 << 10
+	tagSize         = 16
+	sealedChunkSize = chunkSize + tagSize
+
+	// maxFileSize bounds every offset, so that sums of offsets cannot overflow.
+	maxFileSize = 1 << 60
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type copyKey [keySize]byte
+
+// storedCopy is what the store retains of one copy beside the attributes of its batch.
+type storedCopy struct {
+	object     protocol.ObjectID
+	version    protocol.Version
+	digest     protocol.Digest
+	key        copyKey
+	offset     int64 // In the object file.
+	slotOffset int64 // In the label file.
+	size       int32
+	// isOverlapped is set if another label claims some of the same bytes, which a wipe must then not free.
+	isOverlapped bool
+}
+
+func (c *storedCopy) getLabel(transfer protocol.TransferID) protocol.Label {
+	return protocol.Label{Object: c.object, Transfer: transfer, Version: c.version, Size: int64(c.size), Digest: c.digest}
+}
+
+func (c *storedCopy) getExtent() extent {
+	return extent{c.offset, c.offset + getEncryptedSize(int64(c.size))}
+}
+
+func (c *storedCopy) getChunkExtent(index int64) extent {
+	start := c.offset + index*sealedChunkSize
+	return extent{start, start + sealedChunkSize}.intersect(c.getExtent())
+}
+
+func (c *storedCopy) getSlotExtent() extent { return extent{c.slotOffset, c.slotOffset + slotSize} }
+
+func getEncryptedSize(size int64) int64 { return size + (size+chunkSize-1)/chunkSize*tagSize }
+
+// slot is the decoded form of one used slot.
+type slot struct {
+	batch    batchID
+	storedAt protocol.Timestamp
+	storedCopy
+}
+
+func (s *slot) appendEncoding(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, s.object[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.batch.transfer))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.version))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.size))
+	buffer = append(buffer, s.digest[:]...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(s.batch.group))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.storedAt))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.offset))
+	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+	return append(buffer, s.key[:]...)
+}
+
+func decodeSlot(encoded *[slotSize]byte, slotOffset int64) (decoded slot, isValid bool) {
+	size, offset := binary.LittleEndian.Uint64(encoded[32:]), binary.LittleEndian.Uint64(encoded[84:])
+	if crc32.Checksum(encoded[:checksumOffset], castagnoli) != binary.LittleEndian.Uint32(encoded[checksumOffset:]) ||
+		size > protocol.MaxObjectSize || offset > maxFileSize/2 {
+		return slot{}, false
+	}
+	return slot{
+		batch: batchID{
+			group:    protocol.GroupID(binary.LittleEndian.Uint32(encoded[72:])),
+			transfer: protocol.TransferID(binary.LittleEndian.Uint64(encoded[16:])),
+		},
+		storedAt: protocol.Timestamp(binary.LittleEndian.Uint64(encoded[76:])),
+		storedCopy: storedCopy{
+			object:     protocol.ObjectID(encoded[:16]),
+			version:    protocol.Version(binary.LittleEndian.Uint64(encoded[24:])),
+			digest:     protocol.Digest(encoded[40:72]),
+			key:        copyKey(encoded[keyOffset:]),
+			offset:     int64(offset),
+			slotOffset: slotOffset,
+			size:       int32(size),
+		},
+	}, true
+}
+
+// readSlots returns the valid slots in a range of the label file, and the extents of the damaged ones.
+func readSlots(file io.ReaderAt, within extent) (slots []slot, damaged []extent, err error) {
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, within.start, within.getLength()), int(min(within.getLength(), 64<<10)))
+	var encoded [slotSize]byte
+	for offset := within.start; ; offset += slotSize {
+		clear(encoded[:])
+		if _, err := io.ReadFull(reader, encoded[:]); errors.Is(err, io.EOF) {
+			return slots, damaged, nil
+		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, nil, err
+		}
+		if encoded == [slotSize]byte{} {
+			continue
+		}
+		if decoded, isValid := decodeSlot(&encoded, offset); isValid {
+			slots = append(slots, decoded)
+		} else {
+			damaged = append(damaged, extent{offset, offset + slotSize})
+		}
+	}
+}
+
+// checkFormatVersion fails if directory is missing or has a label file of another version.
+func checkFormatVersion(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, labelFilePrefix) && !strings.HasPrefix(name, labelFileName) {
+			return fmt.Errorf("%s has an unknown format version, expected %s: use a newer release", name, labelFileName)
+		}
+	}
+	return nil
+}
+
+// chunkCipher encrypts and decrypts the chunks of one copy at a time, in place.
+type chunkCipher struct {
+	aead  cipher.AEAD
+	nonce [12]byte
+}
+
+func (c *chunkCipher) setKey(key *copyKey) error {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return err
+	}
+	c.aead, err = cipher.NewGCM(block)
+	return err
+}
+
+// encryptChunk appends the tag within the capacity of chunk.
+func (c *chunkCipher) encryptChunk(index int64, chunk []byte) {
+	binary.LittleEndian.PutUint64(c.nonce[:], uint64(index))
+	c.aead.Seal(chunk[:0], c.nonce[:], chunk, nil)
+}
+
+func (c *chunkCipher) decryptChunk(index int64, sealed []byte) ([]byte, error) {
+	if isTagAbsent(sealed[len(sealed)-tagSize:]) {
+		return nil, ErrMissing
+	}
+	binary.LittleEndian.PutUint64(c.nonce[:], uint64(index))
+	chunk, err := c.aead.Open(sealed[:0], c.nonce[:], sealed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: chunk %d failed authentication", ErrCorrupt, index)
+	}
+	return chunk, nil
+}
+
+// isTagAbsent detects a hole, which remains if the file is truncated and later extended.
+func isTagAbsent(tag []byte) bool { return [tagSize]byte(tag) == [tagSize]byte{} }

@@ -1,0 +1,101 @@
+package blobstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"custody/internal/protocol"
+)
+
+const (
+	testGroup    protocol.GroupID   = 7
+	testStoredAt protocol.Timestamp = 1_700_000_000_000
+)
+
+// generateContents returns the bytes of a labelled test object, which depend only on its ID and size.
+func generateContents(label protocol.Label) []byte {
+	contents := make([]byte, label.Size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(label.Object[:])).Read(contents)
+	return contents
+}
+
+func createLabels(transfer protocol.TransferID, sizes ...int64) []protocol.Label {
+	labels := make([]protocol.Label, len(sizes))
+	for i, size := range sizes {
+		labels[i] = protocol.Label{Transfer: transfer, Version: protocol.Version(i + 1), Size: size}
+		binary.BigEndian.PutUint64(labels[i].Object[:], uint64(i+1))
+		binary.BigEndian.PutUint64(labels[i].Object[8:], uint64(transfer))
+		labels[i].Digest = sha256.Sum256(generateContents(labels[i]))
+	}
+	return labels
+}
+
+func getRefs(labels ...protocol.Label) []protocol.CopyRef {
+	refs := make([]protocol.CopyRef, len(labels))
+	for i, label := range labels {
+		refs[i] = label.GetRef()
+	}
+	return refs
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openTestStore(t testing.TB, directory string, options Options) (*Store, []Batch) {
+	t.Helper()
+	store, batches, err := Open(directory, options)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	return store, batches
+}
+
+// writeBytes performs the first phase of storing a batch. The writer is nil after an error.
+func writeBytes(store *Store, labels []protocol.Label) (*BatchWriter, error) {
+	writer, err := store.CreateBatch(testGroup, labels[0].Transfer, labels)
+	if err != nil {
+		return nil, err
+	}
+	for i, label := range labels {
+		_ = writer.WriteObject(i, bytes.NewReader(generateContents(label))) // SyncBytes repeats a disk error.
+	}
+	if _, err := writer.SyncBytes(); err != nil {
+		writer.Discard()
+		return nil, err
+	}
+	return writer, nil
+}
+
+func writeBatch(store *Store, labels []protocol.Label) error {
+	writer, err := writeBytes(store, labels)
+	if err != nil {
+		return err
+	}
+	return writer.WriteKeys(testStoredAt)
+}
+
+func storeObjects(t testing.TB, store *Store, transfer protocol.TransferID, sizes ...int64) []protocol.Label {
+	t.Helper()
+	labels := createLabels(transfer, sizes...)
+	requireNoError(t, writeBatch(store, labels))
+	return labels
+}
+
+func requireReadable(t testing.TB, store *Store, labels ...protocol.Label) {
+	t.Helper()
+	reader := store.NewReader(testGroup, getRefs(labels...))
+	defer reader.Close()
+	for i, label := range labels {
+		var contents bytes.Buffer
+		requireNoError(t, reader.CopyObject(&contents, i))
+		if !bytes.Equal(contents.Bytes(), generateContents(label)) {
+			t.Fatalf("object %s has wrong contents", label.Object)
+		}
+	}
+}

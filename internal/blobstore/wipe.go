@@ -1,0 +1,78 @@
+package blobstore
+
+import (
+	"fmt"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// Wipe durably overwrites the keys and labels of the copies, with one fsync, and then frees their bytes.
+// It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
+// After a crash or an error any subset of the copies may remain; repeating the call is safe.
+func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
+	mark := s.labels.beginWrites()
+	handles, err := s.overwriteSlots(group, refs)
+	defer clear(handles)
+	if err == nil && len(handles) > 0 {
+		err = s.labels.syncWrites(mark)
+	}
+	if err != nil {
+		return fmt.Errorf("wipe %d copies of group %d: %w", len(handles), group, err)
+	}
+	// The copies stay registered until now, so that a concurrent Wipe of them also waits for an fsync.
+	s.wipeMutex.Lock()
+	slots, bytes := s.removeCopies(handles)
+	s.wipeMutex.Unlock()
+	if len(slots) > 0 {
+		s.allocator.freeExtents(slots, bytes)
+	}
+	return nil
+}
+
+// overwriteSlots returns the handles of the copies that exist.
+func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) ([]copyHandle, error) {
+	s.wipeMutex.Lock()
+	defer s.wipeMutex.Unlock()
+	handles := slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
+	var slots extentSet
+	for i := range handles {
+		slots.addExtent(handles[i].getSlotExtent())
+	}
+	return handles, s.labels.zeroExtents(slots)
+}
+
+// removeCopies unregisters those of the copies that no concurrent Wipe has removed, and returns their extents.
+func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// In reverse order, removing a whole batch moves no element and leaves every hint exact.
+	for i := len(handles) - 1; i >= 0; i-- {
+		handle := &handles[i]
+		batch := handle.batch
+		index := batch.findCopy(handle.object, handle.index)
+		if index < 0 || batch.copies[index].slotOffset != handle.slotOffset {
+			continue
+		}
+		slots.addExtent(handle.getSlotExtent())
+		if !handle.isOverlapped {
+			bytes.addExtent(handle.getExtent())
+		}
+		s.copyCount--
+		if batch.copies = slices.Delete(batch.copies, index, index+1); len(batch.copies) == 0 {
+			delete(s.batches, batch.id)
+		}
+	}
+	for i := range handles {
+		handles[i].batch.shrinkCapacity()
+	}
+	return slots, bytes
+}
+
+// shrinkCapacity keeps the memory of a batch proportional to its remaining copies.
+func (b *storedBatch) shrinkCapacity() {
+	if previous := b.copies; len(previous) < cap(previous)/4 {
+		b.copies = append([]storedCopy(nil), previous...)
+		clear(previous)
+	}
+}
