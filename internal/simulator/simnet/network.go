@@ -1,0 +1,98 @@
+package simnet
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Conditions describes the network. With zero probabilities, each link is reliable and ordered.
+type Conditions struct {
+	// MaxLatency bounds the one-way latency, which is a constant of each pair of identities.
+	MaxLatency           time.Duration
+	LossProbability      float64
+	DuplicateProbability float64
+	// DelayProbability is the share of messages that take up to MaxDelay longer, so that later ones overtake them.
+	DelayProbability float64
+	MaxDelay         time.Duration
+	// DisconnectProbability is the share of messages whose sender is told that the connection broke.
+	// The message may still arrive.
+	DisconnectProbability float64
+}
+
+const minLatency = 500 * time.Microsecond
+
+var errConnectionClosed = errors.New("connection closed")
+
+// GetLatency returns the one-way latency between two identities.
+func (w *World) GetLatency(from, to protocol.PeerID) time.Duration {
+	return minLatency + time.Duration(mixBits(uint64(from^to))%uint64(w.Conditions.MaxLatency+1))
+}
+
+// Dial returns the running process of a peer, or nil if there is none at the address that p knows.
+func (p *Process) Dial(peer protocol.PeerID) *Process {
+	target := p.world.processes[peer]
+	if target == nil || p.isConnected[target] || p.ResolveAddress == nil || p.ResolveAddress(peer) == target.Address {
+		return target
+	}
+	return nil
+}
+
+// Send implements reactor.Network. Messages pass through the production codec.
+func (p *Process) Send(destination protocol.PeerID, envelope protocol.Envelope) {
+	p.transmit(destination, p.Dial(destination), envelope)
+}
+
+func (p *Process) transmit(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
+	w, encoded := p.world, protocol.Encode(&envelope)
+	if len(encoded) > protocol.MaxMessageSize {
+		panic(fmt.Sprintf("%s has %d bytes, the limit is %d", protocol.GetMessageName(envelope.Body.Message), len(encoded), protocol.MaxMessageSize))
+	}
+	w.extendTrace(uint64(destination) ^ uint64(crc32.ChecksumIEEE(encoded)))
+	w.ObserveSend(p, destination, envelope, len(encoded))
+	if w.IsCut(p.Caller.ID, destination) || w.DrawChance(w.Conditions.LossProbability) {
+		return
+	}
+	// Half of all pairs get a refusal from a stopped peer's host, and the other half get no answer.
+	isRefused := target == nil && mixBits(uint64(p.Caller.ID+destination))%2 == 0
+	if isRefused || w.DrawChance(w.Conditions.DisconnectProbability) {
+		p.reportDisconnect(destination)
+	}
+	if target == nil || target.isCrashed {
+		return
+	}
+	p.addConnection(target)
+	target.addConnection(p)
+	p.deliver(target, encoded)
+	if w.DrawChance(w.Conditions.DuplicateProbability) {
+		p.deliver(target, encoded)
+	}
+}
+
+func (p *Process) deliver(target *Process, encoded []byte) {
+	w := p.world
+	delay := w.GetLatency(p.Caller.ID, target.Caller.ID)
+	if w.DrawChance(w.Conditions.DelayProbability) {
+		delay += w.DrawDuration(0, w.DrawDuration(0, w.Conditions.MaxDelay))
+	}
+	target.Post(delay, func() {
+		var envelope protocol.Envelope
+		if err := protocol.Decode(encoded, &envelope); err != nil {
+			panic(fmt.Sprintf("message from %s does not decode: %v", p.Caller.ID, err))
+		}
+		target.Reactor.Deliver(p.Caller, envelope, func(reply protocol.Envelope) { target.transmit(p.Caller.ID, p, reply) })
+	})
+}
+
+func (p *Process) addConnection(other *Process) {
+	if !p.isCrashed && !p.isConnected[other] {
+		p.connections, p.isConnected[other] = append(p.connections, other), true
+	}
+}
+
+func (p *Process) reportDisconnect(peer protocol.PeerID) {
+	p.Post(2*p.world.GetLatency(p.Caller.ID, peer), func() { p.Reactor.ReportDisconnect(peer, errConnectionClosed) })
+}
