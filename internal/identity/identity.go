@@ -1,0 +1,103 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Credentials is the stored form of an Identity. Each field is PEM text.
+type Credentials struct {
+	Authority   string `toml:"authority,multiline"`
+	Certificate string `toml:"certificate,multiline"`
+	PrivateKey  string `toml:"private_key,multiline"`
+}
+
+// Identity is the certificate and key of one peer or client. It is safe for concurrent use.
+type Identity struct {
+	protocol.Caller
+	authority *x509.Certificate
+	current   atomic.Pointer[tls.Certificate]
+}
+
+// Load parses credentials and checks that their parts belong together. It accepts an expired certificate.
+func Load(credentials Credentials) (*Identity, error) {
+	authority, err := parseCertificate(credentials.Authority)
+	if err != nil {
+		return nil, fmt.Errorf("invalid authority certificate: %w", err)
+	}
+	certificate, key, err := parseKeyPair(credentials.Certificate, credentials.PrivateKey)
+	if err != nil {
+		return nil, fmt.Errorf("invalid credentials: %w", err)
+	}
+	subject, err := verifyIssuer(certificate, authority)
+	if err != nil {
+		return nil, err
+	}
+	identity := &Identity{Caller: subject, authority: authority}
+	identity.current.Store(&tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate})
+	return identity, nil
+}
+
+// GetExpiry returns the end of the certificate's validity.
+func (i *Identity) GetExpiry() time.Time { return i.current.Load().Leaf.NotAfter }
+
+// CheckExpiry returns a CodeDenied error if the certificate has expired.
+func (i *Identity) CheckExpiry() error { return checkExpiry(i.current.Load().Leaf) }
+
+// GetCertificate returns the certificate as PEM text.
+func (i *Identity) GetCertificate() string { return encodeCertificate(i.current.Load().Leaf.Raw) }
+
+// GetArchiveFingerprint returns 32 hexadecimal digits that identify the archive's authority.
+func (i *Identity) GetArchiveFingerprint() string {
+	digest := sha256.Sum256(i.authority.RawSubjectPublicKeyInfo)
+	return hex.EncodeToString(digest[:16])
+}
+
+// CheckRenewal returns an error unless the PEM certificate is an unexpired one for the same subject and key.
+func (i *Identity) CheckRenewal(certificateText string) error {
+	_, err := i.parseRenewal(certificateText)
+	return err
+}
+
+// ReplaceCertificate makes later handshakes present a certificate that passes CheckRenewal.
+func (i *Identity) ReplaceCertificate(certificateText string) error {
+	certificate, err := i.parseRenewal(certificateText)
+	if err != nil {
+		return err
+	}
+	key := i.current.Load().PrivateKey
+	i.current.Store(&tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate})
+	return nil
+}
+
+func (i *Identity) parseRenewal(certificateText string) (*x509.Certificate, error) {
+	certificate, err := parseCertificate(certificateText)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "invalid certificate: %v", err)
+	}
+	subject, err := i.verifyCertificate(certificate)
+	if err != nil {
+		return nil, err
+	}
+	if subject != i.Caller || !certificate.PublicKey.(ed25519.PublicKey).Equal(i.current.Load().Leaf.PublicKey) {
+		return nil, protocol.NewError(protocol.CodeInvalid,
+			"certificate for %s %s is not a renewal for the key of %s %s", subject.Role, subject.ID, i.Role, i.ID)
+	}
+	return certificate, nil
+}
+
+func (i *Identity) verifyCertificate(certificate *x509.Certificate) (protocol.Caller, error) {
+	subject, err := verifyIssuer(certificate, i.authority)
+	if err != nil {
+		return protocol.Caller{}, err
+	}
+	return subject, checkExpiry(certificate)
+}

@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"bufio"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// controlReadSize is the plaintext read buffer of a control connection. The envelopes in it form one event.
+	controlReadSize = 1 << 10
+	// drainTimeout bounds each of the two waits of a graceful close: for replies, and for the remote goodbye.
+	drainTimeout = 30 * time.Second
+)
+
+// controlConnection carries envelopes. It has one goroutine, which reads.
+//
+// A graceful close loses no message. A side retires the connection by sending its new requests
+// elsewhere, and says goodbye once its calls on the connection are answered. A goodbye makes the
+// other side retire too. Each side answers requests until it has both sent and received a goodbye.
+type controlConnection struct {
+	*connection
+	startedAt time.Time
+
+	queue      sendQueue
+	isFlushing bool // The connection is in the flush queue, or a goroutine is writing to it.
+
+	drainTimer         *time.Timer // Not nil once the connection is retired.
+	hasQueuedGoodbye   bool
+	hasReceivedGoodbye bool
+}
+
+func startControlLocked(base *connection) *controlConnection {
+	c := &controlConnection{connection: base, startedAt: time.Now()}
+	c.evict = c.retireLocked
+	c.endpoint.startLocked(func() { c.finishReading(c.readFrames()) })
+	return c
+}
+
+func (c *controlConnection) readFrames() error {
+	reader := bufio.NewReaderSize(c.tls, controlReadSize)
+	sendReply := c.sendReply
+	var envelopes []protocol.Envelope
+	for {
+		envelopes = append(envelopes, protocol.Envelope{})
+		kind, err := readFrame(reader, &envelopes[len(envelopes)-1])
+		isMessage := err == nil && kind == frameMessage
+		if !isMessage {
+			envelopes = envelopes[:len(envelopes)-1]
+		}
+		if len(envelopes) > 0 && (!isMessage || !hasBufferedFrame(reader)) {
+			c.recordArrivals(envelopes)
+			c.endpoint.config.Deliver(c.remote, envelopes, sendReply)
+			clear(envelopes)
+			envelopes = envelopes[:0]
+		}
+		if err == nil && !isMessage {
+			err = c.handleSignal(kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
+	c.endpoint.mutex.Lock()
+	c.lastUsed = time.Now()
+	for _, envelope := range envelopes {
+		if envelope.IsReply && c.queue.callCount > 0 {
+			c.queue.callCount--
+		}
+	}
+	isRetired := c.isRetired()
+	c.advanceCloseLocked()
+	c.endpoint.mutex.Unlock()
+	if isRetired {
+		c.endpoint.Flush()
+	}
+}
+
+func (c *controlConnection) handleSignal(kind frameKind) error {
+	e := c.endpoint
+	defer e.Flush()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case kind == frameGoodbye:
+		c.hasReceivedGoodbye = true
+		c.retireLocked()
+	case kind != frameServing || c.isOutbound() || c.remote.Role != protocol.RolePeer:
+		return newUnexpectedFrameError(kind)
+	case !c.isRetired():
+		e.getLinkLocked(c.remote.ID).adoptLocked(c)
+	}
+	return nil
+}
+
+func (c *controlConnection) sendReply(envelope protocol.Envelope) {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.sendLocked(envelope)
+}
+
+func (c *controlConnection) sendLocked(envelope protocol.Envelope) {
+	if c.closeCause == nil {
+		c.endpoint.enqueueLocked(&c.queue, envelope)
+		c.scheduleFlushLocked()
+	}
+}
+
+func (c *controlConnection) sendSignalLocked(kind frameKind) {
+	frames := c.queue.getFrames()
+	frames.bytes = appendSignal(frames.bytes, kind)
+	c.scheduleFlushLocked()
+}
+
+func (c *controlConnection) isRetired() bool { return c.drainTimer != nil }
+
+// retireLocked starts or continues the graceful close.
+func (c *controlConnection) retireLocked() {
+	c.evict = nil
+	if !c.isRetired() && c.closeCause == nil {
+		c.detachLocked()
+		c.drainTimer = time.AfterFunc(drainTimeout, c.handleDrainTimeout)
+		if c.isOutbound() {
+			c.endpoint.retiringOutboundCount++
+		}
+	}
+	c.advanceCloseLocked()
+}
+
+// detachLocked stops the link from using the connection, and reports whether it did use it.
+func (c *controlConnection) detachLocked() bool {
+	l := c.endpoint.links[c.remote.ID]
+	if l == nil || l.current != c {
+		return false
+	}
+	l.current = nil
+	return true
+}
+
+func (c *controlConnection) advanceCloseLocked() {
+	if c.isRetired() && !c.hasQueuedGoodbye && c.queue.callCount == 0 {
+		c.hasQueuedGoodbye = true
+		c.sendSignalLocked(frameGoodbye)
+	}
+	if c.hasQueuedGoodbye && c.hasReceivedGoodbye && !c.isFlushing {
+		c.closeLocked(errClosed)
+	}
+}
+
+func (c *controlConnection) handleDrainTimeout() {
+	defer c.endpoint.Flush()
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	if c.hasQueuedGoodbye || c.closeCause != nil {
+		c.closeLocked(errClosed)
+		return
+	}
+	c.queue.callCount = 0
+	c.drainTimer.Reset(drainTimeout)
+	c.advanceCloseLocked()
+}
+
+// finishReading closes the connection, and reports a disconnect if requests depended on it.
+func (c *controlConnection) finishReading(err error) {
+	e := c.endpoint
+	e.mutex.Lock()
+	c.closeLocked(err)
+	if c.isRetired() {
+		c.drainTimer.Stop()
+		if c.isOutbound() {
+			e.retiringOutboundCount--
+		}
+	}
+	wasCurrent := c.detachLocked()
+	if wasCurrent && protocol.GetCode(c.closeCause) == protocol.CodeDenied {
+		// In TLS 1.3 the dialler learns of a refused certificate only after its own handshake has completed.
+		e.links[c.remote.ID].failure = dialFailure{
+			cause: c.closeCause, address: c.dialledAddress, delay: maxRedialDelay, retryAt: time.Now().Add(maxRedialDelay),
+		}
+	}
+	isBroken := wasCurrent || c.queue.callCount > 0
+	e.mutex.Unlock()
+	if protocol.GetCode(err) == protocol.CodeInvalid {
+		e.config.Logger.Warn("control connection closed", "remote_id", c.remote.ID, "error", err)
+	}
+	if isBroken {
+		e.config.ReportDisconnect(c.remote.ID, c.closeCause)
+	}
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"custody/internal/protocol"
+)
+
+// A frame is one byte of frameKind, a 24-bit big-endian length, and a body of that length.
+const (
+	frameHeaderSize = 4
+	frameLengthBits = 24
+	frameLengthMask = 1<<frameLengthBits - 1
+)
+
+// frameKind is part of the wire format. Only frameMessage has a body.
+type frameKind uint8
+
+const (
+	// frameMessage holds a protocol.Envelope on a control connection, and a protocol.Payload on a data connection.
+	frameMessage frameKind = iota
+	// frameServing tells the acceptor of a control connection that the dialler serves requests on it.
+	// A diagnostic command that uses a peer's certificate does not send it.
+	frameServing
+	// frameGoodbye states that its sender sends no more requests on the control connection and awaits no reply.
+	frameGoodbye
+	// frameProbe precedes an exchange on a data connection. The acceptor echoes it at once.
+	frameProbe
+)
+
+func appendSignal(output []byte, kind frameKind) []byte {
+	return binary.BigEndian.AppendUint32(output, uint32(kind)<<frameLengthBits)
+}
+
+// appendMessage appends a frameMessage. After an error the result has the contents of output.
+func appendMessage(output []byte, value msgp.Marshaler) ([]byte, error) {
+	start := len(output)
+	extended, err := value.MarshalMsg(appendSignal(output, frameMessage))
+	if err != nil {
+		return output, protocol.NewError(protocol.CodeInvalid, "encode message: %v", err)
+	}
+	length := len(extended) - start - frameHeaderSize
+	if length > protocol.MaxMessageSize {
+		return output, newOversizeError(length)
+	}
+	binary.BigEndian.PutUint32(extended[start:], uint32(length))
+	return extended, nil
+}
+
+// readFrame reads one frame, and decodes the body of a frameMessage into value.
+func readFrame(reader io.Reader, value msgp.Unmarshaler) (frameKind, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return 0, err
+	}
+	kind, length := parseFrameHeader(header[:])
+	switch {
+	case kind > frameProbe || kind != frameMessage && length > 0:
+		return 0, protocol.NewError(protocol.CodeInvalid, "invalid frame of kind %d and length %d", kind, length)
+	case kind != frameMessage:
+		return kind, nil
+	case length > protocol.MaxMessageSize:
+		return 0, newOversizeError(length)
+	}
+	body := smallBuffers.borrowBuffer()
+	defer body.release()
+	body.bytes = slices.Grow(body.bytes, length)[:length]
+	if _, err := io.ReadFull(reader, body.bytes); err != nil {
+		return 0, err
+	}
+	return frameMessage, protocol.Decode(body.bytes, value)
+}
+
+// hasBufferedFrame reports whether readFrame can return without waiting for the network.
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	if reader.Buffered() < frameHeaderSize {
+		return false
+	}
+	header, _ := reader.Peek(frameHeaderSize)
+	_, length := parseFrameHeader(header)
+	return reader.Buffered() >= frameHeaderSize+length
+}
+
+func parseFrameHeader(header []byte) (kind frameKind, length int) {
+	value := binary.BigEndian.Uint32(header)
+	return frameKind(value >> frameLengthBits), int(value & frameLengthMask)
+}
+
+func newOversizeError(length int) error {
+	return protocol.NewError(protocol.CodeInvalid, "message of %d bytes exceeds the limit of %d", length, protocol.MaxMessageSize)
+}
+
+func newUnexpectedFrameError(kind frameKind) error {
+	return protocol.NewError(protocol.CodeInvalid, "unexpected frame of kind %d", kind)
+}

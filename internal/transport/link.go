@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = time.Second
+	// simultaneousDialPeriod is the age up to which a connection may result from the two sides dialling at once.
+	simultaneousDialPeriod = 2 * time.Second
+)
+
+// link is the control path to one peer.
+type link struct {
+	current    *controlConnection // Carries new requests. Nil if there is no connection.
+	queue      sendQueue          // Envelopes that wait for a connection.
+	isDialling bool
+	failure    dialFailure
+}
+
+// dialFailure is the backoff state after a failed dial.
+type dialFailure struct {
+	cause   error
+	address string
+	delay   time.Duration
+	retryAt time.Time
+}
+
+func (l *link) isUnused(now time.Time) bool {
+	return l.current == nil && !l.isDialling && now.Sub(l.failure.retryAt) > maxRedialDelay
+}
+
+// Send queues an envelope for a peer, and dials if there is no connection. It never blocks.
+// The caller must call Flush afterwards. An envelope that meets a full queue is dropped.
+func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	l := e.getLinkLocked(peer)
+	if l.current != nil {
+		l.current.sendLocked(envelope)
+		return
+	}
+	e.enqueueLocked(&l.queue, envelope)
+	if !l.isDialling {
+		l.isDialling = true
+		failure := l.failure
+		e.startLocked(func() { e.connectLink(peer, l, failure) })
+	}
+}
+
+func (e *Endpoint) getLinkLocked(peer protocol.PeerID) *link {
+	l := e.links[peer]
+	if l == nil {
+		l = &link{}
+		e.links[peer] = l
+		e.scheduleSweepLocked()
+	}
+	return l
+}
+
+// connectLink dials the peer, or fails at once during the backoff after the previous failure.
+func (e *Endpoint) connectLink(peer protocol.PeerID, l *link, failure dialFailure) {
+	if address := e.config.ResolveAddress(peer); address != failure.address {
+		failure = dialFailure{address: address}
+	}
+	if time.Now().After(failure.retryAt) {
+		c, err := e.dialPeer(e.lifetime, peer, controlProtocol)
+		if err == nil {
+			e.finishDial(l, c)
+			return
+		}
+		failure.cause = err
+		failure.delay = min(max(2*failure.delay, minRedialDelay), maxRedialDelay)
+		failure.retryAt = time.Now().Add(failure.delay)
+	}
+	e.mutex.Lock()
+	// The peer may have connected in the meantime, and then has received the queue.
+	isDisconnected := l.current == nil
+	l.isDialling, l.failure, l.queue = false, failure, sendQueue{}
+	e.mutex.Unlock()
+	if isDisconnected {
+		e.config.ReportDisconnect(peer, failure.cause)
+	}
+}
+
+func (e *Endpoint) finishDial(l *link, c *connection) {
+	defer e.Flush()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	l.isDialling = false
+	control := startControlLocked(c)
+	if e.listener != nil {
+		control.sendSignalLocked(frameServing)
+	}
+	l.adoptLocked(control)
+}
+
+// adoptLocked makes c carry the link's requests, and retires the connection that is then redundant.
+func (l *link) adoptLocked(c *controlConnection) {
+	previous := l.current
+	if previous != nil && previous.isPreferredTo(c) {
+		c.retireLocked()
+		return
+	}
+	if previous != nil {
+		previous.retireLocked()
+	}
+	l.current, l.failure = c, dialFailure{}
+	c.queue.moveFrom(&l.queue)
+	c.scheduleFlushLocked()
+}
+
+// isPreferredTo makes both sides of a simultaneous dial keep the connection that the lower ID dialled.
+// In any other case the newer connection wins, because its dialler has lost the older one.
+func (c *controlConnection) isPreferredTo(newer *controlConnection) bool {
+	isSimultaneous := c.isOutbound() != newer.isOutbound() && time.Since(c.startedAt) < simultaneousDialPeriod
+	return isSimultaneous && c.isOutbound() == (c.endpoint.config.Identity.ID < c.remote.ID)
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// lingerTimeout bounds the wait for the remote side to read a refusal.
+const lingerTimeout = 2 * time.Second
+
+// socket is the layer between crypto/tls and TCP. crypto/tls reads and writes one
+// record at a time; socket turns many records into one system call.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn
+	traffic *trafficCounters
+	// stallTimeout bounds each wait for the network. Zero leaves the deadlines unchanged.
+	stallTimeout time.Duration
+
+	input  *buffer
+	unread []byte // The part of input that Read has not returned.
+
+	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
+	outputMutex sync.Mutex // crypto/tls also writes from its Read method.
+	output      *buffer
+}
+
+func newSocket(tcp *net.TCPConn, traffic *trafficCounters) *socket {
+	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
+	return &socket{Conn: tcp, raw: raw, traffic: traffic}
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if s.stallTimeout > 0 {
+			_ = s.SetReadDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the read fails too.
+		}
+		input, err := s.receiveBytes()
+		if err != nil {
+			return 0, err
+		}
+		s.traffic.receivedByteCount.Add(uint64(len(input.bytes)))
+		s.input, s.unread = input, input.bytes
+	}
+	count := copy(destination, s.unread)
+	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		s.input.release()
+		s.input, s.unread = nil, nil
+	}
+	return count, nil
+}
+
+// Write collects records for takeOutput. After the handshake it never blocks.
+func (s *socket) Write(records []byte) (int, error) {
+	if !s.isBuffered {
+		return len(records), s.writeAll(records)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		s.output = bulkBuffers.borrowBuffer()
+	}
+	s.output.bytes = append(s.output.bytes, records...)
+	return len(records), nil
+}
+
+// takeOutput returns the collected records, or nil if there are none.
+func (s *socket) takeOutput() *buffer {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	output := s.output
+	s.output = nil
+	return output
+}
+
+// writeAll blocks until the kernel has accepted all bytes, or none for stallTimeout.
+func (s *socket) writeAll(bytes []byte) error {
+	for len(bytes) > 0 {
+		if s.stallTimeout > 0 {
+			_ = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the write fails too.
+		}
+		count, err := s.Conn.Write(bytes)
+		s.traffic.sentByteCount.Add(uint64(count))
+		if err != nil && (count == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		bytes = bytes[count:]
+	}
+	return nil
+}
+
+// discardInput signals the end of output, and discards input until the remote side closes or lingerTimeout
+// passes. Closing a socket with unread input resets it, which can destroy the last bytes sent.
+func (s *socket) discardInput() {
+	if s.Conn.(*net.TCPConn).CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, s.Conn)
+	}
+}

@@ -1,0 +1,31 @@
+package transport
+
+import "sync/atomic"
+
+// Statistics describes an Endpoint. All counts but the first two are cumulative.
+type Statistics struct {
+	InboundCount      int    // Open accepted connections.
+	OutboundCount     int    // Open dialled connections.
+	DialCount         uint64 // Completed outbound handshakes.
+	FailedDialCount   uint64
+	AcceptedCount     uint64 // Completed inbound handshakes.
+	RefusedCount      uint64 // Inbound connections refused for a limit or a failed handshake.
+	DroppedCount      uint64 // Envelopes that exceeded the size limit or met a full queue.
+	SentByteCount     uint64 // TCP payload, including TLS overhead.
+	ReceivedByteCount uint64
+}
+
+type trafficCounters struct {
+	sentByteCount     atomic.Uint64
+	receivedByteCount atomic.Uint64
+}
+
+// GetStatistics returns the current counters.
+func (e *Endpoint) GetStatistics() Statistics {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	statistics := e.statistics
+	statistics.SentByteCount = e.traffic.sentByteCount.Load()
+	statistics.ReceivedByteCount = e.traffic.receivedByteCount.Load()
+	return statistics
+}

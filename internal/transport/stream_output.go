@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/protocol"
+)
+
+// maxRecordSize is the largest plaintext of one TLS record.
+const maxRecordSize = 16 << 10
+
+// WriteMessage buffers one message.
+func (s *Stream) WriteMessage(message protocol.Message) error {
+	if s.writeFailure != nil {
+		return s.writeFailure
+	}
+	output := s.getOutput()
+	var err error
+	if output.bytes, err = appendMessage(output.bytes, protocol.Payload{Message: message}); err != nil {
+		return err
+	}
+	return s.flushIfFull()
+}
+
+// Write buffers raw bytes.
+func (s *Stream) Write(source []byte) (written int, err error) {
+	for err = s.writeFailure; err == nil && written < len(source); err = s.flushIfFull() {
+		output := s.getOutput()
+		count := min(len(source)-written, bulkSize-len(output.bytes))
+		output.bytes = append(output.bytes, source[written:written+count]...)
+		written += count
+	}
+	return written, err
+}
+
+func (s *Stream) getOutput() *buffer {
+	if s.output == nil {
+		s.output = bulkBuffers.borrowBuffer()
+	}
+	return s.output
+}
+
+func (s *Stream) flushIfFull() error {
+	if len(s.output.bytes) < bulkSize {
+		return nil
+	}
+	return s.Flush()
+}
+
+// Flush sends the buffered output. It is unnecessary before a read or Release,
+// and on a reused connection its first call costs the dialler a round trip.
+func (s *Stream) Flush() error {
+	if s.writeFailure != nil || s.output == nil {
+		return s.writeFailure
+	}
+	var err error
+	if s.mayBeStale {
+		err = s.probeConnection()
+	}
+	if err == nil {
+		s.suspendRetransmissionTimeout()
+		err = s.sendOutput()
+	}
+	s.confirmConnection()
+	if err != nil {
+		s.writeFailure = s.describeError(err)
+	}
+	return s.writeFailure
+}
+
+// suspendRetransmissionTimeout lets an upload outlast a slow reader: Linux also applies that timeout to a closed window.
+func (s *Stream) suspendRetransmissionTimeout() {
+	if c := s.connection; c.isOutbound() && !s.isUploading && len(s.output.bytes) > maxRecordSize {
+		s.isUploading = true
+		c.socket.setRetransmissionTimeout(0)
+	}
+}
+
+// sendOutput sends the part of the output that is not yet sent, at the pace of the upload limiter.
+func (s *Stream) sendOutput() error {
+	limiter := s.endpoint.config.UploadLimiter
+	for s.output != nil && s.sentLength < len(s.output.bytes) {
+		chunk := s.output.bytes[s.sentLength:]
+		if limiter != nil && limiter.Limit() != rate.Inf {
+			chunk = chunk[:min(len(chunk), maxRecordSize, max(limiter.Burst(), 1))]
+			if err := limiter.WaitN(s.lifetime, len(chunk)); err != nil {
+				return err
+			}
+		}
+		if err := s.connection.transmit(chunk, maxRecordSize); err != nil {
+			return err
+		}
+		s.sentLength += len(chunk)
+	}
+	return nil
+}
+
+// probeConnection sends the output behind a frameProbe and waits for the echo.
+// It replaces a stale connection while the output can still be sent again.
+func (s *Stream) probeConnection() error {
+	_, err := s.connection.tls.Write(appendSignal(nil, frameProbe)) // It joins the system call of sendOutput.
+	if err == nil {
+		err = s.sendOutput()
+	}
+	if err == nil {
+		err = s.readExpectedFrame(frameProbe, &protocol.Payload{})
+	}
+	if s.isStale(err) {
+		return s.replaceConnection()
+	}
+	return err
+}
+
+// isStale reports whether err shows that the connection was lost, as opposed to a slow peer or an aborted exchange.
+func (s *Stream) isStale(err error) bool {
+	return protocol.GetCode(err) == protocol.CodeInternal && !errors.Is(err, os.ErrDeadlineExceeded) && s.lifetime.Err() == nil
+}
+
+// confirmConnection discards the output, which no longer has to be sent again.
+func (s *Stream) confirmConnection() {
+	s.output.release()
+	s.output, s.sentLength, s.mayBeStale = nil, 0, false
+}
+
+// replaceConnection continues the exchange on a new connection, from the start of the output.
+func (s *Stream) replaceConnection() error {
+	_ = s.connection.close(errClosed)
+	s.sentLength, s.mayBeStale = 0, false
+	c, err := s.endpoint.dialData(s.lifetime, s.remote.ID)
+	if err != nil {
+		s.writeFailure = streamError{err}
+		return s.writeFailure
+	}
+	c.socket.stallTimeout = s.stallTimeout
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connection = c
+	if s.lifetime.Err() != nil {
+		return c.close(errClosed)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// OpenStream starts an exchange with a peer, on an idle data connection or a new one. The first
+// write must be the request, by WriteMessage. The exchange is aborted when ctx ends.
+//
+// If an idle connection proves stale, the Stream repeats its bytes once on a new
+// connection, so a handler may see a request twice.
+func (e *Endpoint) OpenStream(ctx context.Context, peer protocol.PeerID) (*Stream, error) {
+	c := e.takeIdleConnection(peer, e.config.ResolveAddress(peer))
+	isReused := c != nil
+	if !isReused {
+		var err error
+		if c, err = e.dialData(ctx, peer); err != nil {
+			return nil, err
+		}
+	}
+	stream := newStream(ctx, c)
+	stream.mayBeStale = isReused
+	return stream, nil
+}
+
+func (e *Endpoint) dialData(ctx context.Context, peer protocol.PeerID) (*connection, error) {
+	c, err := e.dialPeer(ctx, peer, dataProtocol)
+	if err != nil {
+		return nil, wrapPeerError(peer, err)
+	}
+	c.socket.limitUnsentBytes()
+	return c, nil
+}
+
+// takeIdleConnection returns the most recently used idle connection to the peer's current address, or nil.
+func (e *Endpoint) takeIdleConnection(peer protocol.PeerID, address string) *connection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for pool := e.idlePools[peer]; len(pool) > 0; pool = e.idlePools[peer] {
+		c := pool[len(pool)-1]
+		if c.dialledAddress == address {
+			c.evict = nil
+			e.removeIdleLocked(c)
+			return c
+		}
+		c.closeLocked(errClosed)
+	}
+	return nil
+}
+
+func (e *Endpoint) addIdleConnection(c *connection) {
+	defer e.Flush()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if c.closeCause == nil {
+		c.lastUsed, c.evict = time.Now(), func() { c.closeLocked(errClosed) }
+		e.idlePools[c.remote.ID] = append(e.idlePools[c.remote.ID], c)
+		e.enforceOutboundLimitLocked()
+	}
+}
+
+func (e *Endpoint) removeIdleLocked(c *connection) {
+	pool := slices.DeleteFunc(e.idlePools[c.remote.ID], func(other *connection) bool { return other == c })
+	if len(pool) == 0 {
+		delete(e.idlePools, c.remote.ID)
+	} else {
+		e.idlePools[c.remote.ID] = pool
+	}
+}

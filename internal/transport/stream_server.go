@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"context"
+
+	"custody/internal/protocol"
+)
+
+// StreamHandler serves one exchange, on the goroutine of its connection. request is the first message,
+// and has passed protocol.Authorize. A handler that completes the exchange calls Stream.Release.
+// If it returns without that, its buffered output is sent and the connection is closed.
+type StreamHandler func(stream *Stream, request protocol.Message)
+
+// serveStreams serves the exchanges of an accepted data connection until it fails or expires.
+func serveStreams(c *connection, handler StreamHandler) {
+	for {
+		request, err := awaitRequest(c)
+		if err != nil {
+			_ = c.close(err)
+			return
+		}
+		stream := newStream(context.Background(), c)
+		if denial := protocol.Authorize(c.remote.Caller, request); denial != nil {
+			_ = stream.WriteMessage(denial) // The connection closes whatever the result.
+		} else {
+			handler(stream, request)
+		}
+		if !stream.isReleased {
+			if stream.Flush() == nil {
+				c.socket.discardInput()
+			}
+			stream.Close()
+			return
+		}
+	}
+}
+
+func awaitRequest(c *connection) (protocol.Message, error) {
+	c.socket.stallTimeout = c.endpoint.getInboundIdleTimeout()
+	for {
+		var payload protocol.Payload
+		kind, err := readFrame(c.tls, &payload)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == frameMessage:
+			return payload.Message, nil
+		case kind != frameProbe:
+			return nil, newUnexpectedFrameError(kind)
+		}
+		if err := c.transmit(appendSignal(nil, frameProbe), maxRecordSize); err != nil {
+			return nil, err
+		}
+	}
+}
