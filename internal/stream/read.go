@@ -1,9 +1,6 @@
 package stream
 
 import (
-	"cmp"
-	"context"
-	"fmt"
 	"io"
 
 	"custody/internal/protocol"
@@ -11,67 +8,54 @@ import (
 
 // RequestRead sends a read request and returns the reply, or the peer's Error.
 //
-// The body yields header.Length bytes, which is zero for a redirect, and is bound to ctx. Its error
-// matches ErrAborted if the holder stopped: with CodeSuperseded because the copy moved, or with
-// CodeMissing or CodeCorrupt. The caller must close the body before it consults IsReusable.
-func (c *Conn) RequestRead(ctx context.Context, request *protocol.ReadRequest) (*protocol.ReadHeader, io.ReadCloser, error) {
-	stopWatching := c.watchContext(ctx)
-	header, err := c.exchangeReadHeaders(request)
-	if err != nil {
-		stopWatching()
-		if ctx.Err() != nil {
-			err = fmt.Errorf("%w: %w", err, context.Cause(ctx))
-		}
+// The body yields header.Length bytes, which is zero for a redirect, and must be closed. Its error matches
+// ErrAborted if the holder stopped: with CodeSuperseded because the copy moved, or with CodeMissing or CodeCorrupt.
+func RequestRead(exchange Exchange, request *protocol.ReadRequest) (*protocol.ReadHeader, io.ReadCloser, error) {
+	if err := exchange.WriteMessage(request); err != nil {
+		exchange.Close()
 		return nil, nil, err
 	}
-	c.isBusy = true
-	return header, &readBody{bodyReader{conn: c, remaining: header.Length}, stopWatching}, nil
-}
-
-func (c *Conn) exchangeReadHeaders(request *protocol.ReadRequest) (*protocol.ReadHeader, error) {
-	if err := c.writeMessages(request); err != nil {
-		return nil, err
+	message, err := exchange.ReadMessage()
+	if refusal, isRefusal := message.(*protocol.Error); isRefusal && refusal.Code != protocol.CodeDenied {
+		exchange.Release()
+		return nil, nil, refusal
 	}
-	c.setReadTimeout(replyTimeoutFactor * c.stallTimeout)
-	header, err := protocol.CastReply[*protocol.ReadHeader](c.readMessage())
+	header, err := protocol.CastReply[*protocol.ReadHeader](message, err)
 	if err == nil && (header.Length < 0 || header.Length > header.Size || header.Size > protocol.MaxObjectSize) {
-		return nil, c.rejectInput("read header announces %d of %d bytes, expected a range within %d",
+		err = protocol.NewError(protocol.CodeInvalid, "read header announces %d of %d bytes, expected a range within %d",
 			header.Length, header.Size, protocol.MaxObjectSize)
 	}
-	return header, err
+	if err != nil {
+		exchange.Close()
+		return nil, nil, err
+	}
+	return header, &readBody{bodyReader{input: exchange, remaining: header.Length}, exchange}, nil
 }
 
 type readBody struct {
 	bodyReader
-	stopWatching func() // Nil once closed.
+	exchange Exchange
 }
 
 func (b *readBody) Close() error {
-	if b.stopWatching != nil {
-		b.stopWatching()
-		b.stopWatching = nil
-		b.conn.isBusy = b.remaining > 0
+	if b.remaining == 0 {
+		b.exchange.Release()
 	}
+	b.exchange.Close()
 	return nil
 }
 
-// Redirect answers a ReadRequest with the location of another holder.
-func (c *Conn) Redirect(location protocol.Location) error {
-	c.isBusy = false
-	return c.writeMessages(&protocol.ReadHeader{Location: location})
-}
-
-// ServeRead answers a ReadRequest with header and the header.Length bytes of source. pace may be nil.
+// ServeRead answers a ReadRequest with header and the header.Length bytes of source, and returns the source's error.
 //
 // If source fails before its first byte, nothing is sent, isAnswered is false, and the caller must answer again.
-// If it fails later, the reader learns the error's protocol.Code. In both cases err is the source's error.
-func (c *Conn) ServeRead(ctx context.Context, header *protocol.ReadHeader, source Source, pace Pacer) (isAnswered bool, err error) {
-	writer := c.newBodyWriter(ctx, header, pace)
-	defer writer.releaseBuffer()
-	sourceErr := writer.writeBody(header.Length, source)
-	if sourceErr != nil && writer.remaining == header.Length {
-		return false, sourceErr
+// If it fails later, the reader learns the error's protocol.Code.
+func ServeRead(exchange Exchange, header *protocol.ReadHeader, source Source) (isAnswered bool, err error) {
+	writer := bodyWriter{output: exchange, preamble: header}
+	if err = writer.writeBody(header.Length, source); err != nil && writer.preamble != nil {
+		return false, err
 	}
-	c.isBusy = false
-	return true, cmp.Or(sourceErr, writer.flush())
+	if writer.writePreamble() {
+		exchange.Release()
+	}
+	return true, err
 }

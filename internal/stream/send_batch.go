@@ -1,17 +1,10 @@
 package stream
 
 import (
-	"context"
-	"fmt"
 	"io"
-	"time"
 
 	"custody/internal/protocol"
 )
-
-// replyTimeoutFactor scales the stall timeout for a reply, for which socket
-// buffers must drain, and the answering peer must consult its disk and a witness group.
-const replyTimeoutFactor = 2
 
 // Batch is an outgoing transfer.
 type Batch struct {
@@ -19,8 +12,7 @@ type Batch struct {
 	// WriteObject writes the bytes of Header.Labels[index] to destination. It is called in index
 	// order. If it fails, even midway, the object is skipped and the batch continues.
 	WriteObject func(destination io.Writer, index int) error
-	Pace        Pacer               // Optional.
-	OnWrite     func(byteCount int) // Optional. Runs after each write to the socket.
+	OnWrite     func(byteCount int) // Optional. Runs whenever the connection has accepted object bytes.
 }
 
 // SkippedObject is an object of a Batch whose source failed.
@@ -36,70 +28,39 @@ type BatchResult struct {
 	Rejected []int // Indexes of the objects that were sent whole and failed the receiver's digest check.
 }
 
-type batchReply struct {
-	outcome  *protocol.Outcome
-	rejected []int
-	err      error
-	isFinal  bool // Whether the receiver's final message arrived.
-}
-
-// SendBatch streams a batch and waits for the receiver's reply. If the receiver
-// refuses, it stops sending at once and returns the receiver's Error.
-func (c *Conn) SendBatch(ctx context.Context, batch Batch) (BatchResult, error) {
-	defer c.watchContext(ctx)()
-	c.isBusy = true
-	c.setDeadline(c.socket.SetReadDeadline, time.Time{})
-	writeCtx, cancelWrites := context.WithCancel(ctx)
-	defer cancelWrites()
-	stopInterrupt := context.AfterFunc(writeCtx, c.interrupt)
-	replies := make(chan batchReply, 1)
-	go func() {
-		reply := c.readBatchReply(len(batch.Header.Labels))
-		replies <- reply
-		if reply.err != nil {
-			cancelWrites()
-		}
-	}()
-
-	skipped, writeErr := c.writeBatch(writeCtx, batch)
-	if !stopInterrupt() || writeErr != nil {
-		c.interrupt()
+// SendBatch streams a batch and waits for the receiver's reply.
+// If the receiver refuses, even before the batch is sent, the error is the receiver's.
+func SendBatch(exchange Exchange, batch Batch) (result BatchResult, err error) {
+	defer exchange.Close()
+	if err := exchange.WriteMessage(batch.Header); err != nil {
+		return result, err
 	}
-	c.setReadTimeout(replyTimeoutFactor * c.stallTimeout)
-	reply := <-replies
-	c.isBusy = false
-	result := BatchResult{Outcome: reply.outcome, Skipped: skipped, Rejected: reply.rejected}
-	if !reply.isFinal && ctx.Err() != nil {
-		return result, fmt.Errorf("%w: %w", reply.err, context.Cause(ctx))
-	}
-	return result, reply.err
-}
-
-func (c *Conn) writeBatch(ctx context.Context, batch Batch) (skipped []SkippedObject, err error) {
-	writer := c.newBodyWriter(ctx, batch.Header, batch.Pace)
-	writer.onWrite = batch.OnWrite
-	defer writer.releaseBuffer()
+	writer := bodyWriter{output: exchange, onWrite: batch.OnWrite}
 	for index := 0; index < len(batch.Header.Labels) && writer.err == nil; index++ {
 		source := func(destination io.Writer) error { return batch.WriteObject(destination, index) }
 		if err := writer.writeBody(batch.Header.Labels[index].Size, source); err != nil {
-			skipped = append(skipped, SkippedObject{Index: index, Err: err})
+			result.Skipped = append(result.Skipped, SkippedObject{Index: index, Err: err})
 		}
 	}
-	return skipped, writer.flush()
+	// A write fails when the receiver refuses and closes, so its reply is read even then.
+	result.Outcome, result.Rejected, err = readBatchReply(exchange, len(batch.Header.Labels))
+	if err == nil {
+		exchange.Release()
+	}
+	return result, err
 }
 
-func (c *Conn) readBatchReply(objectCount int) (reply batchReply) {
-	message, err := c.readMessage()
+func readBatchReply(exchange Exchange, objectCount int) (outcome *protocol.Outcome, rejected []int, err error) {
+	message, err := exchange.ReadMessage()
 	if rejection, isRejection := message.(*protocol.RejectedObjects); isRejection {
 		for _, index := range rejection.Indexes {
 			if index < 0 || index >= objectCount {
-				return batchReply{err: c.rejectInput("rejected index is %d, expected less than %d", index, objectCount)}
+				return nil, nil, protocol.NewError(protocol.CodeInvalid, "rejected index is %d, expected 0 to %d", index, objectCount-1)
 			}
 		}
-		reply.rejected = rejection.Indexes
-		message, err = c.readMessage()
+		rejected = rejection.Indexes
+		message, err = exchange.ReadMessage()
 	}
-	reply.isFinal = err == nil
-	reply.outcome, reply.err = protocol.CastReply[*protocol.Outcome](message, err)
-	return reply
+	outcome, err = protocol.CastReply[*protocol.Outcome](message, err)
+	return outcome, rejected, err
 }

@@ -3,259 +3,182 @@ package stream
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"io"
-	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"custody/internal/protocol"
 )
 
-const testTimeout = time.Minute
+var errDisconnected = protocol.NewError(protocol.CodeUnreachable, "disconnected")
 
-func connectPair(t *testing.T) (client, server *Conn) {
-	clientSocket, serverSocket := net.Pipe()
-	t.Cleanup(func() { clientSocket.Close(); serverSocket.Close() })
-	return NewConn(clientSocket, testTimeout), NewConn(serverSocket, testTimeout)
+// recording is the traffic of one direction.
+type recording struct {
+	messages []protocol.Message
+	data     bytes.Buffer
 }
 
-func generateBytes(size int) []byte {
-	data := make([]byte, size)
-	rand.Read(data)
-	return data
+// fakeExchange replays input and records output.
+type fakeExchange struct {
+	input, output        *recording
+	writeErr             error
+	isReleased, isClosed bool
 }
 
-func createBatch(objects ...[]byte) Batch {
-	header := &protocol.StreamHeader{Transfer: 7}
-	for _, object := range objects {
-		header.Labels = append(header.Labels, protocol.Label{Size: int64(len(object))})
+func createExchange(input ...protocol.Message) *fakeExchange {
+	return &fakeExchange{input: &recording{messages: input}, output: &recording{}}
+}
+
+// createRemoteSide returns an exchange that reads what e has written.
+func (e *fakeExchange) createRemoteSide() *fakeExchange {
+	return &fakeExchange{input: e.output, output: &recording{}}
+}
+
+func (e *fakeExchange) Read(buffer []byte) (int, error) {
+	if e.input.data.Len() == 0 {
+		return 0, errDisconnected
 	}
-	return Batch{Header: header, WriteObject: func(destination io.Writer, index int) error {
-		return createSource(objects[index], nil)(destination)
-	}}
+	return e.input.data.Read(buffer[:min(len(buffer), 3)])
 }
 
-// createSource returns a Source that writes data and then returns failure.
-func createSource(data []byte, failure error) Source {
+func (e *fakeExchange) Write(data []byte) (int, error) {
+	if e.writeErr != nil {
+		return 0, e.writeErr
+	}
+	return e.output.data.Write(data)
+}
+
+func (e *fakeExchange) ReadMessage() (message protocol.Message, err error) {
+	if len(e.input.messages) == 0 {
+		return nil, errDisconnected
+	}
+	message, e.input.messages = e.input.messages[0], e.input.messages[1:]
+	return message, nil
+}
+
+func (e *fakeExchange) WriteMessage(message protocol.Message) error {
+	e.output.messages = append(e.output.messages, message)
+	return nil
+}
+
+func (e *fakeExchange) Release() { e.isReleased = !e.isClosed }
+
+func (e *fakeExchange) Close() { e.isClosed = !e.isReleased }
+
+// createSource returns a Source that writes data in two chunks and then returns failure.
+func createSource(data string, failure error) Source {
 	return func(destination io.Writer) error {
-		_, err := destination.Write(data)
-		return cmp.Or(err, failure)
+		_, firstErr := io.WriteString(destination, data[:len(data)/2])
+		_, secondErr := io.WriteString(destination, data[len(data)/2:])
+		return cmp.Or(firstErr, secondErr, failure)
 	}
 }
 
-type receivedObject struct {
-	data []byte
-	err  error
-}
-
-// receiveBatch serves one transfer in the background and yields its objects after the reply.
-func receiveBatch(t *testing.T, server *Conn, rejected []int) <-chan []receivedObject {
-	result := make(chan []receivedObject, 1)
-	go func() {
-		defer close(result)
-		header, err := protocol.CastReply[*protocol.StreamHeader](server.ReceiveRequest(testTimeout))
-		if err != nil {
-			t.Errorf("ReceiveRequest: %v", err)
-			return
-		}
-		reader := server.ReceiveBatch(header)
-		objects := make([]receivedObject, len(header.Labels))
-		for index := range objects {
-			objects[index].data, objects[index].err = io.ReadAll(reader.NextObject())
-		}
-		if err := reader.Finish(&protocol.Outcome{Transfer: header.Transfer}, rejected); err != nil {
-			t.Errorf("Finish: %v", err)
-		}
-		result <- objects
-	}()
-	return result
-}
-
-func TestBatchesOfAllSizesShareOneConnection(t *testing.T) {
-	client, server := connectPair(t)
-	for _, sizes := range [][]int{{0}, {1, 0, 4096}, {bufferSize - 70, 1, bufferSize, bufferSize + 1}, {3 << 20, 5}} {
-		var objects [][]byte
-		for _, size := range sizes {
-			objects = append(objects, generateBytes(size))
-		}
-		received := receiveBatch(t, server, nil)
-		result, err := client.SendBatch(t.Context(), createBatch(objects...))
-		if err != nil || result.Outcome.Transfer != 7 {
-			t.Fatalf("sizes %v: result %+v, error %v", sizes, result, err)
-		}
-		for index, object := range <-received {
-			if object.err != nil || !bytes.Equal(object.data, objects[index]) {
-				t.Errorf("sizes %v: object %d has %d bytes and error %v", sizes, index, len(object.data), object.err)
-			}
-		}
-		if !client.IsReusable() || !server.IsReusable() {
-			t.Fatalf("sizes %v: reusable is %t for the client and %t for the server", sizes, client.IsReusable(), server.IsReusable())
-		}
-	}
+func createBatch(size int, sources ...Source) Batch {
+	header := &protocol.StreamHeader{Labels: slices.Repeat([]protocol.Label{{Size: int64(size)}}, len(sources))}
+	return Batch{Header: header, WriteObject: func(destination io.Writer, index int) error { return sources[index](destination) }}
 }
 
 func TestUnreadableObjectsDoNotStopTheBatch(t *testing.T) {
-	client, server := connectPair(t)
-	data := generateBytes(3 * bufferSize)
-	corrupt := protocol.NewError(protocol.CodeCorrupt, "authentication failed")
-	sources := []Source{
-		createSource(nil, protocol.NewError(protocol.CodeMissing, "absent")),
-		createSource(data[:2*bufferSize], corrupt),
-		createSource(slices.Concat(data, data), nil),
-		createSource(data[:10], nil),
+	data := rand.Text()
+	batch := createBatch(len(data),
+		createSource("", protocol.NewError(protocol.CodeMissing, "absent")),
+		createSource(data[:10], protocol.NewError(protocol.CodeCorrupt, "authentication failed")),
 		createSource(data, nil),
+		createSource(data+"excess", nil),
+		createSource(data[:10], nil),
+		createSource(data, nil))
+	expectedCodes := []protocol.Code{
+		protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeOK, protocol.CodeInternal, protocol.CodeInternal, protocol.CodeOK,
 	}
-	batch := createBatch(data, data, data, data, data)
-	batch.WriteObject = func(destination io.Writer, index int) error { return sources[index](destination) }
-	received := receiveBatch(t, server, []int{4})
-	result, err := client.SendBatch(t.Context(), batch)
-	if err != nil || len(result.Skipped) != 4 || !slices.Equal(result.Rejected, []int{4}) {
-		t.Fatalf("result %+v, error %v; expected 4 skipped objects and index 4 rejected", result, err)
+	sender := createExchange(&protocol.RejectedObjects{Indexes: []int{5}}, &protocol.Outcome{Transfer: 7})
+	result, err := SendBatch(sender, batch)
+	if err != nil || result.Outcome.Transfer != 7 || len(result.Skipped) != 4 || !slices.Equal(result.Rejected, []int{5}) {
+		t.Fatalf("result is %+v and error is %v, expected transfer 7 with 4 objects skipped and index 5 rejected", result, err)
 	}
-	objects := <-received
-	for index, expected := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInternal, protocol.CodeInternal} {
-		if err := objects[index].err; !errors.Is(err, ErrAborted) || protocol.GetCode(err) != expected {
-			t.Errorf("object %d has error %v, expected an abort with code %s", index, err, expected)
+	receiver := sender.createRemoteSide()
+	reader := ReceiveBatch(receiver, batch.Header)
+	for index, expected := range expectedCodes {
+		received, err := io.ReadAll(reader.NextObject())
+		if protocol.GetCode(err) != expected || errors.Is(err, ErrAborted) == (string(received) == data) || reader.EndObject() != nil {
+			t.Errorf("object %d has bytes %q and error %v, expected code %s", index, received, err, expected)
 		}
 	}
-	if !bytes.Equal(objects[4].data, data) {
-		t.Errorf("the last object differs; error %v", objects[4].err)
+	reader.Finish(&protocol.Outcome{}, nil)
+	if !sender.isReleased || !receiver.isReleased {
+		t.Errorf("released is %t for the sender and %t for the receiver, expected both", sender.isReleased, receiver.isReleased)
 	}
 }
 
-func TestEarlyRefusalStopsABlockedSender(t *testing.T) {
-	client, server := connectPair(t)
-	go func() {
-		header, _ := protocol.CastReply[*protocol.StreamHeader](server.ReceiveRequest(testTimeout))
-		_ = server.ReceiveBatch(header).Finish(protocol.NewError(protocol.CodeIneligible, "in danger"), nil)
-	}()
-	batch := createBatch(generateBytes(1 << 20))
-	isFirstWrite := true
-	batch.Pace = func(ctx context.Context, _ int) error {
-		if !isFirstWrite {
-			<-ctx.Done()
-		}
-		isFirstWrite = false
-		return ctx.Err()
+func TestEarlyRefusalKeepsItsCode(t *testing.T) {
+	batch := createBatch(4, createSource("data", nil), func(io.Writer) error { panic("read an object after the connection failed") })
+	receiver := createExchange()
+	ReceiveBatch(receiver, batch.Header).Finish(protocol.NewError(protocol.CodeIneligible, "in danger"), nil)
+	sender := receiver.createRemoteSide()
+	sender.writeErr = errDisconnected
+	result, err := SendBatch(sender, batch)
+	if protocol.GetCode(err) != protocol.CodeIneligible || len(result.Skipped) > 0 {
+		t.Errorf("result is %+v and error is %v, expected the refusal and no skipped object", result, err)
 	}
-	if _, err := client.SendBatch(t.Context(), batch); protocol.GetCode(err) != protocol.CodeIneligible {
-		t.Errorf("error is %v, expected the receiver's refusal", err)
-	}
-	if client.IsReusable() {
-		t.Error("the connection is reusable after a partial batch")
+	if receiver.isReleased || !sender.isClosed {
+		t.Error("a connection with unread objects was kept")
 	}
 }
 
-func TestSendBatchFailsOnStallAndCancellation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, _ := connectPair(t)
-		if _, err := client.SendBatch(t.Context(), createBatch([]byte("x"))); protocol.GetCode(err) != protocol.CodeUnreachable {
-			t.Errorf("error of a stalled stream is %v, expected code unreachable", err)
-		}
-		client, _ = connectPair(t)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if _, err := client.SendBatch(ctx, createBatch([]byte("x"))); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("error of a cancelled stream is %v, expected the context's", err)
-		}
-	})
+func TestRejectedIndexOutsideTheBatchIsInvalid(t *testing.T) {
+	sender := createExchange(&protocol.RejectedObjects{Indexes: []int{1}}, &protocol.Outcome{})
+	if _, err := SendBatch(sender, createBatch(1, createSource("x", nil))); protocol.GetCode(err) != protocol.CodeInvalid {
+		t.Errorf("error is %v, expected code invalid", err)
+	}
 }
 
-func TestSlowBatchOutlastsTheStallTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client, server := connectPair(t)
-		received := receiveBatch(t, server, nil)
-		batch := createBatch(generateBytes(20 * PacedWriteSize))
-		batch.Pace = func(context.Context, int) error { time.Sleep(testTimeout / 2); return nil }
-		if _, err := client.SendBatch(t.Context(), batch); err != nil {
-			t.Error(err)
-		}
-		<-received
-	})
-}
-
-func TestReadReportsBytesRefusalAndAbort(t *testing.T) {
-	client, server := connectPair(t)
-	data := generateBytes(2*bufferSize + 1)
-	header := &protocol.ReadHeader{Size: int64(len(data)), Length: int64(len(data))}
+func TestReadDeliversBytesOrTheHoldersReason(t *testing.T) {
 	moved := protocol.NewError(protocol.CodeSuperseded, "wiped")
-	cases := []struct {
-		source   Source
+	for name, testCase := range map[string]struct {
+		length   int64
+		data     string
+		failure  error
 		expected protocol.Code
 	}{
-		{createSource(nil, moved), protocol.CodeNotFound},
-		{createSource(data[:bufferSize], moved), protocol.CodeSuperseded},
-		{createSource(data, nil), protocol.CodeOK},
-	}
-	go func() {
-		for _, testCase := range cases {
-			if _, err := server.ReceiveRequest(testTimeout); err != nil {
-				return
-			}
-			if isAnswered, _ := server.ServeRead(t.Context(), header, testCase.source, nil); !isAnswered {
-				_ = server.Refuse(protocol.NewError(protocol.CodeNotFound, "absent"))
-			}
+		"whole":                       {8, "document", nil, protocol.CodeOK},
+		"empty range":                 {0, "", nil, protocol.CodeOK},
+		"wiped midway":                {8, "doc", moved, protocol.CodeSuperseded},
+		"wiped before the first byte": {8, "", moved, protocol.CodeNotFound},
+	} {
+		holder := createExchange()
+		header := &protocol.ReadHeader{Size: 8, Length: testCase.length}
+		if isAnswered, _ := ServeRead(holder, header, createSource(testCase.data, testCase.failure)); !isAnswered {
+			Reply(holder, protocol.NewError(protocol.CodeNotFound, "deleted"))
 		}
-	}()
-	for _, testCase := range cases {
+		client := holder.createRemoteSide()
 		var received []byte
-		_, body, err := client.RequestRead(t.Context(), &protocol.ReadRequest{Length: -1})
+		_, body, err := RequestRead(client, &protocol.ReadRequest{Length: -1})
 		if err == nil {
 			received, err = io.ReadAll(body)
 			body.Close()
 		}
-		if protocol.GetCode(err) != testCase.expected || !client.IsReusable() {
-			t.Fatalf("error is %v and reusable is %t, expected code %s and true", err, client.IsReusable(), testCase.expected)
+		if protocol.GetCode(err) != testCase.expected || string(received) != testCase.data {
+			t.Errorf("%s: received %q and error %v, expected %q and code %s", name, received, err, testCase.data, testCase.expected)
 		}
-		if !bytes.HasPrefix(data, received) || err == nil && len(received) != len(data) {
-			t.Errorf("the %d received bytes differ from the object", len(received))
+		if !client.isReleased || !holder.isReleased || client.input.data.Len() > 0 {
+			t.Errorf("%s: the connection is not reusable", name)
 		}
 	}
 }
 
-// scriptedSocket yields fixed input and discards output.
-type scriptedSocket struct {
-	net.Conn
-	input io.Reader
-}
-
-func (s scriptedSocket) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
-func (scriptedSocket) Write(data []byte) (int, error)    { return len(data), nil }
-func (scriptedSocket) RemoteAddr() net.Addr              { return &net.TCPAddr{} }
-func (scriptedSocket) SetDeadline(time.Time) error       { return nil }
-func (scriptedSocket) SetReadDeadline(time.Time) error   { return nil }
-func (scriptedSocket) SetWriteDeadline(time.Time) error  { return nil }
-
-func FuzzConnInput(f *testing.F) {
-	f.Add(append(appendMessage(nil, createBatch([]byte("ab"), []byte("c")).Header), 0, 0, 0, 2, 'a', 'b', 0x80, 0, 0, 16))
-	f.Add(append(appendMessage(nil, &protocol.ReadHeader{Size: 2, Length: 1}), 0, 0, 0, 1, 'a'))
-	f.Add(appendMessage(appendMessage(nil, &protocol.RejectedObjects{Indexes: []int{0}}), &protocol.Outcome{}))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		connect := func() *Conn { return NewConn(scriptedSocket{input: bytes.NewReader(input)}, testTimeout) }
-		checkBody := func(body io.Reader, size int64) {
-			if count, err := io.Copy(io.Discard, body); count > max(size, 0) || err == nil && count < size {
+func FuzzBodies(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 2, 'a', 'b', 0x80, 0, 0, 16}, int64(2))
+	f.Add([]byte{0, 0, 0, 9, 'a'}, int64(-1))
+	f.Fuzz(func(t *testing.T, input []byte, size int64) {
+		receiver := createExchange()
+		receiver.input.data.Write(input)
+		reader := ReceiveBatch(receiver, &protocol.StreamHeader{Labels: []protocol.Label{{Size: size}, {Size: size}}})
+		for range 2 {
+			if count, err := io.Copy(io.Discard, reader.NextObject()); count > max(size, 0) || err == nil && count < size {
 				t.Errorf("body has %d bytes and error %v, expected %d bytes", count, err, size)
 			}
-		}
-		server := connect()
-		if header, err := protocol.CastReply[*protocol.StreamHeader](server.ReceiveRequest(testTimeout)); err == nil {
-			reader := server.ReceiveBatch(header)
-			for _, label := range header.Labels {
-				checkBody(reader.NextObject(), label.Size)
-			}
-		}
-		if header, body, err := connect().RequestRead(t.Context(), &protocol.ReadRequest{}); err == nil {
-			checkBody(body, header.Length)
-			body.Close()
-		}
-		result, _ := connect().SendBatch(t.Context(), createBatch([]byte("x")))
-		if slices.ContainsFunc(result.Rejected, func(index int) bool { return index != 0 }) {
-			t.Errorf("rejected indexes are %v for a batch of one object", result.Rejected)
 		}
 	})
 }
