@@ -1,0 +1,52 @@
+// Package control is the local channel between a running peer and the volunteer's commands.
+//
+// It is a Unix domain socket in the data directory, which Windows 10 also supports. Access to
+// the directory is the only authorization. A connection carries one JSON request and one JSON response.
+package control
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const formatVersion = 1
+
+// Request asks for a Report. The peer first applies the state that is recorded in its data directory.
+type Request struct {
+	// CheckReachability makes the peer ask others to connect to it.
+	CheckReachability bool
+}
+
+// Report describes a running peer.
+type Report struct {
+	Status         protocol.PeerStatus
+	IsAlerted      bool // The administrator has put the peer in danger.
+	IsRevoked      bool
+	OtherPeerCount int // Eligible peers other than this one.
+	Damaged        []DamagedCopy
+	Observations   []Observation // Only with CheckReachability.
+}
+
+// DamagedCopy is a copy that cannot be handed off.
+type DamagedCopy struct {
+	Copy   protocol.CopyRef
+	Damage protocol.Code // CodeMissing or CodeCorrupt.
+}
+
+// Observation is what one other peer reports about this one.
+type Observation struct {
+	Host        string        // This peer's IP address as the other sees it.
+	DialError   string        // Empty if the other could connect to this peer.
+	ClockOffset time.Duration // This peer's clock minus the other's.
+}
+
+type requestFrame struct {
+	Version int
+	Request Request
+}
+
+type responseFrame struct {
+	Error  string
+	Report Report
+}

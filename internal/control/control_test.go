@@ -1,0 +1,37 @@
+package control
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestReportCrossesASocketPathOfAnyLength(t *testing.T) {
+	for _, name := range []string{"short", strings.Repeat("long", 50)} {
+		directory := filepath.Join(t.TempDir(), name)
+		if err := os.Mkdir(directory, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		server, err := Listen(directory, func(request Request) (Report, error) {
+			if request.CheckReachability {
+				return Report{}, errors.New("no other peer")
+			}
+			return Report{OtherPeerCount: 7}, nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if report, err := GetReport(t.Context(), directory, Request{}); err != nil || report.OtherPeerCount != 7 {
+			t.Errorf("report is %+v and error is %v, expected 7 other peers", report, err)
+		}
+		if _, err := GetReport(t.Context(), directory, Request{CheckReachability: true}); err == nil || err.Error() != "no other peer" {
+			t.Errorf("error is %v, expected that of the handler", err)
+		}
+		server.Close()
+		if _, err := GetReport(t.Context(), directory, Request{}); !errors.Is(err, ErrNotRunning) {
+			t.Errorf("error after Close is %v, expected ErrNotRunning", err)
+		}
+	}
+}
