@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"custody/internal/protocol"
@@ -48,7 +49,7 @@ func (e *Endpoint) connectSecurely(ctx context.Context, peer protocol.PeerID, pr
 	if err := e.checkRevocation(peer); err != nil {
 		return nil, err
 	}
-	result := connectInParallel(ctx, resolve)
+	result := e.connectInParallel(ctx, resolve)
 	if result.err != nil {
 		return nil, result.err
 	}
@@ -76,7 +77,7 @@ type connectResult struct {
 }
 
 // connectInParallel returns the first result of its attempts. Each attempt resolves the address again.
-func connectInParallel(ctx context.Context, resolve func() string) connectResult {
+func (e *Endpoint) connectInParallel(ctx context.Context, resolve func() string) connectResult {
 	results, finished := make(chan connectResult), make(chan struct{})
 	defer close(finished)
 	for {
@@ -85,8 +86,7 @@ func connectInParallel(ctx context.Context, resolve func() string) connectResult
 			return connectResult{err: protocol.NewError(protocol.CodeUnreachable, "the directory has no address for the peer")}
 		}
 		go func() {
-			dialer := net.Dialer{KeepAlive: -1}
-			generic, err := dialer.DialContext(ctx, "tcp", address)
+			generic, err := e.newDialer(address).DialContext(ctx, "tcp", address)
 			tcp, _ := generic.(*net.TCPConn)
 			select {
 			case results <- connectResult{tcp: tcp, address: address, err: err}:
@@ -102,4 +102,21 @@ func connectInParallel(ctx context.Context, resolve func() string) connectResult
 		case <-time.After(parallelDialInterval):
 		}
 	}
+}
+
+// newDialer dials from the IP address that the endpoint listens on, if it is a specific one of the
+// destination's kind, so that the source address that others see is one that accepts connections.
+func (e *Endpoint) newDialer(address string) *net.Dialer {
+	dialer := &net.Dialer{KeepAlive: -1}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	destination, err := netip.ParseAddrPort(address)
+	if err != nil || e.listener == nil {
+		return dialer
+	}
+	source, target := e.listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), destination.Addr()
+	if !source.IsUnspecified() && source.Is4() == target.Is4() && source.IsLoopback() == target.IsLoopback() {
+		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), deferPortSelection
+	}
+	return dialer
 }

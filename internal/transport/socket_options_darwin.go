@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,3 +12,6 @@ import (
 func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
 	s.setOption(unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
 }
+
+// deferPortSelection does nothing, because only Linux has such an option.
+func deferPortSelection(string, string, syscall.RawConn) error { return nil }

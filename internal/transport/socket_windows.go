@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/windows"
@@ -38,3 +39,6 @@ func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
 
 // limitUnsentBytes does nothing, because Windows has no such option.
 func (s *socket) limitUnsentBytes() {}
+
+// deferPortSelection does nothing, because only Linux has such an option.
+func deferPortSelection(string, string, syscall.RawConn) error { return nil }

@@ -1,0 +1,123 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/eventloop"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+const (
+	// refreshInterval is below the idle timeout, so that a periodic refresh needs no handshake.
+	refreshInterval = 30 * time.Second
+	// minRefreshInterval limits the rate of the refreshes that failures cause.
+	minRefreshInterval = time.Second
+)
+
+// refresher decides when the directory is pulled. Its methods run inside the event loop.
+type refresher struct {
+	host      *eventloop.Host
+	table     *directory.Table
+	contacts  []profile.Contact
+	onSuccess func()
+
+	timer      *reactor.Timer
+	isPulling  bool
+	isDue      bool          // Another pull is requested while one is running.
+	waiters    []func(error) // They wait for a pull that has not started.
+	finishedAt reactor.Instant
+	source     protocol.PeerID // The peer that a periodic pull asks first, or zero.
+}
+
+func newRefresher(host *eventloop.Host, table *directory.Table, contacts []profile.Contact, onSuccess func()) *refresher {
+	r := &refresher{host: host, table: table, contacts: contacts, onSuccess: onSuccess}
+	r.timer = host.Reactor.NewTimer(r.startPull)
+	return r
+}
+
+// refreshNow runs done after a pull that starts now, or right after the running one.
+func (r *refresher) refreshNow(done func(error)) {
+	r.waiters = append(r.waiters, done)
+	if !r.isPulling {
+		r.startPull()
+	}
+}
+
+// refreshSoon requests a pull within the rate limit. It asks a random peer, because the last source may be stale.
+func (r *refresher) refreshSoon() {
+	r.source, r.isDue = 0, true
+	if !r.isPulling {
+		r.timer.RunWithin(r.finishedAt + minRefreshInterval - r.host.Reactor.GetNow())
+	}
+}
+
+// ensurePeerIsKnown runs done at once if the table has the peer, and otherwise after a pull, whatever its result.
+func (r *refresher) ensurePeerIsKnown(peer protocol.PeerID, done func()) {
+	if _, isKnown := r.table.GetPeer(peer); isKnown {
+		done()
+		return
+	}
+	r.waiters = append(r.waiters, func(error) { done() })
+	r.refreshSoon()
+}
+
+func (r *refresher) startPull() {
+	waiters := r.waiters
+	r.timer.Stop()
+	r.isPulling, r.isDue, r.waiters = true, false, nil
+	pullDirectory(r.host, r.table, r.listCandidates(), func(source protocol.PeerID, err error) {
+		r.isPulling, r.source, r.finishedAt = false, source, r.host.Reactor.GetNow()
+		r.timer.Reset(r.host.Reactor.AddJitter(refreshInterval))
+		if err == nil {
+			r.onSuccess()
+		}
+		if r.isDue {
+			r.refreshSoon()
+		} else if len(r.waiters) > 0 {
+			r.timer.Reset(0)
+		}
+		for _, done := range waiters {
+			done(err)
+		}
+	})
+}
+
+// listCandidates alternates between random peers of the table and random contacts, with suspect peers last.
+func (r *refresher) listCandidates() []profile.Contact {
+	random := r.host.Reactor.Random
+	var preferred, suspect []profile.Contact
+	isListed := map[profile.Contact]bool{}
+	add := func(candidate profile.Contact) {
+		switch {
+		case isListed[candidate] || r.table.IsRevoked(candidate.ID):
+		case r.host.Reactor.IsSuspect(candidate.ID):
+			suspect = append(suspect, candidate)
+		default:
+			preferred = append(preferred, candidate)
+		}
+		isListed[candidate] = true
+	}
+	addRecord := func(record protocol.PeerRecord) {
+		if record.State != protocol.PeerLeft {
+			add(profile.Contact{ID: record.ID, Address: record.Address})
+		}
+	}
+	if record, isKnown := r.table.GetPeer(r.source); isKnown {
+		addRecord(record)
+	}
+	peerOrder, contactOrder := random.Perm(r.table.GetPeerCount()), random.Perm(len(r.contacts))
+	for index := 0; index < max(len(peerOrder), len(contactOrder)) && len(preferred) < maxCandidateCount; index++ {
+		if index < len(peerOrder) {
+			addRecord(r.table.GetPeerAt(peerOrder[index]))
+		}
+		if index < len(contactOrder) {
+			add(r.contacts[contactOrder[index]])
+		}
+	}
+	candidates := slices.Concat(preferred, suspect)
+	return candidates[:min(len(candidates), maxCandidateCount)]
+}
