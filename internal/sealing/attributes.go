@@ -1,0 +1,163 @@
+package sealing
+
+import (
+	"crypto/md5"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Fingerprint is a truncated keyed hash of a document's contents. Unlike MD5 it has no public collisions.
+type Fingerprint [8]byte
+
+// Attributes describes one version of a document.
+type Attributes struct {
+	Size        int64 // Length of the plaintext in bytes.
+	MD5         [md5.Size]byte
+	Fingerprint Fingerprint
+	ModifiedAt  time.Time // Stored with a precision of 1 ms.
+	// CustomETag replaces the MD5 as the entity tag, as for a multipart upload. It has no quotes.
+	CustomETag  string
+	ContentType string
+	Metadata    map[string]string // Defined by the user.
+	Checksums   map[string]string // Value by algorithm name. The values are stored, not verified.
+}
+
+// GetETag returns the entity tag without quotes: CustomETag if it is set, and otherwise the hexadecimal MD5.
+func (a *Attributes) GetETag() string {
+	if a.CustomETag != "" {
+		return a.CustomETag
+	}
+	return hex.EncodeToString(a.MD5[:])
+}
+
+// SealAttributes encrypts attributes and binds them to an object. It refuses a result above MaxAttributesSize.
+func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]byte, error) {
+	ciphertext := mustSucceed(k.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
+	if size := 1 + len(ciphertext); size > protocol.MaxAttributesSize {
+		return nil, protocol.NewError(protocol.CodeInvalid,
+			"the attributes need %d bytes, expected at most %d: shorten the metadata", size, protocol.MaxAttributesSize)
+	}
+	return slices.Concat([]byte{formatVersion}, ciphertext), nil
+}
+
+// OpenAttributes reverses SealAttributes. Its errors have CodeCorrupt.
+func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, error) {
+	if len(sealed) == 0 || sealed[0] != formatVersion {
+		return Attributes{}, newCorruptError("the attributes of object %s do not have format version %d", id, formatVersion)
+	}
+	encoded, err := k.attributesCipher.DecryptDeterministically(sealed[1:], id[:])
+	if err != nil {
+		return Attributes{}, newCorruptError("the attributes of object %s are damaged, or the profile has another sealing key", id)
+	}
+	attributes, err := decodeAttributes(encoded)
+	if err != nil {
+		return Attributes{}, newCorruptError("the attributes of object %s: %v", id, err)
+	}
+	return attributes, nil
+}
+
+// fieldTag starts an optional field, which is followed by a key and a value. An absent field takes no space.
+type fieldTag byte
+
+const (
+	tagCustomETag fieldTag = iota + 1
+	tagContentType
+	tagMetadata
+	tagChecksum
+)
+
+func encodeAttributes(a *Attributes) []byte {
+	encoded := append(append(make([]byte, 0, 128), a.MD5[:]...), a.Fingerprint[:]...)
+	encoded = binary.AppendUvarint(encoded, uint64(a.Size))
+	encoded = binary.AppendUvarint(encoded, uint64(a.ModifiedAt.UnixMilli()))
+	if a.CustomETag != "" {
+		encoded = appendField(encoded, tagCustomETag, "", a.CustomETag)
+	}
+	if a.ContentType != "" {
+		encoded = appendField(encoded, tagContentType, "", a.ContentType)
+	}
+	return appendMap(appendMap(encoded, tagMetadata, a.Metadata), tagChecksum, a.Checksums)
+}
+
+func appendMap(encoded []byte, tag fieldTag, entries map[string]string) []byte {
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		encoded = appendField(encoded, tag, key, entries[key])
+	}
+	return encoded
+}
+
+func appendField(encoded []byte, tag fieldTag, key, value string) []byte {
+	encoded = append(encoded, byte(tag))
+	encoded = append(binary.AppendUvarint(encoded, uint64(len(key))), key...)
+	return append(binary.AppendUvarint(encoded, uint64(len(value))), value...)
+}
+
+// decodeAttributes ignores fields with an unknown tag, so that a later release can add some.
+func decodeAttributes(encoded []byte) (Attributes, error) {
+	var a Attributes
+	decoder := fieldDecoder{rest: encoded}
+	copy(a.MD5[:], decoder.readBytes(md5.Size))
+	copy(a.Fingerprint[:], decoder.readBytes(uint64(len(a.Fingerprint))))
+	size := decoder.readNumber()
+	a.Size, a.ModifiedAt = int64(size), time.UnixMilli(int64(decoder.readNumber())).UTC()
+	for len(decoder.rest) > 0 {
+		tag, key, value := fieldTag(decoder.readBytes(1)[0]), decoder.readString(), decoder.readString()
+		switch tag {
+		case tagCustomETag:
+			a.CustomETag = value
+		case tagContentType:
+			a.ContentType = value
+		case tagMetadata:
+			a.Metadata = addEntry(a.Metadata, key, value)
+		case tagChecksum:
+			a.Checksums = addEntry(a.Checksums, key, value)
+		}
+	}
+	if decoder.isTruncated || size > math.MaxInt32 {
+		return Attributes{}, errors.New("a field is truncated or out of range")
+	}
+	return a, nil
+}
+
+func addEntry(entries map[string]string, key, value string) map[string]string {
+	if entries == nil {
+		entries = map[string]string{}
+	}
+	entries[key] = value
+	return entries
+}
+
+// fieldDecoder consumes a buffer. After a read past the end, every read returns a zero value.
+type fieldDecoder struct {
+	rest        []byte
+	isTruncated bool
+}
+
+func (d *fieldDecoder) readBytes(count uint64) []byte {
+	if count > uint64(len(d.rest)) {
+		d.rest, d.isTruncated = nil, true
+		return nil
+	}
+	field := d.rest[:count]
+	d.rest = d.rest[count:]
+	return field
+}
+
+func (d *fieldDecoder) readNumber() uint64 {
+	value, size := binary.Uvarint(d.rest)
+	if size <= 0 {
+		d.rest, d.isTruncated = nil, true
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return value
+}
+
+func (d *fieldDecoder) readString() string { return string(d.readBytes(d.readNumber())) }

@@ -1,0 +1,85 @@
+package sealing
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+const (
+	preambleSize   = 5 // The format version and the two lengths.
+	contentKeySize = 32
+	wrappedKeySize = tagSize + contentKeySize
+	// MaxHeaderSize is the largest header of a sealed object, in bytes.
+	MaxHeaderSize = preambleSize + protocol.MaxSealedNameSize + protocol.MaxAttributesSize + wrappedKeySize
+)
+
+// Header is the authenticated start of a sealed object.
+type Header struct {
+	Name             protocol.SealedName
+	SealedAttributes []byte
+	Attributes       Attributes
+
+	encoded    []byte
+	contentKey []byte
+}
+
+// GetBytes returns the encoded header, which precedes the body. The caller must not modify it.
+func (h *Header) GetBytes() []byte { return h.encoded }
+
+func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attributes *Attributes, contentKey []byte) (*Header, error) {
+	sealedAttributes, err := k.SealAttributes(id, attributes)
+	if err != nil {
+		return nil, err
+	}
+	encoded := append(make([]byte, 0, preambleSize+len(name)+len(sealedAttributes)+wrappedKeySize), formatVersion)
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(name)))
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(sealedAttributes)))
+	encoded = append(append(encoded, name...), sealedAttributes...)
+	wrappedKey := mustSucceed(k.wrappingCipher.EncryptDeterministically(contentKey, slices.Concat(id[:], encoded)))
+	return &Header{
+		Name: name, SealedAttributes: sealedAttributes, Attributes: *attributes,
+		encoded: append(encoded, wrappedKey...), contentKey: contentKey,
+	}, nil
+}
+
+// ReadHeader consumes exactly the header of a sealed object, and verifies that it belongs to id.
+// Errors of source are returned unchanged; a truncated or damaged header has CodeCorrupt.
+func (k *Keys) ReadHeader(id protocol.ObjectID, source io.Reader) (*Header, error) {
+	preamble := make([]byte, preambleSize)
+	if _, err := io.ReadFull(source, preamble); err != nil {
+		return nil, classifyReadError(err)
+	}
+	if preamble[0] != formatVersion {
+		return nil, newCorruptError("object %s has format version %d, expected %d", id, preamble[0], formatVersion)
+	}
+	nameEnd := preambleSize + int(binary.BigEndian.Uint16(preamble[1:]))
+	attributesEnd := nameEnd + int(binary.BigEndian.Uint16(preamble[3:]))
+	encoded := make([]byte, attributesEnd+wrappedKeySize)
+	if _, err := io.ReadFull(source, encoded[copy(encoded, preamble):]); err != nil {
+		return nil, classifyReadError(err)
+	}
+	contentKey, err := k.wrappingCipher.DecryptDeterministically(encoded[attributesEnd:], slices.Concat(id[:], encoded[:attributesEnd]))
+	if err != nil {
+		return nil, newCorruptError("the header of object %s is damaged, or belongs to another object or sealing key", id)
+	}
+	header := &Header{
+		Name: encoded[preambleSize:nameEnd:nameEnd], SealedAttributes: encoded[nameEnd:attributesEnd:attributesEnd],
+		encoded: encoded, contentKey: contentKey,
+	}
+	if header.Attributes, err = k.OpenAttributes(id, header.SealedAttributes); err != nil {
+		return nil, err
+	}
+	return header, nil
+}
+
+// classifyReadError reports the early end of a sealed object as corruption.
+func classifyReadError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return newCorruptError("the sealed object is truncated")
+	}
+	return err
+}

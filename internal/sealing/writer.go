@@ -1,0 +1,78 @@
+package sealing
+
+import (
+	"crypto/md5"
+	"crypto/rand"
+	"errors"
+	"hash"
+	"io"
+
+	"github.com/minio/sio"
+
+	"custody/internal/protocol"
+)
+
+// Writer encrypts the body of one document. The header depends on the whole
+// plaintext, so it is produced last, and the caller places it before the body.
+type Writer struct {
+	keys        *Keys
+	contentKey  []byte
+	encrypter   io.WriteCloser
+	md5         hash.Hash
+	fingerprint hash.Hash
+	size        int64
+}
+
+// NewWriter returns a Writer that writes the encrypted body to destination. The caller must call Finish.
+func (k *Keys) NewWriter(destination io.Writer) *Writer {
+	contentKey := make([]byte, contentKeySize)
+	rand.Read(contentKey)
+	// The wrapper hides any Close method of destination, which sio would call.
+	encrypter := mustSucceed(sio.EncryptWriter(struct{ io.Writer }{destination}, newBodyConfig(contentKey, 0)))
+	return &Writer{keys: k, contentKey: contentKey, encrypter: encrypter, md5: md5.New(), fingerprint: k.contentHashes.acquireHash()}
+}
+
+// Write implements io.Writer. It fails with ErrTooLarge once the plaintext exceeds MaxDocumentSize.
+func (w *Writer) Write(plaintext []byte) (int, error) {
+	if w.size += int64(len(plaintext)); w.size > protocol.MaxDocumentSize {
+		return 0, ErrTooLarge
+	}
+	w.md5.Write(plaintext)
+	w.fingerprint.Write(plaintext)
+	return w.encrypter.Write(plaintext)
+}
+
+// ErrTooLarge is returned by Writer.Write.
+var ErrTooLarge = errors.New("the document exceeds the size limit")
+
+// Finish ends the body, and sets the Size, MD5 and Fingerprint of attributes.
+func (w *Writer) Finish(attributes *Attributes) error {
+	attributes.Size = w.size
+	w.md5.Sum(attributes.MD5[:0])
+	attributes.Fingerprint = Fingerprint(w.fingerprint.Sum(nil))
+	w.keys.contentHashes.releaseHash(w.fingerprint)
+	return w.encrypter.Close()
+}
+
+// SealHeader returns the header for the finished body.
+func (w *Writer) SealHeader(id protocol.ObjectID, name string, attributes *Attributes) (*Header, error) {
+	return w.keys.sealHeader(id, w.keys.SealName(name), attributes, w.contentKey)
+}
+
+// ComputeFingerprint returns the Fingerprint that a Writer would compute for the contents of source.
+func (k *Keys) ComputeFingerprint(source io.Reader, buffer []byte) (Fingerprint, error) {
+	mac := k.contentHashes.acquireHash()
+	defer k.contentHashes.releaseHash(mac)
+	// The wrapper hides any WriteTo method of source, which would allocate its own buffer.
+	_, err := io.CopyBuffer(mac, struct{ io.Reader }{source}, buffer)
+	return Fingerprint(mac.Sum(nil)), err
+}
+
+var bodyCipherSuites = []byte{sio.AES_GCM}
+
+func newBodyConfig(contentKey []byte, firstChunk int64) sio.Config {
+	return sio.Config{
+		MinVersion: sio.Version20, MaxVersion: sio.Version20, CipherSuites: bodyCipherSuites,
+		Key: contentKey, SequenceNumber: uint32(firstChunk),
+	}
+}
