@@ -1,0 +1,82 @@
+package datadir
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"custody/internal/fsutil"
+	"custody/internal/identity"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+)
+
+// Invitation is what the administrator issues to a peer. It is secret. The peer keeps it as identity.toml,
+// and turns to its contacts whenever its own copy of the directory is lost.
+type Invitation struct {
+	// Domain is the failure domain. If it is empty, the peer's host serves as one.
+	Domain string `toml:"domain"`
+	profile.Membership
+}
+
+type invitationFile struct {
+	Version int `toml:"version"`
+	Invitation
+}
+
+// WriteInvitation durably writes an invitation file with mode 0600.
+func WriteInvitation(path string, invitation Invitation) error {
+	return writeTOML(path, "The identity of one peer. Keep it secret, and use it on one machine only.",
+		invitationFile{formatVersion, invitation})
+}
+
+// ReadInvitation reads and validates an invitation file.
+func ReadInvitation(path string) (Invitation, *identity.Identity, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Invitation{}, nil, err
+	}
+	invitation, subject, err := parseInvitation(text)
+	if err != nil {
+		return Invitation{}, nil, fmt.Errorf("%s is not a valid file of 'custody invite --role peer': %w", path, err)
+	}
+	return invitation, subject, nil
+}
+
+func parseInvitation(text []byte) (Invitation, *identity.Identity, error) {
+	var file invitationFile
+	if err := profile.DecodeTOML(text, formatVersion, &file); err != nil {
+		return Invitation{}, nil, err
+	}
+	subject, err := file.LoadIdentity()
+	if err == nil && subject.Role != protocol.RolePeer {
+		err = fmt.Errorf("the credentials have role %s, expected peer", subject.Role)
+	}
+	return file.Invitation, subject, err
+}
+
+// RenewCertificate verifies a PEM certificate, makes it durable, and then presents it on new connections.
+// Calls must not overlap.
+func (l *Locked) RenewCertificate(certificate string) error {
+	if err := l.Identity.CheckRenewal(certificate); err != nil {
+		return err
+	}
+	if err := l.CheckPresent(); err != nil {
+		return err
+	}
+	renewed := l.Invitation
+	renewed.Credentials.Certificate = certificate
+	if err := WriteInvitation(l.getFilePath(identityFileName), renewed); err != nil {
+		return err
+	}
+	return l.Identity.ReplaceCertificate(certificate)
+}
+
+func writeTOML(path, comment string, document any) error {
+	text, err := toml.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFile(path, append([]byte("# "+comment+"\n\n"), text...), fileMode)
+}
