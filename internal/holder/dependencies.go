@@ -1,6 +1,10 @@
 package holder
 
-import "custody/internal/protocol"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
 
 // The interfaces in this file are the holder's only access to disks and data
 // connections. No method may block. Each callback runs exactly once, as its own
@@ -38,9 +42,11 @@ type OutgoingStream struct {
 
 // SendResult reports how a stream ended. It says nothing about custody.
 type SendResult struct {
-	Err     error
-	Missing []protocol.CopyRef // Sources whose bytes are absent from the disk.
-	Corrupt []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
+	Err error
+	// ReplyDelay is the time from the last byte sent until the receiver's reply.
+	ReplyDelay time.Duration
+	Missing    []protocol.CopyRef // Sources whose bytes are absent from the disk.
+	Corrupt    []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
 }
 
 // SendHandle controls a running Send.

@@ -6908,8 +6908,8 @@ func (z *RejectedObjects) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Remind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
@@ -6919,6 +6919,7 @@ func (z *Remind) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsOverdue)
 	return
 }
 
@@ -6964,6 +6965,14 @@ func (z *Remind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6982,6 +6991,7 @@ func (z *Remind) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -7280,12 +7290,11 @@ func (z *ReplicaState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendBool(o, z.IsDeleted)
 	o = msgp.AppendBool(o, z.IsRetired)
 	o = msgp.AppendBytes(o, z.Snapshot)
 	o = msgp.AppendUint64(o, z.SnapshotTerm)
@@ -7346,14 +7355,6 @@ func (z *ReplicaWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsDeleted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7497,7 +7498,7 @@ func (z *ReplicaWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaWrite) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Snapshot) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Snapshot) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}

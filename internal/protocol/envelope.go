@@ -54,7 +54,12 @@ func (p *Payload) UnmarshalMsg(buffer []byte) (rest []byte, err error) {
 }
 
 // Msgsize implements msgp.Sizer.
-func (p Payload) Msgsize() int { return 1 + msgp.Uint8Size + p.Message.Msgsize() }
+func (p Payload) Msgsize() int {
+	if p.Message == nil {
+		return 0
+	}
+	return 1 + msgp.Uint8Size + p.Message.Msgsize()
+}
 
 // MarshalMsg implements msgp.Marshaler.
 func (o Operation) MarshalMsg(buffer []byte) ([]byte, error) { return Payload(o).MarshalMsg(buffer) }

@@ -8,6 +8,7 @@ const (
 	PurposeRotation Purpose = iota
 	PurposeEvacuation
 	PurposeStore
+	PurposeBacklog // A rotation that is late by more than half an epoch.
 )
 
 // Offer asks a peer to reserve capacity for a handoff. The reply is Done or a refusal.
@@ -24,9 +25,8 @@ type Offer struct {
 // It is a hint that makes the holder ask the group; it never causes a wipe itself.
 // The reply is Done if the holder has none of the copies, and otherwise CodeOverloaded.
 type Recheck struct {
-	Group     GroupID
-	Transfers []TransferID
-	Copies    []CopyRef
+	Group  GroupID
+	Copies []CopyRef
 }
 
 // Remind lists copies that the group records on a holder, which reports those that it lacks.
@@ -34,6 +34,8 @@ type Recheck struct {
 type Remind struct {
 	Group  GroupID
 	Copies []CopyRef
+	// IsOverdue makes the holder hand the copies off at once, whatever its own clock says.
+	IsOverdue bool
 }
 
 // StreamHeader opens a transfer on a data connection. The objects follow in label order.

@@ -123,13 +123,13 @@ type GetCertificate struct{}
 
 // PeerCertificate is the reply to GetCertificate.
 type PeerCertificate struct {
-	Certificate []byte // DER.
+	Certificate []byte // PEM text.
 }
 
 // RenewCertificate replaces a peer's certificate by one of the same authority for the same ID, role and key.
 // The reply is Done once the certificate is durable and in use.
 type RenewCertificate struct {
-	Certificate []byte // DER.
+	Certificate []byte // PEM text.
 }
 
 // ObserveAddress asks a peer for the caller's ObservedAddress.

@@ -12,7 +12,9 @@ type LedgerSnapshot struct {
 	HandoffCount     uint64
 	HandoffByteCount uint64
 	Recovering       bool
-	Tombstones       []ObjectID // Objects deleted while the group is recovering.
+	// RecoveryBase is the position below which the recovered state knows the outcome of every transfer.
+	RecoveryBase Position
+	Tombstones   []ObjectID // Objects deleted while the group is recovering.
 }
 
 // PendingTransfer is a transfer that was prepared and is neither committed nor aborted.
@@ -51,7 +53,6 @@ type ReplicaWrite struct {
 	Group     GroupID
 	Replica   ReplicaID
 	Sequence  uint64 // The replica's watermark once this write is durable.
-	IsDeleted bool
 	IsRetired bool
 	// Snapshot, if not empty, is an encoded LedgerSnapshot that replaces the ledger and all entries.
 	Snapshot     []byte

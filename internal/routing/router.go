@@ -15,7 +15,7 @@ const (
 	// hedgeDelay is the wait for one witness before the request also goes to the next.
 	hedgeDelay = 1500 * time.Millisecond
 	// minRoundDelay and maxRoundDelay bound the pause after every witness has failed once.
-	minRoundDelay = 50 * time.Millisecond
+	minRoundDelay = 100 * time.Millisecond
 	maxRoundDelay = time.Second
 )
 

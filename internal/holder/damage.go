@@ -1,0 +1,74 @@
+package holder
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// ReportDamage records that copies are missing or corrupt. The holder keeps
+// them, stops sending them, and tells their group if they are still current.
+func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []protocol.CopyRef) {
+	for _, ref := range refs {
+		if held := h.inventory.findCopy(id, ref); held != nil && !held.isObsolete() && held.state != stateDamaged {
+			held.setState(stateDamaged)
+			held.damage = damage
+			h.requestCheck(held.batch, 0)
+		}
+	}
+}
+
+// reportDamage has the group mark damaged copies, so that operators can list them.
+func (h *Holder) reportDamage(g *group, copies []*heldCopy) {
+	for _, damage := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt} {
+		selected := slices.DeleteFunc(slices.Clone(copies), func(held *heldCopy) bool { return held.damage != damage })
+		if len(selected) == 0 {
+			continue
+		}
+		h.requestVerdicts(g, &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected)}, selected, func(verdicts []protocol.Verdict) {
+			if verdicts == nil {
+				return
+			}
+			reportedCount := 0
+			for index, held := range selected {
+				if held.isReported = verdicts[index] == protocol.VerdictCurrent || verdicts[index] == protocol.VerdictLeaving; held.isReported {
+					reportedCount++
+				}
+			}
+			if reportedCount > 0 {
+				h.reactor.Logger.Error("current copies are unreadable", "group", g.id, "copy_count", reportedCount, "damage", damage)
+			}
+			h.applyVerdicts(g, selected, verdicts)
+		})
+	}
+}
+
+// addAbsentCopy records a copy that the group may list on this peer although the disk has no trace of it.
+// It then goes through reconciliation like any damaged copy, which discards it if the listing was stale.
+func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {
+	b := h.inventory.findBatch(id, ref.Transfer)
+	if b == nil {
+		b = h.addBatch(id, ref.Transfer, nil, 0)
+	}
+	if len(b.copies) < protocol.MaxBatchCount {
+		label := protocol.Label{Object: ref.Object, Transfer: ref.Transfer, Version: ref.Version}
+		b.copies = append(b.copies, &heldCopy{label: label, batch: b, state: stateDamaged, damage: protocol.CodeMissing, isAbsent: true})
+		h.requestCheck(b, 0)
+	}
+}
+
+func (h *Holder) handleRemind(request reactor.Request, reminder *protocol.Remind) {
+	if _, isWitness := h.table.GetRoute(reminder.Group).FindPeer(request.Caller.ID); !isWitness || len(reminder.Copies) > protocol.MaxCopyRefCount {
+		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, reminder.Group))
+		return
+	}
+	for _, ref := range reminder.Copies {
+		if held := h.inventory.findCopy(reminder.Group, ref); held == nil {
+			h.addAbsentCopy(reminder.Group, ref)
+		} else if reminder.IsOverdue {
+			h.expediteBatch(held.batch)
+		}
+	}
+	request.Reply(&protocol.Done{})
+}

@@ -1,0 +1,116 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+const (
+	reservationLifetime = 10 * time.Second
+	// maxUploadShare is the share of the configured upload rate that rotation may need.
+	maxUploadShare = 0.8
+)
+
+// maxIncomingCounts bounds the reservations and streams beyond which a transfer is refused.
+// A busy peer therefore refuses rotation first, and clients last.
+var maxIncomingCounts = map[protocol.Purpose]int{
+	protocol.PurposeRotation: 24, protocol.PurposeBacklog: 24, protocol.PurposeEvacuation: 64, protocol.PurposeStore: 256,
+}
+
+type transferKey struct {
+	group    protocol.GroupID
+	transfer protocol.TransferID
+}
+
+// load is an amount of copies.
+type load struct {
+	objectCount int
+	byteCount   int64
+}
+
+type reservation struct {
+	load
+	sender    protocol.PeerID
+	group     protocol.GroupID
+	expiresAt reactor.Instant
+}
+
+// intake is the capacity that is promised to incoming transfers.
+type intake struct {
+	reservations []reservation
+	streams      map[transferKey]bool // From the header until the final reply.
+	streamed     load                 // Of the streams that are not yet in the inventory.
+}
+
+func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
+	if err := h.checkCapacity(offer); err != nil {
+		request.Reply(err)
+		return
+	}
+	h.intake.reservations = append(h.intake.reservations, reservation{
+		load: load{offer.ObjectCount, offer.ByteCount}, sender: request.Caller.ID, group: offer.Group,
+		expiresAt: h.reactor.GetNow() + reservationLifetime,
+	})
+	request.Reply(&protocol.Done{})
+}
+
+// releaseReservation reports whether the sender had a reservation for at least size bytes.
+func (i *intake) releaseReservation(sender protocol.PeerID, id protocol.GroupID, size int64) bool {
+	index := slices.IndexFunc(i.reservations, func(r reservation) bool { return r.sender == sender && r.group == id && r.byteCount >= size })
+	if index >= 0 {
+		i.reservations = slices.Delete(i.reservations, index, index+1)
+	}
+	return index >= 0
+}
+
+// checkEligibility returns the reason why this peer may hold no copy of a group, or nil.
+func (h *Holder) checkEligibility(id protocol.GroupID) *protocol.Error {
+	switch {
+	case h.isEvacuating():
+		return protocol.NewError(protocol.CodeIneligible, "peer %s is evacuating", h.reactor.Self)
+	case h.isWitness(id):
+		return protocol.NewError(protocol.CodeIneligible, "peer %s is a witness of group %d", h.reactor.Self, id)
+	default:
+		return nil
+	}
+}
+
+// checkCapacity returns the reason why this peer cannot take an offered transfer now, or nil.
+func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
+	if offer.ObjectCount < 1 || offer.ObjectCount > protocol.MaxBatchCount || offer.ByteCount < 0 || offer.ByteCount > protocol.MaxObjectSize {
+		return protocol.NewError(protocol.CodeInvalid, "a transfer of %d objects and %d bytes exceeds the limits", offer.ObjectCount, offer.ByteCount)
+	}
+	if err := h.checkEligibility(offer.Group); err != nil {
+		return err
+	}
+	now, self := h.reactor.GetNow(), h.reactor.Self
+	h.intake.reservations = slices.DeleteFunc(h.intake.reservations, func(r reservation) bool { return r.expiresAt <= now })
+	incoming := load{h.intake.streamed.objectCount + offer.ObjectCount, h.intake.streamed.byteCount + offer.ByteCount}
+	for _, r := range h.intake.reservations {
+		incoming.objectCount, incoming.byteCount = incoming.objectCount+r.objectCount, incoming.byteCount+r.byteCount
+	}
+	rotatableBytes := maxUploadShare * float64(h.uplink.limit) * h.scheduler.epoch.Seconds()
+	switch transferCount := len(h.intake.reservations) + len(h.intake.streams); {
+	case incoming.byteCount > h.store.GetAvailableBytes():
+		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
+	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incoming.byteCount) > rotatableBytes:
+		return protocol.NewError(protocol.CodeIneligible, "peer %s could not rotate %d more bytes within its upload limit", self, offer.ByteCount)
+	case transferCount >= maxIncomingCounts[offer.Purpose]:
+		return protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d transfers", self, transferCount)
+	case offer.LoadLimit > 0 && h.inventory.copyCount+incoming.objectCount > offer.LoadLimit:
+		return protocol.NewError(protocol.CodeOverloaded, "peer %s would hold more than %d objects", self, offer.LoadLimit)
+	default:
+		return nil
+	}
+}
+
+func (h *Holder) handleProbeTransfer(request reactor.Request, probe *protocol.ProbeTransfer) {
+	if h.intake.streams[transferKey{probe.Group, probe.Transfer}] {
+		request.Reply(&protocol.Done{})
+	} else {
+		request.Reply(protocol.NewError(protocol.CodeMissing, "peer %s is not receiving transfer %d", h.reactor.Self, probe.Transfer))
+	}
+}

@@ -1,0 +1,154 @@
+package holder
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+	"custody/internal/routing"
+)
+
+const (
+	// recheckInterval is the pause between checks of a copy whose fate is open.
+	recheckInterval = time.Second
+	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost.
+	sweepInterval  = 3 * time.Minute
+	wipeRetryDelay = time.Second
+)
+
+func (h *Holder) scheduleSweep() {
+	h.reactor.RunAfter(h.reactor.AddJitter(sweepInterval), func() {
+		for _, b := range h.inventory.batches {
+			h.requestCheck(b, 0)
+		}
+		h.scheduleSweep()
+	})
+}
+
+// requestCheck makes the holder ask for verdicts on a batch within delay.
+func (h *Holder) requestCheck(b *batch, delay time.Duration) {
+	b.needsCheck = true
+	b.group.checkTimer.RunWithin(delay)
+}
+
+// checkCopies asks one group about the batches that need it. One check per group runs at a time.
+func (h *Holder) checkCopies(g *group) {
+	if g.isChecking {
+		return
+	}
+	var copies []*heldCopy
+	for _, b := range g.batches {
+		if !b.needsCheck || b.isCommitting || len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
+			continue
+		}
+		b.needsCheck = false
+		for _, held := range b.copies {
+			if !held.isObsolete() {
+				copies = append(copies, held)
+			}
+		}
+	}
+	if len(copies) == 0 {
+		return
+	}
+	g.isChecking = true
+	h.requestVerdicts(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(verdicts []protocol.Verdict) {
+		g.isChecking = false
+		if verdicts == nil {
+			return
+		}
+		for _, b := range g.batches {
+			if b.needsCheck {
+				g.checkTimer.RunWithin(0) // It was requested during this check, or did not fit.
+			}
+		}
+		h.applyVerdicts(g, copies, verdicts)
+	})
+}
+
+// requestVerdicts sends a request whose reply is Verdicts. On failure it schedules a new check and passes nil to done.
+func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.Verdict)) {
+	routing.Call(h.router, g.id, request, queryTimeout, func(reply *protocol.Verdicts, err error) {
+		if h.recordGroupResult(g, err); err == nil && len(reply.Verdicts) == len(copies) {
+			done(reply.Verdicts)
+			return
+		}
+		for _, b := range getBatches(copies) {
+			h.requestCheck(b, h.getProbeDelay())
+		}
+		done(nil)
+	})
+}
+
+// applyVerdicts is the only code that decides to wipe a copy.
+func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol.Verdict) {
+	var obsolete, undecided, pending, unreported []*heldCopy
+	for index, held := range copies {
+		if held.isObsolete() {
+			continue
+		}
+		switch verdict := verdicts[index]; verdict {
+		case protocol.VerdictObsolete:
+			obsolete = append(obsolete, held)
+		case protocol.VerdictCurrent, protocol.VerdictLeaving:
+			// If another check is already requested, this verdict may predate the end of a handoff.
+			if held.state == stateUnconfirmed && !held.batch.needsCheck {
+				held.setState(stateCurrent)
+				held.sentAt = 0
+			}
+			if held.state == stateDamaged && !held.isReported {
+				unreported = append(unreported, held)
+			}
+			if verdict == protocol.VerdictLeaving && held.state != stateSending {
+				undecided = append(undecided, held)
+			}
+		case protocol.VerdictPending:
+			pending, undecided = append(pending, held), append(undecided, held)
+		default:
+			undecided = append(undecided, held)
+		}
+	}
+	for _, b := range getBatches(undecided) {
+		h.requestCheck(b, recheckInterval)
+	}
+	for _, b := range getBatches(pending) {
+		// This peer's Commit was lost or never sent. Aborting decides the transfer one way or the other.
+		h.abortTransfer(g.id, b.transfer, func() {})
+	}
+	h.wipeCopies(g.id, obsolete)
+	h.reportDamage(g, unreported)
+	h.requestScheduling()
+}
+
+func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {
+	if len(copies) == 0 {
+		return
+	}
+	for _, held := range copies {
+		held.setState(stateWiping)
+	}
+	h.store.Wipe(id, getRefs(copies), func(err error) {
+		if err != nil {
+			h.reactor.Logger.Error("wipe failed", "group", id, "copy_count", len(copies), "error", err)
+			h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })
+			return
+		}
+		h.recordWipes(copies)
+		h.removeCopies(copies)
+	})
+}
+
+func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
+	heldCount := 0
+	for _, ref := range notice.Copies {
+		if held := h.inventory.findCopy(notice.Group, ref); held != nil {
+			heldCount++
+			h.requestCheck(held.batch, 0)
+		}
+	}
+	if heldCount > 0 {
+		request.Reply(protocol.NewError(protocol.CodeOverloaded, "%d of the copies are not yet wiped", heldCount))
+	} else {
+		request.Reply(&protocol.Done{})
+	}
+}

@@ -1,0 +1,109 @@
+package holder
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Status describes a holder. The uint64 fields are cumulative since the peer started.
+type Status struct {
+	CopyCount          int // Includes every element of Damaged.
+	ByteCount          int64
+	UnconfirmedCount   int
+	ActiveHandoffCount int
+	BlockedGroupCount  int           // Groups with copies here whose witness majority is unreachable.
+	Damaged            []DamagedCopy // Current copies that cannot move.
+	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
+	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
+	OldestTenure       time.Duration
+
+	SentCount          uint64
+	SentByteCount      uint64
+	ReceivedCount      uint64
+	WipedCount         uint64
+	FailedHandoffCount uint64
+}
+
+// DamagedCopy is a current copy that is missing or corrupt.
+type DamagedCopy struct {
+	Group  protocol.GroupID
+	Copy   protocol.CopyRef
+	Damage protocol.Code
+}
+
+// CompletedHandoff describes copies of one batch that were sent and then wiped.
+type CompletedHandoff struct {
+	Count  int
+	Tenure time.Duration
+	// Overlap is the time from the last byte sent until the wipe was durable.
+	// It is an upper bound of the time for which two readable copies existed.
+	Overlap time.Duration
+}
+
+// GetStatus returns the current figures. Its cost is linear in the number of copies that are not ready for a handoff.
+func (h *Holder) GetStatus() Status {
+	status, now := h.counters, h.reactor.GetNow()
+	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
+	status.ActiveHandoffCount, status.BlockedGroupCount, status.UploadRate = h.scheduler.handoffCount, h.countBlockedGroups(), h.uplink.rate
+	for _, b := range h.inventory.batches {
+		status.OldestTenure = max(status.OldestTenure, now-b.acquiredAt)
+		if b.currentCount == len(b.copies) {
+			continue
+		}
+		for _, held := range b.copies {
+			switch {
+			case held.state == stateUnconfirmed:
+				status.UnconfirmedCount++
+			case held.state == stateDamaged && held.isReported:
+				status.Damaged = append(status.Damaged, DamagedCopy{b.group.id, held.label.GetRef(), held.damage})
+				if held.isAbsent {
+					status.CopyCount++
+				}
+			}
+		}
+	}
+	return status
+}
+
+// IsEmpty reports whether the peer has no copy, has lost none, and is receiving none.
+func (h *Holder) IsEmpty() bool { return len(h.inventory.batches) == 0 && len(h.intake.streams) == 0 }
+
+// IsDrained reports whether an evacuation has moved everything that can move now.
+func (h *Holder) IsDrained() bool {
+	if len(h.intake.streams) > 0 {
+		return false
+	}
+	for _, b := range h.inventory.batches {
+		for _, held := range b.copies {
+			isWaitingForReceiver := h.counters.LacksReceiver && (held.state == stateCurrent || held.state == stateSending)
+			if held.state == stateWiping || held.state != stateDamaged && !b.group.isBlocked && !isWaitingForReceiver {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// ObserveHandoffs sets a callback that runs when the wipe after a handoff is durable.
+func (h *Holder) ObserveHandoffs(observer func(CompletedHandoff)) { h.handoffObserver = observer }
+
+// recordWipes counts wiped copies, which are grouped by batch.
+func (h *Holder) recordWipes(copies []*heldCopy) {
+	now := h.reactor.GetNow()
+	var completed CompletedHandoff
+	for index, held := range copies {
+		h.counters.WipedCount++
+		if held.sentAt != 0 {
+			h.counters.SentCount++
+			h.counters.SentByteCount += uint64(held.label.Size)
+			completed = CompletedHandoff{Count: completed.Count + 1, Tenure: now - held.batch.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
+		}
+		if isLast := index+1 == len(copies) || copies[index+1].batch != held.batch; isLast && completed.Count > 0 {
+			if h.handoffObserver != nil {
+				h.handoffObserver(completed)
+			}
+			completed = CompletedHandoff{}
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package ledger is the custody state machine of one witness group.
+//
+// Apply is a deterministic function of the state and the log entry, so every
+// replica reaches the same state. The ledger maintains these invariants:
+//
+//   - An object has one current copy, named by the transfer that created it.
+//   - An object has at most one pending handoff. A store or delete cancels it.
+//   - A copy that is neither current nor pending never becomes either again.
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"custody/internal/protocol"
+)
+
+const (
+	maxPendingTransferCount = 1024
+	maxOutcomeCount         = 4096
+	maxUnconfirmedWipeCount = 4096
+)
+
+// Ledger is the replicated state of one group. It is not safe for concurrent use.
+type Ledger struct {
+	applied protocol.Position
+	route   protocol.Route
+
+	objects   *btree.BTreeG[indexEntry]
+	transfers []*transfer // Pending, in ID order.
+	outcomes  outcomeWindow
+	wipes     []protocol.UnconfirmedWipe // Oldest first.
+	recovery  recoveryState
+
+	byteCount        int64 // Sum of the current copies' sizes.
+	handoffCount     uint64
+	handoffByteCount uint64
+
+	// commitObserver is not replicated state.
+	commitObserver func(*protocol.Record)
+}
+
+// indexEntry repeats the ID so that a search does not dereference objects.
+type indexEntry struct {
+	id     protocol.ObjectID
+	object *object
+}
+
+type object struct {
+	protocol.Record
+	handoff      *transfer // The pending handoff, or nil.
+	handoffIndex int       // The object's index in handoff.
+}
+
+// New returns an empty ledger whose applied position is that of route.
+func New(route protocol.Route) *Ledger {
+	isLess := func(left, right indexEntry) bool { return left.id.IsLess(right.id) }
+	return &Ledger{
+		applied: route.Position,
+		route:   route,
+		objects: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
+	}
+}
+
+// Apply executes the committed entry at a Raft index and returns the command's reply.
+func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
+	l.Skip(index)
+	switch command := entry.Command.Message.(type) {
+	case *protocol.PrepareHandoff:
+		return l.prepareHandoff(entry, command)
+	case *protocol.PrepareStore:
+		return l.prepareStore(entry, command)
+	case *protocol.Commit:
+		return l.commitTransfer(entry, command)
+	case *protocol.Abort:
+		return l.abortTransfer(entry.Caller.ID, command)
+	case *protocol.Delete:
+		return l.deleteObject(command)
+	case *protocol.ReportDamage:
+		return l.recordDamage(entry.Caller.ID, command)
+	case *protocol.ConfirmWipes:
+		return l.confirmWipes(command)
+	case *protocol.Adopt:
+		return l.adoptCopies(entry.Time, command)
+	case *protocol.Describe:
+		return l.describeObject(command)
+	case *protocol.FinishRecovery:
+		l.recovery = recoveryState{}
+		return &protocol.Done{}
+	default:
+		return protocol.NewError(protocol.CodeInvalid, "%s is not a command", protocol.GetMessageName(command))
+	}
+}
+
+// Skip advances the applied position over an entry that carries no command.
+func (l *Ledger) Skip(index uint64) {
+	l.applied = protocol.NewPosition(l.applied.GetGeneration(), index)
+}
+
+// SetMembers applies the configuration change at a Raft index.
+func (l *Ledger) SetMembers(index uint64, members []protocol.Member) {
+	l.Skip(index)
+	l.route = protocol.Route{Group: l.route.Group, Position: l.applied, Members: members}
+}
+
+// ObserveCommits sets a callback, or nil, that Apply runs for each new custody epoch.
+func (l *Ledger) ObserveCommits(observer func(*protocol.Record)) { l.commitObserver = observer }
+
+func (l *Ledger) findObject(id protocol.ObjectID) *object {
+	entry, _ := l.objects.Get(indexEntry{id: id})
+	return entry.object
+}
+
+// findHeldObject returns the object only if ref is its current copy and holder has custody of it.
+func (l *Ledger) findHeldObject(holder protocol.PeerID, ref protocol.CopyRef) *object {
+	found := l.findObject(ref.Object)
+	if found == nil || found.Label.Transfer != ref.Transfer || found.GetHolder() != holder ||
+		found.Damage == protocol.CodeUnrecovered {
+		return nil
+	}
+	return found
+}
+
+func (l *Ledger) insertObject(record protocol.Record) *object {
+	inserted := &object{Record: record}
+	l.byteCount += record.Label.Size
+	l.objects.Set(indexEntry{id: record.Label.Object, object: inserted})
+	return inserted
+}
+
+// beginEpoch makes the labelled copy on holder the current one.
+func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protocol.PeerID, now protocol.Timestamp) {
+	if target.GetHolder() != holder {
+		target.HeldSince = now
+	}
+	copy(target.History[1:], target.History[:])
+	target.History[0] = protocol.Tenure{Holder: holder, CommittedAt: now}
+	target.Epoch++
+	l.byteCount += label.Size - target.Label.Size
+	target.Label = label
+	target.Damage = protocol.CodeOK
+	if l.commitObserver != nil {
+		l.commitObserver(&target.Record)
+	}
+}
+
+// releaseCopy cancels the handoff of a copy that is about to be replaced or deleted, and lists it for wiping.
+func (l *Ledger) releaseCopy(target *object) {
+	l.cancelHandoff(target)
+	if len(l.wipes) == maxUnconfirmedWipeCount {
+		// The holder's periodic check still finds a copy that drops off this list.
+		l.wipes = l.wipes[1:]
+	}
+	l.wipes = append(l.wipes, protocol.UnconfirmedWipe{Holder: target.GetHolder(), Copy: target.Label.GetRef()})
+}
+
+func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
+	confirmed := make(map[protocol.CopyRef]bool, len(command.Copies))
+	for _, ref := range command.Copies {
+		confirmed[ref] = true
+	}
+	l.wipes = slices.DeleteFunc(l.wipes, func(wipe protocol.UnconfirmedWipe) bool { return confirmed[wipe.Copy] })
+	return &protocol.Done{}
+}
+
+func (l *Ledger) recordDamage(holder protocol.PeerID, command *protocol.ReportDamage) protocol.Message {
+	for _, ref := range command.Copies {
+		if held := l.findHeldObject(holder, ref); held != nil {
+			held.Damage = command.Damage
+		}
+	}
+	return l.CheckCopies(command.Copies)
+}

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// A page ends at whichever limit it reaches first, which bounds both its size and the time to build it.
+	maxPageSize      = 512 << 10
+	maxPageScanCount = 65536
+)
+
+// GetApplied returns the position of the last applied entry.
+func (l *Ledger) GetApplied() protocol.Position { return l.applied }
+
+// GetRoute returns the last applied configuration.
+func (l *Ledger) GetRoute() protocol.Route { return l.route }
+
+// GetObjectCount returns the number of records.
+func (l *Ledger) GetObjectCount() int { return l.objects.Len() }
+
+// GetMeanObjectSize returns the mean size of the current copies, and at least 1.
+func (l *Ledger) GetMeanObjectSize() int64 { return max(1, l.byteCount/int64(max(1, l.objects.Len()))) }
+
+// GetUnconfirmedWipes returns a slice that is valid until the next Apply.
+func (l *Ledger) GetUnconfirmedWipes() []protocol.UnconfirmedWipe { return l.wipes }
+
+// IterateRecords yields the records in object ID order. The caller must not modify or retain them.
+func (l *Ledger) IterateRecords() iter.Seq[*protocol.Record] {
+	return func(yield func(*protocol.Record) bool) {
+		l.objects.Scan(func(entry indexEntry) bool { return yield(&entry.object.Record) })
+	}
+}
+
+// IterateTransfers yields the pending transfers in ID order. The caller must not modify or retain them.
+func (l *Ledger) IterateTransfers() iter.Seq[*protocol.PendingTransfer] {
+	return func(yield func(*protocol.PendingTransfer) bool) {
+		for _, pending := range l.transfers {
+			if !yield(&pending.PendingTransfer) {
+				return
+			}
+		}
+	}
+}
+
+// IsPendingStore reports whether a transfer is a pending store that includes an object.
+func (l *Ledger) IsPendingStore(id protocol.TransferID, object protocol.ObjectID) bool {
+	pending := l.findTransfer(id)
+	return pending != nil && pending.isStore() && slices.Contains(pending.Objects, object)
+}
+
+// GetRecord returns a copy of an object's record, or an error with CodeNotFound or CodeUnrecovered.
+func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Error) {
+	found := l.findObject(id)
+	switch {
+	case l.isUnrecovered(id, found):
+		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
+			"group %d was rebuilt and has not found a copy of object %s", l.route.Group, id)
+	case found == nil:
+		return protocol.Record{}, protocol.NewError(protocol.CodeNotFound, "object %s does not exist", id)
+	default:
+		return found.Record, nil
+	}
+}
+
+// CheckCopies returns the verdict on each copy.
+func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.Verdicts {
+	verdicts := make([]protocol.Verdict, len(copies))
+	for index, ref := range copies {
+		verdicts[index] = l.CheckCopy(ref)
+	}
+	return &protocol.Verdicts{Verdicts: verdicts}
+}
+
+// CheckCopy returns the verdict on one copy.
+func (l *Ledger) CheckCopy(ref protocol.CopyRef) protocol.Verdict {
+	if protocol.Position(ref.Transfer) > l.applied {
+		return protocol.VerdictUnknown
+	}
+	current := l.findObject(ref.Object)
+	if l.isAdoptable(ref, current) {
+		return protocol.VerdictUnknown
+	}
+	if current != nil && current.Label.Transfer == ref.Transfer {
+		if current.handoff != nil {
+			return protocol.VerdictLeaving
+		}
+		return protocol.VerdictCurrent
+	}
+	if pending := l.findTransfer(ref.Transfer); pending != nil {
+		if pending.isStore() || current != nil && current.handoff == pending {
+			return protocol.VerdictPending
+		}
+	}
+	return protocol.VerdictObsolete
+}
+
+// ListRecords returns one page of a listing.
+func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
+	page := &protocol.RecordPage{Incomplete: l.recovery.isActive}
+	directories := map[string]bool{}
+	size, scanCount := 0, 0
+	l.objects.Ascend(indexEntry{id: query.Start}, func(entry indexEntry) bool {
+		if size >= maxPageSize || scanCount == maxPageScanCount {
+			page.HasMore, page.Next = true, entry.id
+			return false
+		}
+		scanCount++
+		record := &entry.object.Record
+		if query.Holder != 0 && record.GetHolder() != query.Holder {
+			return true
+		}
+		if len(record.Name) == 0 && (len(query.Prefix) > 0 || query.Shallow) {
+			page.Incomplete = true
+			return true
+		}
+		if !bytes.HasPrefix(record.Name, query.Prefix) {
+			return true
+		}
+		if _, rest, _ := record.Name[len(query.Prefix):].CutSegment(); query.Shallow && len(rest) > 0 {
+			if directory := record.Name[:len(record.Name)-len(rest)]; !directories[string(directory)] {
+				directories[string(directory)] = true
+				page.Directories = append(page.Directories, directory)
+				size += len(directory)
+			}
+			return true
+		}
+		listed := *record
+		if query.OmitDetails {
+			listed.Name, listed.Attributes = nil, nil
+		}
+		page.Records = append(page.Records, listed)
+		size += listed.Msgsize()
+		return true
+	})
+	return page
+}

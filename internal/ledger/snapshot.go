@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// EncodeSnapshot returns the complete state. Equal states have equal encodings.
+func (l *Ledger) EncodeSnapshot() []byte {
+	snapshot := protocol.LedgerSnapshot{
+		Applied: l.applied, Route: l.route, Records: make([]protocol.Record, 0, l.objects.Len()),
+		OutcomeHorizon: l.outcomes.horizon, Wipes: l.wipes,
+		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
+		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
+		Tombstones: slices.SortedFunc(maps.Keys(l.recovery.tombstones), func(left, right protocol.ObjectID) int {
+			return bytes.Compare(left[:], right[:])
+		}),
+	}
+	for record := range l.IterateRecords() {
+		snapshot.Records = append(snapshot.Records, *record)
+	}
+	for pending := range l.IterateTransfers() {
+		snapshot.Transfers = append(snapshot.Transfers, *pending)
+	}
+	for _, recorded := range l.outcomes.ordered {
+		snapshot.Outcomes = append(snapshot.Outcomes, *recorded)
+	}
+	return protocol.Encode(&snapshot)
+}
+
+// DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot.
+func DecodeSnapshot(encoded []byte) (*Ledger, error) {
+	var snapshot protocol.LedgerSnapshot
+	if err := protocol.Decode(encoded, &snapshot); err != nil {
+		return nil, err
+	}
+	l := New(snapshot.Route)
+	l.applied, l.wipes = snapshot.Applied, snapshot.Wipes
+	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
+	for _, record := range snapshot.Records {
+		l.insertObject(record)
+	}
+	for _, pending := range snapshot.Transfers {
+		if err := l.restoreTransfer(pending); err != nil {
+			return nil, err
+		}
+	}
+	l.outcomes.horizon = snapshot.OutcomeHorizon
+	for _, recorded := range snapshot.Outcomes {
+		l.outcomes.record(recorded.Request, recorded.Position, &recorded.Outcome)
+	}
+	if snapshot.Recovering {
+		l.recovery = recoveryState{isActive: true, base: snapshot.RecoveryBase, tombstones: map[protocol.ObjectID]bool{}}
+		for _, id := range snapshot.Tombstones {
+			l.recovery.addTombstone(id)
+		}
+	}
+	return l, nil
+}
+
+func (l *Ledger) restoreTransfer(pending protocol.PendingTransfer) error {
+	restored := &transfer{PendingTransfer: pending}
+	objectCount := len(pending.Objects)
+	if len(pending.Codes) != objectCount || restored.isStore() && len(pending.Items) != objectCount {
+		return fmt.Errorf("snapshot transfer %d has %d objects, %d codes and %d items",
+			pending.ID, objectCount, len(pending.Codes), len(pending.Items))
+	}
+	l.transfers = append(l.transfers, restored)
+	if restored.isStore() {
+		return nil
+	}
+	restored.handoffObjects = make([]*object, objectCount)
+	for index, id := range pending.Objects {
+		if pending.Codes[index] != protocol.CodeOK {
+			continue
+		}
+		target := l.findObject(id)
+		if target == nil {
+			return fmt.Errorf("snapshot transfer %d names object %s, which has no record", pending.ID, id)
+		}
+		restored.attachObject(index, target)
+	}
+	return nil
+}

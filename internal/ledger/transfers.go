@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// transfer is a pending handoff or store.
+type transfer struct {
+	protocol.PendingTransfer
+	handoffObjects []*object // Parallel to Objects, for a handoff.
+}
+
+func (t *transfer) isStore() bool { return len(t.Items) > 0 }
+
+func (t *transfer) getPrepared() *protocol.Prepared {
+	return &protocol.Prepared{Transfer: t.ID, Receiver: t.Receiver, Codes: slices.Clone(t.Codes)}
+}
+
+func (l *Ledger) findTransfer(id protocol.TransferID) *transfer {
+	index, found := slices.BinarySearchFunc(l.transfers, id, func(t *transfer, id protocol.TransferID) int {
+		return cmp.Compare(t.ID, id)
+	})
+	if !found {
+		return nil
+	}
+	return l.transfers[index]
+}
+
+func (l *Ledger) newTransfer(entry *protocol.LogEntry, receiver protocol.PeerID, attempt protocol.Attempt, objectCount int) *transfer {
+	return &transfer{PendingTransfer: protocol.PendingTransfer{
+		ID: protocol.TransferID(l.applied), Sender: entry.Caller.ID, Receiver: receiver, Attempt: attempt,
+		PreparedAt: entry.Time, Codes: make([]protocol.Code, objectCount), Objects: make([]protocol.ObjectID, objectCount),
+	}}
+}
+
+// openTransfer makes a new transfer pending, unless it has no object.
+func (l *Ledger) openTransfer(opened *transfer) *protocol.Prepared {
+	if slices.Contains(opened.Codes, protocol.CodeOK) {
+		l.transfers = append(l.transfers, opened)
+	}
+	return opened.getPrepared()
+}
+
+func (l *Ledger) closeTransfer(closed *transfer) {
+	for _, target := range closed.handoffObjects {
+		if target != nil && target.handoff == closed {
+			target.handoff = nil
+		}
+	}
+	l.transfers = slices.DeleteFunc(l.transfers, func(t *transfer) bool { return t == closed })
+}
+
+// cancelObject removes one object from a transfer, and closes the transfer if none is left.
+func (l *Ledger) cancelObject(pending *transfer, index int) {
+	pending.Codes[index] = protocol.CodeSuperseded
+	if !slices.Contains(pending.Codes[index:], protocol.CodeOK) && !slices.Contains(pending.Codes, protocol.CodeOK) {
+		l.closeTransfer(pending)
+	}
+}
+
+func (l *Ledger) cancelHandoff(target *object) {
+	if pending := target.handoff; pending != nil {
+		target.handoff = nil
+		l.cancelObject(pending, target.handoffIndex)
+	}
+}
+
+func (l *Ledger) checkTransferCapacity() *protocol.Error {
+	if len(l.transfers) < maxPendingTransferCount {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeOverloaded, "group %d has %d pending transfers", l.route.Group, len(l.transfers))
+}
+
+func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.PrepareHandoff) protocol.Message {
+	sender := entry.Caller.ID
+	for _, pending := range l.transfers {
+		if !pending.isStore() && pending.Sender == sender && pending.Attempt == command.Attempt {
+			return pending.getPrepared()
+		}
+	}
+	if err := l.checkTransferCapacity(); err != nil {
+		return err
+	}
+	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Copies))
+	opened.handoffObjects = make([]*object, len(command.Copies))
+	for index, ref := range command.Copies {
+		opened.Objects[index] = ref.Object
+		held := l.findHeldObject(sender, ref)
+		switch {
+		case held == nil:
+			opened.Codes[index] = protocol.CodeNotHolder
+		case held.handoff != nil && !held.handoff.Attempt.IsLess(command.Attempt):
+			opened.Codes[index] = protocol.CodeSuperseded
+		default:
+			l.cancelHandoff(held)
+			opened.attachObject(index, held)
+		}
+	}
+	return l.openTransfer(opened)
+}
+
+func (t *transfer) attachObject(index int, target *object) {
+	t.handoffObjects[index] = target
+	target.handoff, target.handoffIndex = t, index
+}
+
+func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Commit) protocol.Message {
+	pending := l.findTransfer(command.Transfer)
+	if pending == nil {
+		return protocol.NewError(protocol.CodeSuperseded, "transfer %d is not pending", command.Transfer)
+	}
+	if pending.Receiver != entry.Caller.ID {
+		return protocol.NewError(protocol.CodeDenied, "peer %s is not the receiver of transfer %d", entry.Caller.ID, pending.ID)
+	}
+	l.closeTransfer(pending)
+	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes}
+	verified := digestCursor{objects: command.Objects}
+	for index, code := range pending.Codes {
+		if code != protocol.CodeOK {
+			continue
+		}
+		digest, found := verified.findDigest(pending.Objects[index])
+		switch {
+		case !found:
+			outcome.Codes[index] = protocol.CodeCorrupt
+		case pending.isStore():
+			outcome.Codes[index] = l.commitStoreItem(pending, &pending.Items[index], digest, entry.Time, outcome)
+		default:
+			outcome.Codes[index] = l.commitHandoffObject(pending, pending.handoffObjects[index], digest, entry.Time)
+		}
+	}
+	if pending.isStore() {
+		l.outcomes.record(pending.Request, l.applied, outcome)
+	}
+	return outcome
+}
+
+func (l *Ledger) commitHandoffObject(pending *transfer, target *object, digest protocol.Digest, now protocol.Timestamp) protocol.Code {
+	if digest != target.Label.Digest {
+		return protocol.CodeCorrupt
+	}
+	label := target.Label
+	label.Transfer = pending.ID
+	l.beginEpoch(target, label, pending.Receiver, now)
+	l.handoffCount++
+	l.handoffByteCount += uint64(label.Size)
+	return protocol.CodeOK
+}
+
+// digestCursor finds verified objects in constant time if they are in the order of their transfer.
+type digestCursor struct {
+	objects []protocol.VerifiedObject
+	next    int
+}
+
+func (c *digestCursor) findDigest(id protocol.ObjectID) (protocol.Digest, bool) {
+	for offset := range c.objects {
+		if index := (c.next + offset) % len(c.objects); c.objects[index].Object == id {
+			c.next = index + 1
+			return c.objects[index].Digest, true
+		}
+	}
+	return protocol.Digest{}, false
+}
+
+func (l *Ledger) abortTransfer(caller protocol.PeerID, command *protocol.Abort) protocol.Message {
+	pending := l.findTransfer(command.Transfer)
+	if pending == nil {
+		return &protocol.Done{}
+	}
+	if _, isWitness := l.route.FindPeer(caller); !isWitness && caller != pending.Sender && caller != pending.Receiver {
+		return protocol.NewError(protocol.CodeDenied, "%s is not a party to transfer %d", caller, pending.ID)
+	}
+	l.closeTransfer(pending)
+	return &protocol.Done{}
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import "custody/internal/protocol"
+
+// Validate checks the limits of a command before it is proposed.
+// isLocal reports whether an object belongs to the group.
+func Validate(caller protocol.Caller, command protocol.Command, isLocal func(protocol.ObjectID) bool) *protocol.Error {
+	switch command := command.(type) {
+	case *protocol.PrepareHandoff:
+		if command.Receiver == 0 || command.Receiver == caller.ID {
+			return newInvalidError("receiver %s of a handoff from %s is not another peer", command.Receiver, caller.ID)
+		}
+		return checkCount(len(command.Copies), protocol.MaxBatchCount)
+	case *protocol.PrepareStore:
+		return validateItems(command.Items, isLocal)
+	case *protocol.Commit:
+		return checkCount(len(command.Objects), protocol.MaxBatchCount)
+	case *protocol.Delete:
+		return checkGroup(command.Object, isLocal)
+	case *protocol.ReportDamage:
+		if command.Damage != protocol.CodeMissing && command.Damage != protocol.CodeCorrupt {
+			return newInvalidError("damage is %s, expected missing or corrupt", command.Damage)
+		}
+		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
+	case *protocol.Adopt:
+		for _, label := range command.Labels {
+			if err := checkGroup(label.Object, isLocal); err != nil {
+				return err
+			}
+		}
+		return checkCount(len(command.Labels), protocol.MaxCopyRefCount)
+	case *protocol.Describe:
+		return checkDetails(command.Name, command.Attributes)
+	default:
+		return nil
+	}
+}
+
+func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) bool) *protocol.Error {
+	if err := checkCount(len(items), protocol.MaxBatchCount); err != nil {
+		return err
+	}
+	seen := make(map[protocol.ObjectID]bool, len(items))
+	for index := range items {
+		item := &items[index]
+		if err := checkGroup(item.Object, isLocal); err != nil {
+			return err
+		}
+		if err := checkDetails(item.Name, item.Attributes); err != nil {
+			return err
+		}
+		if item.Size < 0 || item.Size > protocol.MaxObjectSize {
+			return newInvalidError("object size is %d bytes, expected at most %d", item.Size, protocol.MaxObjectSize)
+		}
+		if seen[item.Object] {
+			return newInvalidError("object %s appears twice in one store", item.Object)
+		}
+		seen[item.Object] = true
+	}
+	return nil
+}
+
+func checkDetails(name protocol.SealedName, attributes []byte) *protocol.Error {
+	if len(name) == 0 || len(name) > protocol.MaxSealedNameSize {
+		return newInvalidError("sealed name has %d bytes, expected 1 to %d", len(name), protocol.MaxSealedNameSize)
+	}
+	if len(attributes) > protocol.MaxAttributesSize {
+		return newInvalidError("attributes have %d bytes, expected at most %d", len(attributes), protocol.MaxAttributesSize)
+	}
+	return nil
+}
+
+func checkGroup(id protocol.ObjectID, isLocal func(protocol.ObjectID) bool) *protocol.Error {
+	if !isLocal(id) {
+		return newInvalidError("object %s belongs to another group", id)
+	}
+	return nil
+}
+
+func checkCount(count, limit int) *protocol.Error {
+	if count == 0 || count > limit {
+		return newInvalidError("command names %d objects, expected 1 to %d", count, limit)
+	}
+	return nil
+}
+
+func newInvalidError(format string, arguments ...any) *protocol.Error {
+	return protocol.NewError(protocol.CodeInvalid, format, arguments...)
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.PrepareStore) protocol.Message {
+	if reply := l.outcomes.findReply(command.Token); reply != nil {
+		return reply
+	}
+	// A request has at most one pending transfer, so it commits at most once.
+	if earlier := l.findStore(command.Token.Request); earlier != nil {
+		switch {
+		case earlier.Sender != entry.Caller.ID:
+			return protocol.NewError(protocol.CodeDenied, "the request ID belongs to client %s", earlier.Sender)
+		case earlier.Attempt == command.Attempt:
+			return earlier.getPrepared()
+		case command.Attempt.IsLess(earlier.Attempt):
+			return protocol.NewError(protocol.CodeSuperseded, "attempt %d of the request is already pending", earlier.Attempt.Number)
+		}
+		l.closeTransfer(earlier)
+	}
+	if err := l.checkTransferCapacity(); err != nil {
+		return err
+	}
+	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Items))
+	opened.Request, opened.Items = command.Token.Request, command.Items
+	for index, item := range command.Items {
+		opened.Objects[index] = item.Object
+		if item.Precondition.Condition != protocol.ConditionNone {
+			opened.Codes[index] = l.checkPrecondition(item.Object, l.findObject(item.Object), item.Precondition)
+		}
+	}
+	return l.openTransfer(opened)
+}
+
+func (l *Ledger) findStore(request protocol.RequestID) *transfer {
+	for _, pending := range l.transfers {
+		if pending.isStore() && pending.Request == request {
+			return pending
+		}
+	}
+	return nil
+}
+
+// checkPrecondition tests a precondition against current, which is nil if the object has no record.
+func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precondition protocol.Precondition) protocol.Code {
+	var version protocol.Version
+	if current != nil {
+		version = current.Label.Version
+	}
+	switch {
+	case precondition.Condition == protocol.ConditionNone:
+		return protocol.CodeOK
+	case l.isUnrecovered(id, current):
+		return protocol.CodeUnrecovered
+	case version != precondition.Version:
+		return protocol.CodePreconditionFailed
+	default:
+		return protocol.CodeOK
+	}
+}
+
+func (l *Ledger) commitStoreItem(
+	pending *transfer, item *protocol.StoreItem, digest protocol.Digest, now protocol.Timestamp, outcome *protocol.Outcome,
+) protocol.Code {
+	if digest != item.Digest {
+		return protocol.CodeCorrupt
+	}
+	label := protocol.Label{
+		Object: item.Object, Transfer: pending.ID, Version: protocol.Version(pending.ID), Size: item.Size, Digest: digest,
+	}
+	target := l.findObject(item.Object)
+	if code := l.checkPrecondition(item.Object, target, item.Precondition); code != protocol.CodeOK {
+		return code
+	}
+	switch {
+	case target == nil:
+		target = l.insertObject(protocol.Record{Label: label})
+	case target.Label.Version > label.Version:
+		// Versions must increase, because recovery orders copies by their labels alone.
+		return protocol.CodeSuperseded
+	default:
+		outcome.KeptHolder = outcome.KeptHolder || target.GetHolder() == pending.Receiver
+		l.releaseCopy(target)
+	}
+	target.Name, target.Attributes = item.Name, item.Attributes
+	l.beginEpoch(target, label, pending.Receiver, now)
+	return protocol.CodeOK
+}
+
+func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
+	if reply := l.outcomes.findReply(command.Token); reply != nil {
+		return reply
+	}
+	target := l.findObject(command.Object)
+	code := l.checkPrecondition(command.Object, target, command.Precondition)
+	if code == protocol.CodeOK && target == nil && !l.isUnrecovered(command.Object, target) {
+		code = protocol.CodeNotFound
+	}
+	if code == protocol.CodeOK {
+		l.recovery.addTombstone(command.Object)
+		if target != nil {
+			l.releaseCopy(target)
+			l.cancelOlderStores(target)
+			l.byteCount -= target.Label.Size
+			l.objects.Delete(indexEntry{id: command.Object})
+		}
+	}
+	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}
+	l.outcomes.record(command.Token.Request, l.applied, outcome)
+	return outcome
+}
+
+// cancelOlderStores keeps a pending store from recreating a deleted object with a lower version.
+func (l *Ledger) cancelOlderStores(deleted *object) {
+	for _, pending := range slices.Clone(l.transfers) {
+		if !pending.isStore() || protocol.Version(pending.ID) > deleted.Label.Version {
+			continue
+		}
+		if index := slices.Index(pending.Objects, deleted.Label.Object); index >= 0 && pending.Codes[index] == protocol.CodeOK {
+			l.cancelObject(pending, index)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package witness
+
+import (
+	"slices"
+
+	"custody/internal/placement"
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// minBatchesPerPeer caps a batch at this fraction of a peer's fair load, so that batching cannot concentrate objects.
+const minBatchesPerPeer = 12
+
+// collector is the receiver of the group's last small batch. Later small batches
+// go to it too, and then leave it together as one full batch.
+type collector struct {
+	peer      protocol.PeerID
+	count     int
+	expiresAt reactor.Instant
+}
+
+func (l *leadership) getAdvice() *protocol.HandoffAdvice {
+	table := l.service.table
+	fairLoad := l.ledger.GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
+	// The margin keeps most batches of uneven objects below MaxBatchSize.
+	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / l.ledger.GetMeanObjectSize())
+	advice := &protocol.HandoffAdvice{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
+	_, isWitness := l.getRoute().FindPeer(l.collector.peer)
+	if l.reactor.GetNow() < l.collector.expiresAt && l.collector.count < advice.BatchLimit && table.IsEligible(l.collector.peer) && !isWitness {
+		advice.Collector, advice.CollectorRoom = l.collector.peer, advice.BatchLimit-l.collector.count
+	}
+	return advice
+}
+
+func (l *leadership) recordBatch(receiver protocol.PeerID, count int) {
+	advice := l.getAdvice()
+	switch {
+	case receiver == advice.Collector:
+		l.collector.count += count
+	case count <= advice.BatchLimit/2:
+		// The collector passes its first batch on after one epoch, so later batches would not join it.
+		lifetime := l.service.table.GetSettings().Epoch * 3 / 4
+		l.collector = collector{peer: receiver, count: count, expiresAt: l.reactor.GetNow() + lifetime}
+	}
+}
+
+// chooseStoreReceiver returns the first holder for a store, or zero if no peer is eligible.
+func (l *leadership) chooseStoreReceiver(request *protocol.PrepareStore) protocol.PeerID {
+	var holders []protocol.PeerID
+	for index := range request.Items {
+		if location, err := l.locateObject(request.Items[index].Object); err == nil && !slices.Contains(holders, location.Holder) {
+			holders = append(holders, location.Holder)
+		}
+	}
+	getPenalty := func(record protocol.PeerRecord) int {
+		// A receiver that failed earlier is retried before one that failed later.
+		if index := slices.Index(request.Avoid, record.ID); index >= 0 {
+			return 2 + index
+		}
+		if slices.Contains(holders, record.ID) {
+			return 1
+		}
+		return 0
+	}
+	advice := l.getAdvice()
+	if len(request.Items) <= advice.CollectorRoom && getPenalty(protocol.PeerRecord{ID: advice.Collector}) == 0 {
+		return advice.Collector
+	}
+	chosen := placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), 1, func(protocol.PeerID) bool { return true }, getPenalty)
+	if len(chosen) == 0 {
+		return 0
+	}
+	return chosen[0]
+}

@@ -1,0 +1,84 @@
+package witness
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// contact is what the leader knows about the liveness of one member.
+type contact struct {
+	lastMessageTime reactor.Instant
+	// lastPollTime shows that a member is alive while its restart check keeps it out of Raft.
+	lastPollTime reactor.Instant
+	isGone       bool
+}
+
+// getContact treats a member as alive when the leader first considers it.
+func (l *leadership) getContact(id protocol.ReplicaID) *contact {
+	if l.contacts[id] == nil {
+		l.contacts[id] = &contact{lastMessageTime: l.reactor.GetNow()}
+	}
+	return l.contacts[id]
+}
+
+func (l *leadership) recordContact(id protocol.ReplicaID) {
+	if _, isMember := l.getRoute().FindReplica(id); isMember {
+		l.getContact(id).lastMessageTime = l.reactor.GetNow()
+	}
+}
+
+func (l *leadership) recordPoll(id protocol.ReplicaID) {
+	l.getContact(id).lastPollTime = l.reactor.GetNow()
+}
+
+// getSilence returns the time since a member's last Raft message.
+func (l *leadership) getSilence(member protocol.Member) time.Duration {
+	if member.Replica == l.id {
+		return 0
+	}
+	return l.reactor.GetNow() - l.getContact(member.Replica).lastMessageTime
+}
+
+func (l *leadership) isResponsive(member protocol.Member) bool {
+	return l.getSilence(member) < electionTickCount*tickInterval && !l.getContact(member.Replica).isGone
+}
+
+// isUnreachable reports whether a member has been silent for long enough to be replaced.
+func (l *leadership) isUnreachable(member protocol.Member) bool {
+	silence := l.getSilence(member)
+	isPolling := l.reactor.GetNow()-l.getContact(member.Replica).lastPollTime < 2*pollTimeout
+	return silence >= unreachableTimeout && (!isPolling || silence >= unreachableTimeout+restartTimeout)
+}
+
+func (s *Service) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {
+	if seat := s.replicas[message.Group]; seat != nil && seat.leadership != nil {
+		if member, found := seat.getRoute().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
+			seat.leadership.getContact(member.Replica).isGone = true
+		}
+	}
+}
+
+func (l *leadership) getProgress(id protocol.ReplicaID) (found tracker.Progress) {
+	l.node.WithProgress(func(candidate uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if candidate == uint64(id) {
+			found = progress
+		}
+	})
+	return found
+}
+
+// getLowestMatch returns the highest index that no member still needs from the leader's log.
+func (l *leadership) getLowestMatch() uint64 {
+	lowest := l.getAppliedIndex()
+	for _, member := range l.getRoute().Members {
+		if progress := l.getProgress(member.Replica); !l.isUnreachable(member) {
+			lowest = min(lowest, max(progress.Match, progress.Next-1, progress.PendingSnapshot))
+		}
+	}
+	return lowest
+}

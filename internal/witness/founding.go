@@ -1,0 +1,93 @@
+package witness
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"custody/internal/ledger"
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// foundingIndex is the Raft index of a generation's first snapshot. It is above
+// zero so that a new replica always starts from a snapshot, which has the configuration.
+const foundingIndex = 1
+
+// newReplicaID returns a random ID that is neither zero nor one of Raft's reserved IDs.
+func newReplicaID(random *rand.Rand) protocol.ReplicaID {
+	return protocol.ReplicaID(random.Uint64()>>1 | 1)
+}
+
+// PlanFoundingRoutes assigns seats evenly to peers, in distinct failure domains where that keeps them even.
+// It requires at least witnessCount peers.
+func PlanFoundingRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.Route {
+	// Seats are dealt from a shuffled queue, so seat counts differ by at most one.
+	var queue []protocol.PeerRecord
+	routes := make([]protocol.Route, groupCount)
+	for group := range routes {
+		route := protocol.Route{Group: protocol.GroupID(group), Position: protocol.NewPosition(0, foundingIndex)}
+		var domains []string
+		for range witnessCount {
+			if len(queue) == 0 {
+				queue = slices.Clone(peers)
+				random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
+			}
+			isNew := func(peer protocol.PeerRecord) bool { _, isMember := route.FindPeer(peer.ID); return !isMember }
+			index := slices.IndexFunc(queue, func(peer protocol.PeerRecord) bool { return isNew(peer) && !slices.Contains(domains, peer.Domain) })
+			if index < 0 {
+				index = slices.IndexFunc(queue, isNew)
+			}
+			route.Members = append(route.Members, protocol.Member{Peer: queue[index].ID, Replica: newReplicaID(random)})
+			domains = append(domains, queue[index].Domain)
+			queue[index] = queue[0]
+			queue = queue[1:]
+		}
+		routes[group] = route
+	}
+	return routes
+}
+
+// CreateFoundingRecords returns the first witness log of a founding peer.
+func CreateFoundingRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
+	var records [][]byte
+	for _, route := range routes {
+		if member, isMember := route.FindPeer(self); isMember {
+			records = append(records, encodeRecord(newFoundingState(member.Replica, ledger.New(route)).newCompleteWrite()))
+		}
+	}
+	return records
+}
+
+// handleRecoverGroup founds a new generation of a group with this peer as its only witness.
+func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.RecoverGroup) {
+	survivor := s.replicas[message.Group]
+	known := s.table.GetRoute(message.Group).Position.GetGeneration()
+	if !s.isValidGroup(message.Group) || message.Generation != known+1 {
+		request.Reply(protocol.NewError(protocol.CodeInvalid,
+			"cannot recover group %d as generation %d: the known generation is %d", message.Group, message.Generation, known))
+		return
+	}
+	recovered := ledger.New(protocol.Route{Group: message.Group})
+	if survivor != nil {
+		s.deleteReplica(survivor)
+		if survivor.ledger != nil {
+			// The lost majority may have committed the survivor's last entries.
+			assertNoError(survivor.applyThrough(survivor.getTail().index))
+			recovered = survivor.ledger
+		}
+	}
+	member := protocol.Member{Peer: s.reactor.Self, Replica: newReplicaID(s.reactor.Random)}
+	route := protocol.Route{
+		Group: message.Group, Position: protocol.NewPosition(message.Generation, foundingIndex), Members: []protocol.Member{member},
+	}
+	recovered.BeginGeneration(route)
+	seat := s.addReplica(newFoundingState(member.Replica, recovered))
+	s.writer.enqueueWrite(seat.newCompleteWrite(), func() {
+		if !seat.isDeleted {
+			s.table.MergeRoute(route)
+			seat.beginRestartCheck()
+		}
+		request.Reply(&route)
+	})
+	s.writer.startWrite()
+}

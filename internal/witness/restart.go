@@ -1,0 +1,174 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// Any restart may be a rollback, so a restored replica takes no part in Raft until it has polled its group:
+//
+//  1. It resumes when every other voter of the newest reported configuration has
+//     answered, or after restartTimeout with a majority that counts itself.
+//  2. A watermark above its own retires it. The leader then replaces it.
+//  3. While its log is behind the freshest reported, it does not campaign, votes
+//     only for logs that fresh, and polls again.
+//
+// The same poll tells a replica without a leader that it was removed.
+
+const (
+	restartTimeout = 20 * time.Second
+	pollInterval   = time.Second
+	pollTimeout    = 3 * time.Second
+)
+
+// poll is one round of PollReplica calls.
+type poll struct {
+	newest       protocol.Route
+	asked        []protocol.PeerID
+	answers      map[protocol.ReplicaID]*protocol.ReplicaState
+	pendingCount int
+}
+
+func (r *replica) beginRestartCheck() {
+	r.restartedAt = r.service.reactor.GetNow()
+	r.schedulePoll(0)
+}
+
+func (r *replica) schedulePoll(delay time.Duration) {
+	if r.poll == nil && !r.isDeleted {
+		r.pollTimer.RunWithin(r.service.reactor.AddJitter(delay))
+	}
+}
+
+func (r *replica) isCheckingRestart() bool { return r.node == nil && !r.isRetired }
+
+func (r *replica) startPoll() {
+	round := &poll{newest: r.getRoute(), answers: map[protocol.ReplicaID]*protocol.ReplicaState{}}
+	r.poll = round
+	r.askMembers(round, r.getRoute())
+	r.askMembers(round, r.service.table.GetRoute(r.group))
+	if r.isCheckingRestart() {
+		for _, monitor := range r.service.table.GetMonitors(r.group, polledMonitorCount) {
+			r.askPeer(round, monitor)
+		}
+	}
+	r.evaluatePoll(round)
+}
+
+func (r *replica) askMembers(round *poll, route protocol.Route) {
+	if route.Position > round.newest.Position {
+		round.newest = route
+	}
+	for _, member := range route.Members {
+		r.askPeer(round, member.Peer)
+	}
+}
+
+func (r *replica) askPeer(round *poll, peer protocol.PeerID) {
+	if peer == r.service.reactor.Self || slices.Contains(round.asked, peer) {
+		return
+	}
+	round.asked = append(round.asked, peer)
+	round.pendingCount++
+	reactor.Call(r.service.reactor, peer, &protocol.PollReplica{Group: r.group}, pollTimeout, func(answer *protocol.ReplicaState, err error) {
+		round.pendingCount--
+		if err == nil && !r.isDeleted {
+			r.mergeWatermarks(answer.Watermarks)
+		}
+		if r.poll != round || r.isDeleted {
+			return
+		}
+		if err == nil && answer.Route.Group == r.group {
+			if !answer.IsRetired {
+				round.answers[answer.Replica] = answer
+			}
+			if answer.Route.Position > round.newest.Position {
+				r.service.table.MergeRoute(answer.Route)
+				r.askMembers(round, answer.Route)
+			}
+		}
+		r.evaluatePoll(round)
+	})
+}
+
+func (r *replica) evaluatePoll(round *poll) {
+	var answeredCount, currentCount int // Voters that answered, and those of them that have applied round.newest.
+	var freshest logTail
+	hasLeader := false
+	for _, member := range round.newest.Members {
+		answer := round.answers[member.Replica]
+		switch {
+		case member.IsLearner:
+		case member.Replica == r.id:
+			answeredCount++
+		case answer != nil:
+			answeredCount++
+			if answer.Route.Position >= round.newest.Position {
+				currentCount++
+			}
+			if tail := (logTail{answer.LastTerm, answer.LastIndex}); freshest.isBehind(tail) {
+				freshest = tail
+			}
+			hasLeader = hasLeader || answer.Leader != 0
+		}
+	}
+	voterCount := round.newest.CountVoters()
+	_, isMember := round.newest.FindReplica(r.id)
+	if !isMember && currentCount > voterCount/2 && round.newest.Position >= r.getRoute().Position {
+		r.service.deleteReplica(r)
+		return
+	}
+	if answeredCount < voterCount && round.pendingCount > 0 {
+		return
+	}
+	r.poll = nil
+	hasWaited := r.service.reactor.GetNow()-r.restartedAt >= restartTimeout
+	isSufficient := answeredCount == voterCount || hasWaited && answeredCount > voterCount/2
+	switch {
+	case r.isCheckingRestart() && isSufficient:
+		r.floor = freshest
+		r.startRaft()
+		if !hasLeader {
+			r.scheduleCampaign()
+		}
+	case r.isCheckingRestart():
+		r.schedulePoll(pollInterval)
+	case isSufficient && r.getTail().isBehind(r.floor):
+		r.floor = freshest
+	}
+}
+
+// retireReplica permanently withdraws a replica whose disk may have lost promises.
+// Its log stays until the group has removed it, because a recovery may need it.
+func (r *replica) retireReplica(reason string) {
+	if r.isRetired {
+		return
+	}
+	r.service.reactor.Logger.Warn("retiring a replica that was rolled back", "group", r.group, "evidence", reason)
+	r.service.counters.RetiredCount++
+	r.stopRaft()
+	r.isRetired = true
+	if r.ledger != nil {
+		r.submitWrite(r.newWrite(nil), nil)
+	}
+}
+
+func (s *Service) handlePoll(request reactor.Request, query *protocol.PollReplica) {
+	seat := s.replicas[query.Group]
+	if seat == nil || seat.ledger == nil {
+		request.Reply(&protocol.ReplicaState{Route: s.table.GetRoute(query.Group), Watermarks: slices.Clone(s.monitored[query.Group])})
+		return
+	}
+	tail := seat.getTail()
+	request.Reply(&protocol.ReplicaState{
+		Replica: seat.id, Route: seat.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
+		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks),
+	})
+	member, isMember := seat.getRoute().FindPeer(request.Caller.ID)
+	if isMember && seat.leadership != nil {
+		seat.leadership.recordPoll(member.Replica)
+	}
+}

@@ -1,0 +1,147 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// The leader prompts holders and cleans up after them. Every action here only
+// makes something happen sooner; holders reconcile and rotate without it.
+
+const (
+	wipeNoticeInterval = 2 * time.Second
+	// transferProbeInterval is how long a transfer is pending before, and between, probes of its receiver.
+	transferProbeInterval = 8 * time.Second
+	transferProbeTimeout  = 5 * time.Second
+	// An object is reported overdue to its holder within twice overdueScanInterval after its epoch ends.
+	overdueScanInterval = 15 * time.Second
+)
+
+type supervisionState struct {
+	nextNoticeTimes   map[protocol.CopyRef]reactor.Instant
+	newestWipe        protocol.CopyRef
+	confirmedWipes    []protocol.CopyRef
+	nextProbeTimes    map[protocol.TransferID]reactor.Instant
+	changedHolders    map[protocol.PeerID]bool // Peers that restarted or changed state since the last tick.
+	nextOverdueScanAt reactor.Instant
+}
+
+func newSupervisionState(r *reactor.Reactor) supervisionState {
+	return supervisionState{changedHolders: map[protocol.PeerID]bool{}, nextOverdueScanAt: r.GetNow() + r.AddJitter(overdueScanInterval)}
+}
+
+func (l *leadership) superviseHolders() {
+	if confirmed := l.supervision.confirmedWipes; len(confirmed) > 0 {
+		l.supervision.confirmedWipes = nil
+		l.proposeOwnCommand(&protocol.ConfirmWipes{Copies: confirmed})
+	}
+	l.sendWipeNotices()
+	l.probeTransfers()
+	l.remindHolders()
+}
+
+// scheduleWipeNotices notifies the former holder at once if the applied entry released a copy.
+func (l *leadership) scheduleWipeNotices() {
+	if wipes := l.ledger.GetUnconfirmedWipes(); len(wipes) > 0 && wipes[len(wipes)-1].Copy != l.supervision.newestWipe {
+		l.supervision.newestWipe = wipes[len(wipes)-1].Copy
+		l.reactor.Defer(l.sendWipeNotices)
+	}
+}
+
+func (l *leadership) sendWipeNotices() {
+	state, now, table := &l.supervision, l.reactor.GetNow(), l.service.table
+	wipes := l.ledger.GetUnconfirmedWipes()
+	if len(wipes) == 0 || !l.isCurrent() {
+		state.nextNoticeTimes = nil
+		return
+	}
+	if state.nextNoticeTimes == nil || len(state.nextNoticeTimes) > 2*len(wipes)+protocol.MaxBatchCount {
+		state.nextNoticeTimes = map[protocol.CopyRef]reactor.Instant{}
+	}
+	due := copiesByHolder{}
+	for _, wipe := range wipes {
+		if next, found := state.nextNoticeTimes[wipe.Copy]; !found || now >= next {
+			state.nextNoticeTimes[wipe.Copy] = now + wipeNoticeInterval
+			due[wipe.Holder] = append(due[wipe.Holder], wipe.Copy)
+		}
+	}
+	due.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
+		if record, _ := table.GetPeer(holder); table.IsRevoked(holder) || record.State == protocol.PeerLeft {
+			state.confirmedWipes = append(state.confirmedWipes, copies...)
+			return
+		}
+		reactor.Call(l.reactor, holder, &protocol.Recheck{Group: l.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
+			if err == nil {
+				state.confirmedWipes = append(state.confirmedWipes, copies...)
+			}
+		})
+	})
+}
+
+// probeTransfers aborts each old transfer that its receiver is not working on.
+func (l *leadership) probeTransfers() {
+	now, previous := l.reactor.GetNow(), l.supervision.nextProbeTimes
+	l.supervision.nextProbeTimes = map[protocol.TransferID]reactor.Instant{}
+	for pending := range l.ledger.IterateTransfers() {
+		id := pending.ID
+		next, found := previous[id]
+		if found && now >= next {
+			probe := &protocol.ProbeTransfer{Group: l.group, Transfer: id}
+			reactor.Call(l.reactor, pending.Receiver, probe, transferProbeTimeout, func(_ *protocol.Done, err error) {
+				if err != nil {
+					l.proposeOwnCommand(&protocol.Abort{Transfer: id})
+				}
+			})
+		}
+		if !found || now >= next {
+			next = now + transferProbeInterval
+		}
+		l.supervision.nextProbeTimes[id] = next
+	}
+}
+
+// remindHolders lists their objects to holders that restarted, which may have lost
+// some, and to holders that are late, whose clocks may have been stepped.
+func (l *leadership) remindHolders() {
+	state, settings := &l.supervision, l.service.table.GetSettings()
+	scansOverdue := l.reactor.GetNow() >= state.nextOverdueScanAt && !settings.RotationPaused
+	if !scansOverdue && len(state.changedHolders) == 0 {
+		return
+	}
+	if scansOverdue {
+		state.nextOverdueScanAt = l.reactor.GetNow() + overdueScanInterval
+	}
+	now, overdue, changed := l.reactor.Clock.GetWallTime(), copiesByHolder{}, copiesByHolder{}
+	for record := range l.ledger.IterateRecords() {
+		holder := record.GetHolder()
+		switch {
+		case record.Damage == protocol.CodeUnrecovered:
+		case state.changedHolders[holder]:
+			changed[holder] = append(changed[holder], record.Label.GetRef())
+		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > settings.Epoch+overdueScanInterval:
+			overdue[holder] = append(overdue[holder], record.Label.GetRef())
+		}
+	}
+	clear(state.changedHolders)
+	changed.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
+		l.reactor.Notify(holder, &protocol.Remind{Group: l.group, Copies: copies})
+	})
+	overdue.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
+		l.reactor.Notify(holder, &protocol.Remind{Group: l.group, Copies: copies, IsOverdue: true})
+	})
+}
+
+type copiesByHolder map[protocol.PeerID][]protocol.CopyRef
+
+// forEachChunk visits the holders in ID order, with as many copies at a time as one message may name.
+func (c copiesByHolder) forEachChunk(visit func(protocol.PeerID, []protocol.CopyRef)) {
+	for _, holder := range slices.Sorted(maps.Keys(c)) {
+		for chunk := range slices.Chunk(c[holder], protocol.MaxCopyRefCount) {
+			visit(holder, chunk)
+		}
+	}
+}
