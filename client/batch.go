@@ -1,0 +1,59 @@
+package client
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
+const maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
+
+// batch is a set of writes of distinct objects in one group that fits in one transfer.
+type batch struct {
+	writes      []*write
+	byteCount   int64
+	commandSize int
+}
+
+// tryAdd adds a write if it fits. An empty batch accepts any write.
+func (b *batch) tryAdd(added *write) bool {
+	item := &added.object.item
+	byteCount, commandSize := b.byteCount+item.Size, b.commandSize+item.Msgsize()
+	isTooLarge := b.isFull() || byteCount > protocol.MaxBatchSize || commandSize > maxBatchCommandSize
+	isDuplicate := slices.ContainsFunc(b.writes, func(w *write) bool { return w.object.id == item.Object })
+	if len(b.writes) > 0 && (isTooLarge || isDuplicate) {
+		return false
+	}
+	b.writes, b.byteCount, b.commandSize = append(b.writes, added), byteCount, commandSize
+	return true
+}
+
+func (b *batch) isFull() bool {
+	return len(b.writes) >= protocol.MaxBatchCount || b.byteCount >= protocol.MaxBatchSize
+}
+
+// storeBatch stores the writes and finishes each of them. It outlives callers that abandon
+// their writes for as long as a stream's result is open, so that a Token can learn that result.
+func (c *Client) storeBatch(writes []*write) {
+	retrier := c.newRetrier()
+	for round := 0; len(writes) > 0; round++ {
+		outcome, err := c.newStoreRequest(writes, round).execute(retrier)
+		var remaining []*write
+		for index, w := range writes {
+			if err != nil {
+				w.recordFailure(err)
+			} else if w.recordResult(outcome.Codes[index], outcome.Transfer) && !w.isAbandoned() {
+				remaining = append(remaining, w)
+				continue
+			}
+			w.finish()
+		}
+		if writes = remaining; len(writes) > 0 && !retrier.waitForBackoff(c.lifetime) {
+			break
+		}
+	}
+	for _, w := range writes {
+		w.finish()
+	}
+}

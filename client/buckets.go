@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+// markerTimeout bounds the steps of HeadBucket that only save work, so that they cannot make it fail.
+const markerTimeout = 3 * time.Second
+
+// Bucket is the first segment of names.
+//
+// A bucket exists while it contains a document or has a marker, which is an empty object under the
+// bucket's name. Put therefore creates a bucket at no cost, and a marker keeps it in existence while it is empty.
+type Bucket struct {
+	Name      string
+	CreatedAt time.Time // The time of the marker. Zero if there is none.
+}
+
+// CreateBucket stores the marker of a bucket. It returns ErrBucketExists if the marker exists.
+func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
+	err := checkBucketName(bucket)
+	if err == nil {
+		_, err = c.putMarker(ctx, bucket)
+	}
+	if GetCode(err) == CodePreconditionFailed {
+		err = classifyError(CodePreconditionFailed, ErrBucketExists, "nothing changed")
+	}
+	return wrapError("create bucket", bucket, err)
+}
+
+// HeadBucket returns a bucket, or ErrNotFound. It needs one request if the bucket has a marker.
+// Otherwise it searches all groups for a document and, if it finds one and may write, stores the marker.
+func (c *Client) HeadBucket(ctx context.Context, bucket string) (Bucket, error) {
+	if err := checkBucketName(bucket); err != nil {
+		return Bucket{}, wrapError("head bucket", bucket, err)
+	}
+	createdAt, err := c.findBucket(ctx, bucket)
+	if err != nil {
+		return Bucket{}, wrapError("head bucket", bucket, err)
+	}
+	return Bucket{Name: bucket, CreatedAt: createdAt}, nil
+}
+
+func (c *Client) findBucket(ctx context.Context, bucket string) (createdAt time.Time, err error) {
+	statContext, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	marker, markerErr := c.statTarget(statContext, c.resolveName(bucket))
+	if markerErr == nil {
+		return marker.ModifiedAt, nil
+	}
+	isUsed, err := c.hasDocument(ctx, bucket)
+	switch {
+	case err != nil:
+		return time.Time{}, err
+	case !isUsed:
+		marker, err = c.statTarget(ctx, c.resolveName(bucket))
+		return marker.ModifiedAt, explainMissingBucket(err)
+	case GetCode(markerErr) == CodeNotFound:
+		putContext, cancel := context.WithTimeout(ctx, markerTimeout)
+		defer cancel()
+		marker.Info, _ = c.putMarker(putContext, bucket)
+	}
+	return marker.ModifiedAt, nil
+}
+
+// DeleteBucket removes an empty bucket. It returns ErrBucketNotEmpty or ErrNotFound otherwise.
+// A concurrent Put is not lost: it creates the bucket again.
+func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
+	if err := checkBucketName(bucket); err != nil {
+		return wrapError("delete bucket", bucket, err)
+	}
+	isUsed, err := c.hasDocument(ctx, bucket)
+	if isUsed {
+		err = classifyError(CodePreconditionFailed, ErrBucketNotEmpty, "nothing changed")
+	}
+	if err == nil {
+		err = explainMissingBucket(c.deleteObject(ctx, c.resolveName(bucket), DeleteOptions{}))
+	}
+	return wrapError("delete bucket", bucket, err)
+}
+
+// ListBuckets returns all buckets, sorted by name.
+func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
+	buckets := map[string]Bucket{}
+	for entry, err := range c.newScan(ListOptions{}, true).iterateEntries(ctx, c.getAllGroups()) {
+		if err != nil {
+			return nil, wrapError("list", "", err)
+		}
+		name := strings.TrimSuffix(entry.Name, sealing.Separator)
+		if _, isKnown := buckets[name]; !isKnown || !entry.IsDirectory {
+			buckets[name] = Bucket{Name: name, CreatedAt: entry.ModifiedAt}
+		}
+	}
+	return slices.SortedFunc(maps.Values(buckets), func(a, b Bucket) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+func (c *Client) putMarker(ctx context.Context, bucket string) (Info, error) {
+	return c.putObject(ctx, bucket, strings.NewReader(""), &PutOptions{Precondition: RequireAbsence()})
+}
+
+// hasDocument needs every group only to prove that a bucket is empty.
+func (c *Client) hasDocument(ctx context.Context, bucket string) (bool, error) {
+	options := ListOptions{Prefix: bucket + sealing.Separator, ContinueOnError: true}
+	for _, err := range c.newScan(options, true).iterateEntries(ctx, c.getAllGroups()) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+func explainMissingBucket(err error) error {
+	if GetCode(err) == CodeNotFound {
+		return protocol.NewError(CodeNotFound, "the bucket does not exist")
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxBulkPendingSize is the size in bytes of unsent documents above which the largest batch is sent.
+	maxBulkPendingSize = 64 << 20
+	// maxBulkActiveSize bounds the bytes in running transfers.
+	maxBulkActiveSize = 64 << 20
+	// minBulkTransferWeight and maxBulkTransferWeight keep the number of running transfers between 4 and 128.
+	minBulkTransferWeight = maxBulkActiveSize / 128
+	maxBulkTransferWeight = maxBulkActiveSize / 4
+	// writeOverhead approximates the memory of a write apart from its sealed bytes.
+	writeOverhead = 1 << 10
+)
+
+// BulkWriter stores many documents in few transfers, and keeps at most 128 MiB of them.
+// It collects a batch for each witness group. Batches are fullest, and the writer fastest,
+// if names arrive in the order of Client.GetGroup. It is safe for concurrent use, and
+// each caller encrypts its own document, so use several goroutines.
+type BulkWriter struct {
+	client    *Client
+	ctx       context.Context
+	capacity  *semaphore.Weighted
+	transfers sync.WaitGroup
+
+	mutex       sync.Mutex
+	pending     map[GroupID]*bulkBatch
+	pendingSize int64
+}
+
+type bulkBatch struct {
+	batch
+	callbacks []func(Info, error) // One per write.
+}
+
+func (b *bulkBatch) getSize() int64 { return b.byteCount + int64(len(b.writes))*writeOverhead }
+
+// NewBulkWriter returns a BulkWriter whose stores are bound to ctx. The caller must call Flush after the last Put.
+func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
+	return &BulkWriter{client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkActiveSize), pending: map[GroupID]*bulkBatch{}}
+}
+
+// Put reads and encrypts body before it returns, and blocks while the writer is full.
+// done runs exactly once with the result that Client.Put would return, possibly on another
+// goroutine, and must not call the BulkWriter. If a name is put twice before Flush, either may win.
+func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done func(Info, error)) {
+	var object *sealedObject
+	err := checkName(name)
+	if err == nil {
+		object, err = b.client.sealDocument(b.ctx, name, body, &options)
+	}
+	if err != nil {
+		done(Info{}, wrapError("put", name, err))
+		return
+	}
+	for _, ready := range b.addWrite(newWrite(b.ctx, object, &options), done) {
+		b.startTransfer(ready)
+	}
+}
+
+// FlushGroup starts to store the pending documents of a group. Call it after the last Put for that group.
+func (b *BulkWriter) FlushGroup(group GroupID) {
+	b.mutex.Lock()
+	ready := b.takeBatch(group)
+	b.mutex.Unlock()
+	if ready != nil {
+		b.startTransfer(ready)
+	}
+}
+
+// Flush stores all pending documents, and returns when every callback has returned.
+// It must not run concurrently with Put or FlushGroup. The writer remains usable.
+func (b *BulkWriter) Flush() {
+	for group := range GroupID(b.client.groupCount) {
+		b.FlushGroup(group)
+	}
+	b.transfers.Wait()
+}
+
+// addWrite returns the batches that must be sent now.
+func (b *BulkWriter) addWrite(added *write, done func(Info, error)) (ready []*bulkBatch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	group := added.object.group
+	current := b.pending[group]
+	if current != nil && !current.tryAdd(added) {
+		ready, current = append(ready, b.takeBatch(group)), nil
+	}
+	if current == nil {
+		current = &bulkBatch{}
+		current.tryAdd(added)
+		b.pending[group] = current
+	}
+	current.callbacks = append(current.callbacks, done)
+	b.pendingSize += added.object.item.Size + writeOverhead
+	if current.isFull() {
+		ready = append(ready, b.takeBatch(group))
+	}
+	for b.pendingSize > maxBulkPendingSize {
+		ready = append(ready, b.takeBatch(b.findLargestBatch()))
+	}
+	return ready
+}
+
+func (b *BulkWriter) findLargestBatch() (largest GroupID) {
+	var largestSize int64
+	for group, candidate := range b.pending {
+		if size := candidate.getSize(); size > largestSize {
+			largest, largestSize = group, size
+		}
+	}
+	return largest
+}
+
+// takeBatch removes the pending batch of a group. It returns nil if there is none.
+func (b *BulkWriter) takeBatch(group GroupID) *bulkBatch {
+	taken := b.pending[group]
+	if taken != nil {
+		delete(b.pending, group)
+		b.pendingSize -= taken.getSize()
+	}
+	return taken
+}
+
+func (b *BulkWriter) startTransfer(ready *bulkBatch) {
+	weight := min(max(ready.getSize(), minBulkTransferWeight), maxBulkTransferWeight)
+	if b.capacity.Acquire(b.ctx, weight) != nil {
+		for _, w := range ready.writes {
+			w.finish()
+		}
+		ready.reportResults()
+		return
+	}
+	b.transfers.Go(func() {
+		go func() {
+			defer b.capacity.Release(weight)
+			b.client.storeBatch(ready.writes)
+		}()
+		ready.reportResults()
+	})
+}
+
+func (b *bulkBatch) reportResults() {
+	for index, w := range b.writes {
+		info, err := w.waitForResult()
+		b.callbacks[index](info, wrapError("put", w.object.name, err))
+	}
+}

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/session"
+	"custody/internal/stream"
+)
+
+// callGroup sends a command or query to a group until it has an answer, timeout passes or ctx ends.
+func callGroup[Reply protocol.Message](
+	ctx context.Context, c *Client, group GroupID, body protocol.Message, timeout time.Duration,
+) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return session.CallGroup[Reply](ctx, c.session, group, body)
+}
+
+func (c *Client) pingPeer(ctx context.Context, peer PeerID, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := session.Call[*protocol.Done](ctx, c.session, peer, &protocol.Ping{})
+	return err
+}
+
+func (c *Client) sendBatch(ctx context.Context, receiver PeerID, batch stream.Batch) (*protocol.Outcome, error) {
+	exchange, err := c.session.OpenStream(ctx, receiver)
+	if err != nil {
+		return nil, err
+	}
+	exchange.SetStallTimeout(c.options.Timeout)
+	result, err := stream.SendBatch(exchange, batch)
+	return result.Outcome, err
+}
+
+// requestRead returns a body that is bound to ctx.
+func (c *Client) requestRead(ctx context.Context, peer PeerID, request *protocol.ReadRequest) (*protocol.ReadHeader, io.ReadCloser, error) {
+	exchange, err := c.session.OpenStream(ctx, peer)
+	if err != nil {
+		return nil, nil, err
+	}
+	exchange.SetStallTimeout(c.options.Timeout)
+	return stream.RequestRead(exchange, request)
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// maxMissCount is the number of redirects after which a read asks the leader to delay stores of the object.
+	maxMissCount = 3
+	// A read is refused once the confirmed holder has failed minHolderFailureCount times, over at least holderGracePeriod.
+	minHolderFailureCount = 2
+	holderGracePeriod     = 500 * time.Millisecond
+)
+
+// copySearch finds the peer that answers one ReadRequest.
+type copySearch struct {
+	client  *Client
+	group   GroupID
+	request *protocol.ReadRequest
+	retrier *retrier
+
+	missCount      int
+	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
+	firstFailureAt time.Time
+}
+
+// openCopy returns the reply of the recognized holder. If viaPeer is not zero, it asks only that peer.
+func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.ReadHeader, io.ReadCloser, error) {
+	if viaPeer != 0 {
+		return s.openCopyAt(ctx, viaPeer)
+	}
+	peer := s.client.holders.getHolder(s.request.Object)
+	for {
+		var err error
+		if peer == 0 {
+			if peer, err = s.locateHolder(ctx); err != nil {
+				return nil, nil, err
+			}
+		}
+		header, body, err := s.askPeer(ctx, peer, s.failureCount)
+		switch {
+		case body != nil:
+			s.client.holders.setHolder(s.request.Object, peer)
+			return header, body, nil
+		case err == nil:
+			peer, err = s.followRedirect(ctx, header.Location.Holder)
+		default:
+			peer, err = s.handleFailure(ctx, peer, err)
+		}
+		if err != nil {
+			s.client.holders.setHolder(s.request.Object, 0)
+			return nil, nil, addContextError(ctx, err)
+		}
+	}
+}
+
+func (s *copySearch) openCopyAt(ctx context.Context, peer PeerID) (*protocol.ReadHeader, io.ReadCloser, error) {
+	// There is no second attempt, so allow the longer ping timeout of one.
+	header, body, err := s.askPeer(ctx, peer, 1)
+	if err == nil && body == nil {
+		err = protocol.NewError(CodeNotHolder, "peer %s is not the holder; peer %s is", peer, header.Location.Holder)
+	}
+	return header, body, err
+}
+
+// askPeer returns a nil body with a redirect.
+func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int) (*protocol.ReadHeader, io.ReadCloser, error) {
+	ctx, monitor := s.client.monitorPeer(ctx, peer, failureCount, s.retrier.getCallTimeout())
+	header, body, err := s.client.requestRead(ctx, peer, s.request)
+	if err != nil {
+		defer monitor.release()
+		return nil, nil, monitor.explainError(err)
+	}
+	monitor.stopProbes()
+	monitored := &monitoredBody{ReadCloser: body, monitor: monitor}
+	if header.Location.Holder != peer {
+		_ = monitored.Close()
+		return header, nil, nil
+	}
+	return header, monitored, nil
+}
+
+// locateHolder asks the leader without a majority round, unless the object seems to be absent.
+func (s *copySearch) locateHolder(ctx context.Context) (PeerID, error) {
+	query := &protocol.Locate{Object: s.request.Object, DelayStores: s.missCount >= maxMissCount}
+	location, err := callGroup[*protocol.Location](ctx, s.client, s.group, query, s.retrier.getCallTimeout())
+	switch {
+	case err != nil:
+		return 0, err
+	case location.Holder == 0:
+		return s.confirmHolder(ctx)
+	default:
+		return location.Holder, nil
+	}
+}
+
+func (s *copySearch) confirmHolder(ctx context.Context) (PeerID, error) {
+	query := &protocol.ConfirmRead{Object: s.request.Object}
+	location, err := callGroup[*protocol.Location](ctx, s.client, s.group, query, s.retrier.getCallTimeout())
+	if err != nil {
+		return 0, err
+	}
+	return location.Holder, nil
+}
+
+// followRedirect returns the next peer to ask, or zero to ask the leader.
+func (s *copySearch) followRedirect(ctx context.Context, holder PeerID) (PeerID, error) {
+	s.failureCount = 0
+	if s.missCount++; s.missCount < maxMissCount {
+		return holder, nil
+	}
+	if ctx.Err() != nil || s.retrier.getRemaining() <= 0 {
+		return 0, protocol.NewError(CodeSuperseded, "the holder changed during each of %d attempts", s.missCount)
+	}
+	return 0, nil
+}
+
+// handleFailure returns the next peer to ask, or the error with which the read ends.
+func (s *copySearch) handleFailure(ctx context.Context, peer PeerID, cause error) (PeerID, error) {
+	code := GetCode(cause)
+	switch code {
+	case CodeNotFound, CodeUnrecovered, CodeMissing, CodeCorrupt, CodeInvalid:
+		return 0, cause
+	}
+	holder, err := s.confirmHolder(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if holder != peer {
+		return s.followRedirect(ctx, holder)
+	}
+	if code == CodeUnreachable || code == CodeDenied {
+		cause = classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", peer)
+		if s.failureCount++; s.failureCount == 1 {
+			s.firstFailureAt = time.Now()
+		}
+		if s.failureCount >= minHolderFailureCount && time.Since(s.firstFailureAt) >= holderGracePeriod {
+			return 0, cause
+		}
+	}
+	if !s.retrier.waitForBackoff(ctx) {
+		return 0, cause
+	}
+	return peer, nil
+}
+
+// monitoredBody releases the context of its request when it is closed.
+type monitoredBody struct {
+	io.ReadCloser
+	monitor *peerMonitor
+}
+
+func (b *monitoredBody) Close() error {
+	defer b.monitor.release()
+	return b.ReadCloser.Close()
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+// prefetchSize is the number of sealed bytes that Get reads before it returns: any header and the first chunk.
+var prefetchSize = sealing.MaxHeaderSize + sealing.GetBodySize(sealing.ChunkSize)
+
+// GetOptions are the optional parameters of Get. The zero value reads the whole document.
+type GetOptions struct {
+	// Offset is the first byte to read. A negative value counts from the end. It is clamped to the document.
+	Offset int64
+	// Length is the largest number of bytes to read. Zero means to the end.
+	Length int64
+	// ViaPeer, if not zero, is the only peer to ask. Unless it is the holder, the code is CodeNotHolder.
+	ViaPeer PeerID
+}
+
+// clampRange returns the requested bytes of a document of size bytes.
+func (o GetOptions) clampRange(size int64) (offset, length int64) {
+	offset = min(o.Offset, size)
+	if offset < 0 {
+		offset = max(size+offset, 0)
+	}
+	if o.Length > 0 {
+		return offset, min(o.Length, size-offset)
+	}
+	return offset, size - offset
+}
+
+// Reader yields one version of a document. It is not safe for concurrent use.
+type Reader struct {
+	Info
+	Offset int64 // The first byte that Read returns.
+	Length int64 // The number of bytes that Read returns.
+
+	plaintext io.Reader // Nil after Close.
+	source    *sealedReader
+}
+
+// Get opens the version of a document that is current at some moment during the call.
+// ctx also governs the Reader, which the caller must close.
+func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Reader, error) {
+	if err := checkName(name); err != nil {
+		return nil, wrapError("get", name, err)
+	}
+	if options.Length < 0 {
+		return nil, wrapError("get", name, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length))
+	}
+	object, retrier := c.resolveName(name), c.newRetrier()
+	for {
+		source := &sealedReader{client: c, ctx: ctx, object: object, viaPeer: options.ViaPeer}
+		reader, err := c.openDocument(source, options)
+		if err == nil {
+			return reader, nil
+		}
+		source.closeBody()
+		if GetCode(err) != CodeSuperseded || !retrier.waitForBackoff(ctx) {
+			return nil, wrapError("get", name, addContextError(ctx, err))
+		}
+	}
+}
+
+func (c *Client) openDocument(source *sealedReader, options GetOptions) (*Reader, error) {
+	firstLength := prefetchSize
+	if options.Offset == 0 && options.Length == 0 {
+		firstLength = protocol.MaxObjectSize
+	}
+	prefix, header, err := source.readHeader(firstLength)
+	if err != nil {
+		return nil, err
+	}
+	offset, length := options.clampRange(header.Attributes.Size)
+	start, end := header.LocateRange(offset, length)
+	prefixSize := int64(len(prefix))
+	if err := source.selectRange(max(start, prefixSize), max(end, prefixSize)); err != nil {
+		return nil, err
+	}
+	return &Reader{
+		Info:   Info{Name: source.object.name, ObjectID: source.object.id, Version: source.version, Attributes: header.Attributes},
+		Offset: offset, Length: length, source: source,
+		plaintext: header.NewReader(io.MultiReader(bytes.NewReader(prefix[min(start, prefixSize):]), source), offset, length),
+	}, nil
+}
+
+// Read implements io.Reader, and returns only authenticated bytes. It continues at the new holder
+// if the document moves. If that is impossible because the document was overwritten or
+// deleted, the code is CodeSuperseded; a new Get then reads the current version.
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if r.plaintext == nil {
+		return 0, wrapError("get", r.Name, fs.ErrClosed)
+	}
+	count, err := r.plaintext.Read(buffer)
+	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
+		err = wrapError("get", r.Name, err)
+	}
+	return count, err
+}
+
+// WriteTo implements io.WriterTo, so that io.Copy allocates no buffer.
+func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return copyPooled(destination, r) }
+
+// Close releases the connection. It always returns nil.
+func (r *Reader) Close() error {
+	r.source.closeBody()
+	r.plaintext = nil
+	return nil
+}
+
+// Header is the self-description with which every stored object begins.
+type Header struct {
+	Version          Version
+	SealedName       []byte
+	SealedAttributes []byte
+}
+
+// ReadHeader returns the verified header of an object. Group recovery uses it to restore a record that has no name.
+func (c *Client) ReadHeader(ctx context.Context, id ObjectID) (Header, error) {
+	source := &sealedReader{client: c, ctx: ctx, object: target{id: id, group: id.GetGroup(c.groupCount)}}
+	defer source.closeBody()
+	_, header, err := source.readHeader(sealing.MaxHeaderSize)
+	if err != nil {
+		return Header{}, wrapError("read the header of", id.String(), err)
+	}
+	return Header{Version: source.version, SealedName: header.Name, SealedAttributes: header.SealedAttributes}, nil
+}

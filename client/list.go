@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"strings"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+// ListOptions selects the documents of a listing. The zero value selects all.
+type ListOptions struct {
+	// Prefix is any string with which the names must start.
+	Prefix string
+	// Holder, if not zero, selects the documents of one peer.
+	Holder PeerID
+	// Stranded selects the documents whose holder does not answer this client, or whose copy is marked as damaged.
+	Stranded bool
+	// ContinueOnError makes the listing yield the documents of every available group before its error.
+	ContinueOnError bool
+}
+
+// List yields documents at every depth, in no particular order and in bounded memory. A document that exists
+// throughout the call appears exactly once. If the listing is incomplete, its last element is an error.
+func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Record, error] {
+	return c.listGroups(ctx, c.getAllGroups(), options)
+}
+
+// ListGroup is List for one witness group.
+func (c *Client) ListGroup(ctx context.Context, group GroupID, options ListOptions) iter.Seq2[Record, error] {
+	return c.listGroups(ctx, []GroupID{group}, options)
+}
+
+func (c *Client) listGroups(ctx context.Context, groups []GroupID, options ListOptions) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		scan := c.newScan(options, false)
+		for entry, err := range scan.iterateEntries(ctx, groups) {
+			if (err != nil || !sealing.IsBucketMarker(entry.ObjectID)) && !yield(entry.Record, wrapError("list", options.Prefix, err)) {
+				return
+			}
+		}
+	}
+}
+
+// Entry is an element of a shallow listing: a document, or a directory.
+type Entry struct {
+	// Record describes a document. Of a directory only Name is set, and it ends in a slash.
+	Record
+	IsDirectory bool
+}
+
+// ListDirectory is a listing with the delimiter "/", as in S3. It yields the documents that start with prefix
+// and have no further slash, and once each the directories that contain the others. prefix must include
+// the bucket and its slash. Order and errors are those of List. Memory grows with the number of directories.
+func (c *Client) ListDirectory(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		if !strings.Contains(prefix, sealing.Separator) {
+			yield(Entry{}, wrapError("list", prefix, protocol.NewError(CodeInvalid, "the prefix has no slash, expected bucket/")))
+			return
+		}
+		for entry, err := range c.newScan(ListOptions{Prefix: prefix}, true).iterateEntries(ctx, c.getAllGroups()) {
+			if !yield(entry, wrapError("list", prefix, err)) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) getAllGroups() []GroupID {
+	groups := make([]GroupID, c.groupCount)
+	for index := range groups {
+		groups[index] = GroupID(index)
+	}
+	return groups
+}

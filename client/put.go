@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// PutOptions are the optional parameters of a store.
+type PutOptions struct {
+	Precondition Precondition
+	// Token makes a repetition of this Put apply at most once. A BulkWriter ignores it.
+	Token *Token
+
+	// The following fields become the Attributes of the same name. Together they may occupy about 8,000 bytes.
+	ModifiedAt  time.Time // The default is the time at which the body ends.
+	CustomETag  string
+	ContentType string
+	Metadata    map[string]string
+	Checksums   map[string]string
+
+	// Finalize runs after the body has ended and before anything is sent. It may verify Size and MD5,
+	// and may change the five fields above, as for a checksum in a trailer. An error stores nothing.
+	Finalize func(*Attributes) error
+
+	// OnSent reports how many bytes of the encrypted document, which is slightly longer than the
+	// plaintext, the current attempt has sent. It runs on another goroutine.
+	OnSent func(byteCount int64)
+}
+
+// Put stores body under name, and returns once the document is durable on its first
+// holder and recorded by a majority of its witnesses. The bucket exists from then on.
+//
+// Put reads body to its end before it sends anything. If body fails or exceeds MaxDocumentSize,
+// nothing is stored, and the error wraps the cause. A body above 1 MiB is kept, encrypted, in a temporary file.
+// Concurrent calls for one witness group share a transfer.
+func (c *Client) Put(ctx context.Context, name string, body io.Reader, options PutOptions) (Info, error) {
+	if err := checkName(name); err != nil {
+		return Info{}, wrapError("put", name, err)
+	}
+	info, err := c.putObject(ctx, name, body, &options)
+	return info, wrapError("put", name, err)
+}
+
+func (c *Client) putObject(ctx context.Context, name string, body io.Reader, options *PutOptions) (Info, error) {
+	token := options.Token
+	if token == nil {
+		token = NewToken()
+	}
+	if err := token.acquire(ctx, name); err != nil {
+		return Info{}, err
+	}
+	defer token.release()
+	if token.store != nil {
+		if info, isApplied, err := token.store.resolveOutcome(ctx); isApplied || err != nil {
+			return info, err
+		}
+	}
+	object, err := c.sealDocument(ctx, name, body, options)
+	if err != nil {
+		return Info{}, err
+	}
+	token.store = newWrite(ctx, object, options)
+	token.store.key = token.key
+	c.submitWrite(token.store)
+	return token.store.waitForResult()
+}

@@ -1,0 +1,227 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+const (
+	// maxScanGroupCount bounds the groups that a scan reads or probes at a time.
+	maxScanGroupCount = 1024
+	// maxScanRecordCount bounds the records in pages that are requested or wait for the consumer.
+	maxScanRecordCount = 32768
+	// minPageWeight and maxPageWeight keep the number of such pages between 16 and 256.
+	minPageWeight = maxScanRecordCount / 256
+	maxPageWeight = maxScanRecordCount / 16
+)
+
+// scan reads the pages of many groups concurrently and decrypts them.
+type scan struct {
+	client  *Client
+	options ListOptions
+	query   protocol.ListRecords
+
+	admission sync.Mutex
+	capacity  *semaphore.Weighted
+	// pageWeight is the weight of the latest page. Names are spread evenly, so it predicts the next page of any group.
+	pageWeight   atomic.Int64
+	pages        chan []Entry
+	directories  sync.Map // The sealed names, as strings, of the directories that were yielded.
+	reachability reachability
+
+	mutex        sync.Mutex
+	failure      error // The first failure.
+	failureCount int
+}
+
+func (c *Client) newScan(options ListOptions, isShallow bool) *scan {
+	s := &scan{
+		client: c, options: options, query: protocol.ListRecords{Shallow: isShallow, Holder: options.Holder},
+		capacity: semaphore.NewWeighted(maxScanRecordCount), pages: make(chan []Entry), reachability: newReachability(c),
+	}
+	if end := strings.LastIndex(options.Prefix, sealing.Separator); end >= 0 {
+		s.query.Prefix = c.keys.SealName(options.Prefix[:end])
+	}
+	s.pageWeight.Store(maxPageWeight)
+	return s
+}
+
+// iterateEntries may run once. It includes bucket markers.
+func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go s.readGroups(ctx, groups, cancel)
+		for page := range s.pages {
+			for _, entry := range page {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		switch {
+		case s.failureCount > 0 && s.options.ContinueOnError:
+			yield(Entry{}, addFailureCount(s.failure, s.failureCount, len(groups)))
+		case s.failureCount > 0:
+			yield(Entry{}, s.failure)
+		}
+	}
+}
+
+func addFailureCount(first error, failureCount, groupCount int) error {
+	return classifyError(GetCode(first), first, "the listing is incomplete in %d of %d groups", failureCount, groupCount)
+}
+
+func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) {
+	defer close(s.pages)
+	var workers errgroup.Group
+	workers.SetLimit(maxScanGroupCount)
+	for _, group := range groups {
+		workers.Go(func() error {
+			if err := s.readGroup(ctx, group); err != nil {
+				s.recordFailure(err)
+				if !s.options.ContinueOnError {
+					cancel()
+				}
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait()
+}
+
+func (s *scan) recordFailure(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failureCount++; s.failure == nil {
+		s.failure = err
+	}
+}
+
+func (s *scan) readGroup(ctx context.Context, group GroupID) error {
+	if s.options.Stranded {
+		return s.readStranded(ctx, group)
+	}
+	if s.options.ContinueOnError {
+		// An unavailable group waits for its timeout here, where it holds no capacity that others need.
+		probe := &protocol.ListRecords{Start: lastObjectID, OmitDetails: true}
+		if _, err := callGroup[*protocol.RecordPage](ctx, s.client, group, probe, s.client.options.Timeout); err != nil {
+			return err
+		}
+	}
+	return s.readPages(ctx, group, s.query, nil)
+}
+
+var lastObjectID = ObjectID([]byte(strings.Repeat("\xff", len(ObjectID{}))))
+
+// readPages passes all matching records to the consumer. isSelected may be nil.
+func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.ListRecords, isSelected func(*protocol.Record) bool) error {
+	var incomplete error
+	for {
+		page, err := s.readPage(ctx, group, query, isSelected)
+		if err != nil {
+			return err
+		}
+		if page.Incomplete {
+			incomplete = newRecoveringError(group)
+		}
+		if !page.HasMore {
+			return incomplete
+		}
+		query.Start = page.Next
+	}
+}
+
+func (s *scan) readPage(
+	ctx context.Context, group GroupID, query protocol.ListRecords, isSelected func(*protocol.Record) bool,
+) (*protocol.RecordPage, error) {
+	weight, err := s.acquireCapacity(ctx)
+	if err != nil {
+		return nil, newInterruptedError(group, err)
+	}
+	defer s.capacity.Release(weight)
+	page, err := callGroup[*protocol.RecordPage](ctx, s.client, group, &query, s.client.options.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	s.pageWeight.Store(min(max(int64(len(page.Records)+len(page.Directories)), minPageWeight), maxPageWeight))
+	entries, err := s.openPage(page, isSelected)
+	if err != nil || len(entries) == 0 {
+		return page, err
+	}
+	select {
+	case s.pages <- entries:
+		return page, nil
+	case <-ctx.Done():
+		return nil, newInterruptedError(group, ctx.Err())
+	}
+}
+
+// acquireCapacity admits one caller at a time, so that each uses the latest pageWeight.
+func (s *scan) acquireCapacity(ctx context.Context) (weight int64, err error) {
+	s.admission.Lock()
+	defer s.admission.Unlock()
+	weight = s.pageWeight.Load()
+	return weight, s.capacity.Acquire(ctx, weight)
+}
+
+func newRecoveringError(group GroupID) error {
+	return protocol.NewError(CodeUnrecovered, "group %d was rebuilt and cannot vouch for all of its names", group)
+}
+
+func newInterruptedError(group GroupID, cause error) error {
+	return classifyError(CodeUnreachable, cause, "group %d was not listed", group)
+}
+
+// openPage decrypts a page, and marks it as incomplete if a record has no name.
+func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Record) bool) ([]Entry, error) {
+	entries := make([]Entry, 0, len(page.Records))
+	for index := range page.Records {
+		sealed := &page.Records[index]
+		if isSelected != nil && !isSelected(sealed) {
+			continue
+		}
+		if len(sealed.Name) == 0 {
+			page.Incomplete = true
+			continue
+		}
+		name, err := s.client.keys.OpenName(sealed.Name)
+		if err != nil {
+			return nil, err
+		}
+		if !strings.HasPrefix(name, s.options.Prefix) {
+			continue
+		}
+		record, err := s.client.openRecord(name, sealed)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, Entry{Record: record})
+	}
+	return s.appendDirectories(entries, page.Directories)
+}
+
+func (s *scan) appendDirectories(entries []Entry, directories []protocol.SealedName) ([]Entry, error) {
+	for _, sealed := range directories {
+		if _, isYielded := s.directories.LoadOrStore(string(sealed), nil); isYielded {
+			continue
+		}
+		name, err := s.client.keys.OpenName(sealed)
+		if err != nil {
+			return nil, err
+		}
+		if strings.HasPrefix(name, s.options.Prefix) {
+			entries = append(entries, Entry{Record: Record{Info: Info{Name: name + sealing.Separator}}, IsDirectory: true})
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+type copyBuffer [sealing.ChunkSize]byte
+
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+
+func acquireCopyBuffer() *copyBuffer { return copyBuffers.Get().(*copyBuffer) }
+
+// sealedObject is a document that is ready to be stored.
+type sealedObject struct {
+	target
+	header *sealing.Header
+	body   spool
+	item   protocol.StoreItem
+}
+
+func (o *sealedObject) newReader() io.Reader {
+	return io.MultiReader(bytes.NewReader(o.header.GetBytes()), o.body.newReader())
+}
+
+// sealDocument reads plaintext to its end. The caller must discard the body of the result.
+func (c *Client) sealDocument(ctx context.Context, name string, plaintext io.Reader, options *PutOptions) (*sealedObject, error) {
+	object := &sealedObject{target: c.resolveName(name), body: spool{directory: c.options.SpoolDirectory}}
+	err := c.encryptDocument(object, &contextReader{ctx, plaintext}, options)
+	if err == nil {
+		err = object.buildItem(options.Precondition)
+	}
+	if err != nil {
+		object.body.discardContents()
+		return nil, err
+	}
+	return object, nil
+}
+
+func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, options *PutOptions) error {
+	attributes := Attributes{
+		CustomETag: options.CustomETag, ContentType: options.ContentType, Metadata: options.Metadata, Checksums: options.Checksums,
+	}
+	writer := c.keys.NewWriter(&object.body)
+	_, copyErr := copyPooled(writer, plaintext)
+	finishErr := writer.Finish(&attributes)
+	if errors.Is(copyErr, sealing.ErrTooLarge) {
+		return newTooLargeError(attributes.Size)
+	}
+	if err := errors.Join(copyErr, finishErr); err != nil {
+		return err
+	}
+	attributes.ModifiedAt = options.ModifiedAt
+	if attributes.ModifiedAt.IsZero() {
+		attributes.ModifiedAt = time.Now()
+	}
+	if options.Finalize != nil {
+		if err := options.Finalize(&attributes); err != nil {
+			return err
+		}
+	}
+	attributes.ModifiedAt = attributes.ModifiedAt.Truncate(time.Millisecond).UTC()
+	var err error
+	object.header, err = writer.SealHeader(object.id, object.name, &attributes)
+	return err
+}
+
+func (o *sealedObject) buildItem(precondition Precondition) (err error) {
+	o.item = protocol.StoreItem{
+		Object: o.id, Name: o.header.Name, Attributes: o.header.SealedAttributes, Precondition: precondition.value,
+	}
+	digest := sha256.New()
+	o.item.Size, err = copyPooled(digest, o.newReader())
+	digest.Sum(o.item.Digest[:0])
+	return err
+}
+
+// copyPooled is io.Copy without an allocated buffer.
+func copyPooled(destination io.Writer, source io.Reader) (int64, error) {
+	buffer := acquireCopyBuffer()
+	defer copyBuffers.Put(buffer)
+	// The wrappers hide ReadFrom and WriteTo methods, which may allocate.
+	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, buffer[:])
+}
+
+// contextReader fails once its context has ended.
+type contextReader struct {
+	ctx    context.Context
+	source io.Reader
+}
+
+func (r *contextReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.source.Read(buffer)
+}

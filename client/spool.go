@@ -1,0 +1,63 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+)
+
+// maxSpoolMemorySize is the size in bytes above which a spool moves to a temporary file.
+const maxSpoolMemorySize = 1 << 20
+
+// spool holds the encrypted body of a document between sealing and the last attempt to send it.
+type spool struct {
+	directory  string
+	memory     []byte
+	file       *os.File // Nil while the body is in memory.
+	isUnlinked bool
+	size       int64
+}
+
+func (s *spool) Write(data []byte) (int, error) {
+	s.size += int64(len(data))
+	if s.size <= maxSpoolMemorySize {
+		s.memory = append(s.memory, data...)
+		return len(data), nil
+	}
+	if err := s.appendToFile(data); err != nil {
+		return 0, fmt.Errorf("write the encrypted document to a temporary file: %w", err)
+	}
+	return len(data), nil
+}
+
+func (s *spool) appendToFile(data []byte) (err error) {
+	if s.file == nil {
+		if s.file, err = os.CreateTemp(s.directory, "custody-spool-"); err != nil {
+			return err
+		}
+		// Where an open file can be unlinked, a crash leaves no second copy behind.
+		s.isUnlinked = os.Remove(s.file.Name()) == nil
+		data, s.memory = append(s.memory, data...), nil
+	}
+	_, err = s.file.Write(data)
+	return err
+}
+
+func (s *spool) newReader() io.Reader {
+	if s.file == nil {
+		return bytes.NewReader(s.memory)
+	}
+	return io.NewSectionReader(s.file, 0, s.size)
+}
+
+// discardContents frees the memory or file.
+func (s *spool) discardContents() {
+	if s.file != nil {
+		_ = s.file.Close()
+		if !s.isUnlinked {
+			_ = os.Remove(s.file.Name())
+		}
+	}
+	s.memory, s.file = nil, nil
+}

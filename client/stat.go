@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"custody/internal/protocol"
+)
+
+// Stat returns the majority-confirmed record of a document. It does not need the holder.
+func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
+	if err := checkName(name); err != nil {
+		return Record{}, wrapError("stat", name, err)
+	}
+	record, err := c.statTarget(ctx, c.resolveName(name))
+	return record, wrapError("stat", name, err)
+}
+
+// History returns the latest custody epochs of a document, oldest first.
+func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
+	if err := checkName(name); err != nil {
+		return nil, wrapError("history", name, err)
+	}
+	record, err := c.fetchRecord(ctx, c.resolveName(name))
+	if err != nil {
+		return nil, wrapError("history", name, err)
+	}
+	var tenures []Tenure
+	for age := len(record.History) - 1; age >= 0; age-- {
+		if tenure := record.History[age]; tenure.Holder != 0 {
+			tenures = append(tenures, Tenure{record.Epoch - uint64(age), tenure.Holder, tenure.CommittedAt.GetTime()})
+		}
+	}
+	return tenures, nil
+}
+
+// MatchContents reports whether source has exactly the contents that info describes, without network access.
+func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
+	buffer := acquireCopyBuffer()
+	defer copyBuffers.Put(buffer)
+	fingerprint, err := c.keys.ComputeFingerprint(source, buffer[:])
+	return err == nil && fingerprint == info.Fingerprint, err
+}
+
+func (c *Client) fetchRecord(ctx context.Context, object target) (*protocol.Record, error) {
+	record, err := callGroup[*protocol.Record](ctx, c, object.group, &protocol.GetRecord{Object: object.id}, c.options.Timeout)
+	if err == nil {
+		c.holders.setHolder(object.id, record.GetHolder())
+	}
+	return record, err
+}
+
+func (c *Client) statTarget(ctx context.Context, object target) (Record, error) {
+	record, err := c.fetchRecord(ctx, object)
+	if err != nil {
+		return Record{}, err
+	}
+	if len(record.Attributes) == 0 {
+		return Record{}, protocol.NewError(CodeUnrecovered, "group %d was rebuilt and has not restored the attributes", object.group)
+	}
+	return c.openRecord(object.name, record)
+}
+
+// openRecord decrypts the attributes of a record whose name is known.
+func (c *Client) openRecord(name string, record *protocol.Record) (Record, error) {
+	label := record.Label
+	attributes, err := c.keys.OpenAttributes(label.Object, record.Attributes)
+	return Record{
+		Info:       Info{Name: name, ObjectID: label.Object, Version: label.Version, Attributes: attributes},
+		Group:      label.Object.GetGroup(c.groupCount),
+		Epoch:      record.Epoch,
+		Holder:     record.GetHolder(),
+		TransferID: label.Transfer,
+		HeldSince:  record.HeldSince.GetTime(),
+		Damage:     record.Damage,
+	}, err
+}

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/stream"
+)
+
+// maxAvoidCount bounds the list of failed receivers, and the attempts whose progress extends the timeout.
+const maxAvoidCount = 16
+
+// storeRequest is one idempotent store of a batch. The group commits at most one of its transfers.
+type storeRequest struct {
+	client       *Client
+	group        GroupID
+	writes       []*write
+	items        []protocol.StoreItem
+	token        protocol.WriteToken
+	createdAt    uint64 // Orders the attempts of different requests that derive from one keyed Token.
+	attemptCount atomic.Uint64
+	avoid        []PeerID
+}
+
+func (c *Client) newStoreRequest(writes []*write, round int) *storeRequest {
+	first := writes[0]
+	request := &storeRequest{
+		client: c, group: first.object.group, writes: writes, items: make([]protocol.StoreItem, len(writes)),
+		token:     protocol.WriteToken{Request: newRequestID(first.key, first.object.id, round)},
+		createdAt: uint64(time.Now().UnixNano()),
+	}
+	for index, w := range writes {
+		request.items[index] = w.object.item
+	}
+	return request
+}
+
+// execute returns one code per write. After an error, the writes that may have been applied are in doubt.
+func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
+	ctx := r.client.lifetime
+	var streamErr error
+	for {
+		if !r.isInDoubt() {
+			r.token.Since = r.client.session.GetApplied(r.group)
+		}
+		prepared, outcome, err := r.prepareTransfer(ctx, retrier.getCallTimeout())
+		switch {
+		case outcome != nil:
+			return outcome, nil
+		case err != nil:
+			if err := r.handlePrepareError(ctx, retrier, err, streamErr); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		for _, w := range r.writes {
+			w.clearDoubt()
+		}
+		if !slices.Contains(prepared.Codes, CodeOK) {
+			return &protocol.Outcome{Codes: prepared.Codes}, nil
+		}
+		if r.isAbandoned() || streamErr != nil && !retrier.waitForBackoff(ctx) {
+			r.abortTransfer(ctx, prepared.Transfer)
+			return nil, newStreamError(streamErr)
+		}
+		if outcome, streamErr = r.sendObjects(ctx, prepared, retrier); streamErr == nil {
+			return outcome, nil
+		}
+		r.recordFailure(newStreamError(streamErr))
+		r.avoid = append(slices.Clone(r.avoid[max(0, len(r.avoid)+1-maxAvoidCount):]), prepared.Receiver)
+	}
+}
+
+// handlePrepareError returns nil if the request should prepare again.
+func (r *storeRequest) handlePrepareError(ctx context.Context, retrier *retrier, err, streamErr error) error {
+	switch GetCode(err) {
+	case CodeOutcomeUnknown:
+		if r.isInDoubt() {
+			return err
+		}
+		// The token's position was too old, and nothing has been sent under it.
+		err = protocol.NewError(CodeOverloaded, "group %d discards outcomes faster than the store can start", r.group)
+	case CodeNoReceiver:
+		if len(r.avoid) > 0 {
+			r.avoid = nil
+			return nil
+		}
+		if streamErr != nil {
+			err = newStreamError(streamErr)
+		}
+	default:
+		return err
+	}
+	r.recordFailure(err)
+	if r.isAbandoned() && !r.isInDoubt() || !retrier.waitForBackoff(ctx) {
+		return err
+	}
+	return nil
+}
+
+// newStreamError classifies the failure of a store whose transfers were all cancelled. cause may be nil.
+func newStreamError(cause error) error {
+	if cause == nil {
+		return protocol.NewError(CodeUnreachable, "the store ended before it reached a receiver")
+	}
+	return classifyError(CodeNoReceiver, cause, "no receiver accepted the store")
+}
+
+func (r *storeRequest) isInDoubt() bool {
+	return slices.ContainsFunc(r.writes, func(w *write) bool { return w.getDoubt() != nil })
+}
+
+func (r *storeRequest) isAbandoned() bool {
+	return !slices.ContainsFunc(r.writes, func(w *write) bool { return !w.isAbandoned() })
+}
+
+func (r *storeRequest) recordFailure(err error) {
+	for _, w := range r.writes {
+		w.recordFailure(err)
+	}
+}
+
+// prepareTransfer returns the outcome if the request has committed, and otherwise atomically replaces its transfer.
+func (r *storeRequest) prepareTransfer(ctx context.Context, timeout time.Duration) (*protocol.Prepared, *protocol.Outcome, error) {
+	command := &protocol.PrepareStore{
+		Token: r.token, Attempt: protocol.Attempt{Boot: r.createdAt, Number: r.attemptCount.Add(1)}, Items: r.items, Avoid: r.avoid,
+	}
+	reply, err := callGroup[protocol.Message](ctx, r.client, r.group, command, timeout)
+	if outcome, isOutcome := reply.(*protocol.Outcome); isOutcome {
+		if err := checkCodeCount(outcome.Codes, len(r.items)); err != nil {
+			return nil, nil, err
+		}
+		return nil, outcome, nil
+	}
+	prepared, err := protocol.CastReply[*protocol.Prepared](reply, err)
+	if err == nil {
+		err = checkCodeCount(prepared.Codes, len(r.items))
+	}
+	return prepared, nil, err
+}
+
+// cancelTransfer returns the outcome of a request whose execute has returned, or nil if it can no longer commit.
+func (r *storeRequest) cancelTransfer(ctx context.Context) (*protocol.Outcome, error) {
+	prepared, outcome, err := r.prepareTransfer(ctx, r.client.options.Timeout)
+	if err == nil && outcome == nil {
+		r.abortTransfer(ctx, prepared.Transfer)
+	}
+	return outcome, err
+}
+
+// abortTransfer closes a transfer that no stream will use. If that fails, the leader closes it later.
+func (r *storeRequest) abortTransfer(ctx context.Context, transfer TransferID) {
+	_, _ = callGroup[*protocol.Done](ctx, r.client, r.group, &protocol.Abort{Transfer: transfer}, minCallTimeout)
+}
+
+// sendObjects streams the accepted objects to the receiver, which commits them.
+func (r *storeRequest) sendObjects(ctx context.Context, prepared *protocol.Prepared, retrier *retrier) (*protocol.Outcome, error) {
+	header := &protocol.StreamHeader{Group: r.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore}
+	var origins []doubt
+	for index, item := range r.items {
+		if prepared.Codes[index] == CodeOK {
+			origins = append(origins, doubt{request: r, index: index})
+			header.Labels = append(header.Labels, protocol.Label{
+				Object: item.Object, Transfer: prepared.Transfer, Version: Version(prepared.Transfer), Size: item.Size, Digest: item.Digest,
+			})
+		}
+	}
+	ctx, monitor := r.client.monitorPeer(ctx, prepared.Receiver, len(r.avoid), retrier.getCallTimeout())
+	defer monitor.release()
+	outcome, err := r.client.sendBatch(ctx, prepared.Receiver, stream.Batch{
+		Header: header,
+		WriteObject: func(destination io.Writer, index int) error {
+			return r.writes[origins[index].index].sendObject(destination, &origins[index])
+		},
+		OnWrite: func(int) { monitor.recordProgress() },
+	})
+	if err == nil {
+		return outcome, checkCodeCount(outcome.Codes, len(r.items))
+	}
+	if r.attemptCount.Load() <= maxAvoidCount {
+		retrier.extendDeadline(monitor.getProgressDuration())
+	}
+	return nil, monitor.explainError(err)
+}

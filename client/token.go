@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"custody/internal/protocol"
+)
+
+// Token makes one Put or one Delete idempotent across the caller's own retries. If a call with
+// the token was applied, a later call returns that result, and Put does not read its body.
+// If no call was applied, a later call performs the write. Concurrent calls run one after another.
+type Token struct {
+	key  string        // Empty unless the token is keyed.
+	lock chan struct{} // Holds one element during a call. It guards the fields below.
+
+	name     string
+	store    *write
+	deletion *deletion
+}
+
+// NewToken returns a Token that is valid within this process.
+func NewToken() *Token { return NewKeyedToken("") }
+
+// NewKeyedToken returns a Token that also recognizes a write that another process with the same profile
+// made with the same key and name, as long as it is among the last 4,096 writes of its witness group.
+// key must be unique to the write. A Put with a keyed token does not share its transfer with other calls.
+func NewKeyedToken(key string) *Token { return &Token{key: key, lock: make(chan struct{}, 1)} }
+
+func (t *Token) acquire(ctx context.Context, name string) error {
+	select {
+	case t.lock <- struct{}{}:
+	default:
+		select {
+		case t.lock <- struct{}{}:
+		case <-ctx.Done():
+			return newUnknownOutcomeError(ctx.Err())
+		}
+	}
+	if t.name != "" && t.name != name {
+		t.release()
+		return protocol.NewError(CodeInvalid, "the token belongs to a write of another name")
+	}
+	t.name = name
+	return nil
+}
+
+func (t *Token) release() { <-t.lock }
+
+// deletionRound is the round of newRequestID for a delete. A store counts its rounds from zero.
+const deletionRound = -1
+
+// newRequestID returns a random ID, or, if key is not empty, one that every process derives alike.
+func newRequestID(key string, object ObjectID, round int) (id protocol.RequestID) {
+	if key == "" {
+		rand.Read(id[:])
+		return id
+	}
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(object[:], uint64(round)), key...))
+	return protocol.RequestID(digest[:len(id)])
+}
