@@ -61,6 +61,7 @@ func newRootCommand(app *application) *cobra.Command {
 	flags.DurationVar(&app.timeout, "timeout", 0, "time limit, such as 30s (the default depends on the command)")
 	flags.BoolVar(&app.isJSON, "json", false, "print one JSON object, or JSON Lines for a list")
 
+	addCommandGroup(root, "Researcher", newResearcherCommands(app)...)
 	addCommandGroup(root, "Volunteer", newVolunteerCommands(app)...)
 	root.AddCommand(newVersionCommand(app))
 	app.prepareCommands(root)

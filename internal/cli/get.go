@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/client"
+	"custody/internal/filetree"
+	"custody/internal/units"
+)
+
+func newGetCommand(app *application) *cobra.Command {
+	var options filetree.DownloadOptions
+	command := &cobra.Command{
+		Use:   "get NAME FILE",
+		Short: "Read one document",
+		Long: `Write the latest version of NAME to FILE, or to stdout if FILE is -.
+FILE gets mode 0600, and is unchanged if the command fails. With stdout and --json, the report goes to stderr.`,
+		Example: "  custody get letters/1921/june.pdf june.pdf",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Name = arguments[0]
+			return app.runWithDocument(command.Context(), options.Name, func(archive *client.Client) error {
+				if arguments[1] == standardStream {
+					return runGetToStdout(command.Context(), app, archive, options)
+				}
+				return runGetToFile(command.Context(), app, archive, options, arguments[1])
+			})
+		},
+	}
+	command.Flags().Func("via-peer", "ask only the peer with this `ID`, which must be the holder", newPeerIDParser(&options.ViaPeer))
+	return command
+}
+
+func runGetToFile(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions, path string) error {
+	var progress byteProgress
+	options.OnProgress = func(byteCount, size int64) {
+		progress.byteCount.Store(byteCount)
+		progress.size.Store(size)
+	}
+	bar := app.startProgressBar(progress.getState)
+	info, err := filetree.DownloadFile(ctx, archive, options, path)
+	bar.removeBar()
+	if err != nil {
+		return err
+	}
+	if app.isJSON {
+		return app.printObject(newVersionReport(info))
+	}
+	// FILE may itself be stdout, as in /dev/stdout.
+	app.printNotice("Wrote version %d of %s (%s) to %s.", info.Version, info.Name, units.Size(info.Size), path)
+	return nil
+}
+
+func runGetToStdout(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions) error {
+	info, err := filetree.DownloadStream(ctx, archive, options, app.stdout)
+	if err != nil || !app.isJSON {
+		return err
+	}
+	return newJSONEncoder(app.stderr).Encode(newVersionReport(info))
+}
+
+// newPeerIDParser returns the parser of a flag whose value is a peer ID.
+func newPeerIDParser(destination *client.PeerID) func(string) error {
+	return func(text string) (err error) {
+		if *destination, err = client.ParsePeerID(text); err == nil && *destination == 0 {
+			err = newUsageError("no peer has the ID %s", text)
+		}
+		return err
+	}
+}

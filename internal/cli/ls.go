@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/client"
+)
+
+// documentRow is a row of ls without --json. It fits a terminal, with the name last.
+type documentRow struct {
+	Size      int64          `json:"size" table:"size"`
+	Version   client.Version `json:"version"`
+	Epoch     uint64         `json:"epoch"`
+	Holder    client.PeerID  `json:"holder"`
+	HeldSince time.Time      `json:"held_since"`
+	Name      string         `json:"name"`
+}
+
+func newDocumentRow(record client.Record) documentRow {
+	return documentRow{record.Size, record.Version, record.Epoch, record.Holder, record.HeldSince, record.Name}
+}
+
+func newListCommand(app *application) *cobra.Command {
+	options := client.ListOptions{ContinueOnError: true}
+	command := &cobra.Command{
+		Use:   "ls [PREFIX]",
+		Short: "List documents",
+		Long: `List the documents whose names start with PREFIX, at every depth and in no particular order.
+If a witness group is unavailable, the others are listed and the exit code is 4. --json shows every field of 'custody stat'.`,
+		Example: "  custody ls letters/1921/",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				options.Prefix = arguments[0]
+			}
+			return app.runWithClient(command.Context(), func(archive *client.Client) error {
+				records := archive.List(command.Context(), options)
+				if app.isJSON {
+					return printRecords(app, records, newRecordReport)
+				}
+				return printRecords(app, records, newDocumentRow)
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.Stranded, "stranded", false, "list only documents whose holder is unreachable or whose copy is damaged")
+	command.Flags().Func("holder", "list only the documents of the peer with this `ID`", newPeerIDParser(&options.Holder))
+	return command
+}
+
+func printRecords[Row any](app *application, records iter.Seq2[client.Record, error], newRow func(client.Record) Row) error {
+	printer := newListPrinter[Row](app)
+	for record, err := range records {
+		if err != nil {
+			return errors.Join(err, printer.flushRows())
+		}
+		if err := printer.printRow(newRow(record)); err != nil {
+			return err
+		}
+	}
+	return printer.flushRows()
+}

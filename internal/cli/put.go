@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"custody/client"
+	"custody/internal/units"
+)
+
+func newPutCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put NAME FILE",
+		Short: "Store one document",
+		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
+The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.`,
+		Example: "  custody put letters/1921/june.pdf june.pdf",
+		Args:    cobra.ExactArgs(2),
+	}
+	getPrecondition := addPreconditionFlag(command)
+	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType}
+		return runPut(command.Context(), app, arguments[0], arguments[1], options)
+	}
+	return command
+}
+
+func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions) error {
+	body, err := app.openDocument(ctx, name, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return app.runWithDocument(ctx, name, func(archive *client.Client) error {
+		var progress byteProgress
+		options.OnSent = progress.byteCount.Store
+		options.Finalize = func(attributes *client.Attributes) error {
+			progress.size.Store(attributes.Size)
+			return nil
+		}
+		bar := app.startProgressBar(progress.getState)
+		info, err := archive.Put(ctx, name, body, options)
+		bar.removeBar()
+		if err != nil {
+			return err
+		}
+		return app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version)
+	})
+}
+
+// openDocument refuses an oversized file before any byte is read.
+func (a *application) openDocument(ctx context.Context, name, path string) (io.ReadCloser, error) {
+	if path == standardStream {
+		return newInterruptibleReader(ctx, a.stdin), nil
+	}
+	status, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if status.IsDir() {
+		return nil, fmt.Errorf("%s is a directory: store a tree with 'custody import'", path)
+	}
+	if err := client.ValidateSize(name, status.Size()); err != nil {
+		return nil, err
+	}
+	return os.Open(path)
+}
+
+// newInterruptibleReader returns a reader that fails when ctx ends, even while source blocks.
+func newInterruptibleReader(ctx context.Context, source io.Reader) io.ReadCloser {
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	}()
+	return reader
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/client"
+)
+
+// standardStream is the FILE argument that denotes stdin or stdout.
+const standardStream = "-"
+
+func newResearcherCommands(app *application) []*cobra.Command {
+	return []*cobra.Command{
+		newPutCommand(app), newGetCommand(app), newRemoveCommand(app), newImportCommand(app), newExportCommand(app),
+		newListCommand(app), newStatCommand(app), newHistoryCommand(app),
+	}
+}
+
+// runWithClient connects to the archive for the duration of run. --timeout limits the time
+// without progress, so that it does not end a large transfer on a slow link.
+func (a *application) runWithClient(ctx context.Context, run func(*client.Client) error) error {
+	path, err := a.getProfilePath()
+	if err != nil {
+		return err
+	}
+	archive, err := client.Open(ctx, path, client.Options{Timeout: a.getTimeout(client.DefaultTimeout)})
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	return run(archive)
+}
+
+// runWithDocument is runWithClient for one document. It refuses an invalid name before it connects.
+func (a *application) runWithDocument(ctx context.Context, name string, run func(*client.Client) error) error {
+	if err := client.ValidateName(name); err != nil {
+		return err
+	}
+	return a.runWithClient(ctx, run)
+}
+
+// addPreconditionFlag defines --if-version, and returns a function that yields its value after parsing.
+func addPreconditionFlag(command *cobra.Command) (getPrecondition func() client.Precondition) {
+	const flagName = "if-version"
+	version := command.Flags().Uint64(flagName, 0, "change nothing unless the current version is `N`; 0 means that the name must not exist")
+	return func() client.Precondition {
+		if !command.Flags().Changed(flagName) {
+			return client.Precondition{}
+		}
+		return client.RequireVersion(client.Version(*version))
+	}
+}
+
+// versionReport is the result of put and get.
+type versionReport struct {
+	Name     string          `json:"name"`
+	ObjectID client.ObjectID `json:"object_id"`
+	Size     int64           `json:"size"`
+	Version  client.Version  `json:"version"`
+}
+
+func newVersionReport(info client.Info) versionReport {
+	return versionReport{Name: info.Name, ObjectID: info.ObjectID, Size: info.Size, Version: info.Version}
+}
+
+// recordReport is the result of stat, and a row of ls --json.
+type recordReport struct {
+	versionReport
+	Epoch       uint64            `json:"epoch"`
+	Holder      client.PeerID     `json:"holder"`
+	TransferID  client.TransferID `json:"transfer_id"`
+	HeldSince   time.Time         `json:"held_since"`
+	Group       client.GroupID    `json:"group"`
+	ModifiedAt  time.Time         `json:"modified_at"`
+	ETag        string            `json:"etag"`
+	ContentType string            `json:"content_type,omitempty"`
+	Metadata    map[string]string `json:"metadata,omitempty" table:"-"`
+	Damage      string            `json:"damage,omitempty"`
+}
+
+func newRecordReport(record client.Record) recordReport {
+	report := recordReport{
+		versionReport: newVersionReport(record.Info),
+		Epoch:         record.Epoch, Holder: record.Holder, TransferID: record.TransferID, HeldSince: record.HeldSince, Group: record.Group,
+		ModifiedAt: record.ModifiedAt, ETag: record.GetETag(), ContentType: record.ContentType, Metadata: record.Metadata,
+	}
+	if record.Damage != client.CodeOK {
+		report.Damage = record.Damage.String()
+	}
+	return report
+}

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"custody/client"
+)
+
+type removalReport struct {
+	Name     string          `json:"name"`
+	ObjectID client.ObjectID `json:"object_id"`
+	Version  client.Version  `json:"version"` // The version that the name has afterwards: zero, which means absent.
+}
+
+func newRemoveCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rm NAME",
+		Short: "Delete one document",
+		Long:  "Delete NAME. This also works while the holder is unreachable: it wipes its copy when it returns.",
+		Args:  cobra.ExactArgs(1),
+	}
+	getPrecondition := addPreconditionFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, name := command.Context(), arguments[0]
+		return app.runWithDocument(ctx, name, func(archive *client.Client) error {
+			if err := archive.Delete(ctx, name, client.DeleteOptions{Precondition: getPrecondition()}); err != nil {
+				return err
+			}
+			return app.printResult(removalReport{Name: name, ObjectID: archive.GetObjectID(name)}, "Deleted %s.", name)
+		})
+	}
+	return command
+}

@@ -1,0 +1,161 @@
+package filetree
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"custody/client"
+)
+
+const exportWorkerCount = 64
+
+type exporter struct {
+	archive *client.Client
+	prefix  string
+	root    *os.Root // Confines every operation to the output directory, also through symbolic links.
+	tracker *Tracker
+}
+
+// Export writes each document below a prefix to its relative path in directory, which it creates if necessary.
+// A file appears only when it is complete. Export reports the failure of a document to tracker and continues.
+// An error means that it stopped early or that the listing was incomplete.
+func Export(ctx context.Context, archive *client.Client, prefix, directory string, tracker *Tracker) error {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	job := &exporter{archive: archive, prefix: normalizePrefix(prefix), root: root, tracker: tracker}
+	documents := make(chan client.Info)
+	var workers sync.WaitGroup
+	for range exportWorkerCount {
+		workers.Go(func() { job.exportDocuments(ctx, documents) })
+	}
+	err = job.listDocuments(ctx, documents)
+	workers.Wait()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Info) error {
+	defer close(documents)
+	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.prefix, ContinueOnError: true}) {
+		if err != nil {
+			return err
+		}
+		j.tracker.foundCount.Add(1)
+		documents <- record.Info
+	}
+	return nil
+}
+
+func (j *exporter) exportDocuments(ctx context.Context, documents <-chan client.Info) {
+	for info := range documents {
+		if ctx.Err() != nil {
+			continue
+		}
+		if err := j.exportDocument(ctx, info); err != nil && ctx.Err() == nil {
+			j.tracker.recordFailure(info.Name, err)
+		}
+	}
+}
+
+func (j *exporter) exportDocument(ctx context.Context, info client.Info) error {
+	path, isDirectory, err := getLocalPath(info.Name[len(j.prefix):], info.Size)
+	switch {
+	case err != nil:
+		return err
+	case isDirectory:
+		err = j.root.MkdirAll(path, directoryMode)
+	case j.isUnchanged(path, info):
+		j.tracker.unchangedCount.Add(1)
+		return nil
+	default:
+		info, err = readVersion(ctx, j.archive, info.Name, client.GetOptions{}, func(reader *client.Reader) error {
+			return j.replaceFile(path, reader)
+		})
+	}
+	if err == nil {
+		j.tracker.recordCopy(info.Size)
+	}
+	return err
+}
+
+// getLocalPath converts the part of a name after the prefix. An empty document
+// whose name ends in a slash is how S3 tools represent a directory.
+func getLocalPath(relative string, size int64) (path string, isDirectory bool, err error) {
+	if relative == "" && size == 0 {
+		return ".", true, nil
+	}
+	if size == 0 {
+		relative, isDirectory = strings.CutSuffix(relative, "/")
+	}
+	if path, err = filepath.Localize(relative); err != nil || path == "." {
+		return "", false, errors.New(`the name has a segment that is empty, ".", ".." or not a valid file name: read it with 'custody get'`)
+	}
+	return path, isDirectory, nil
+}
+
+func (j *exporter) isUnchanged(path string, info client.Info) bool {
+	status, err := j.root.Lstat(path)
+	if err != nil || !status.Mode().IsRegular() || status.Size() != info.Size {
+		return false
+	}
+	file, err := j.root.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	isEqual, _ := j.archive.MatchContents(info, file)
+	return isEqual
+}
+
+// replaceFile does not call fsync: after a power loss the next run finds and replaces a damaged file.
+func (j *exporter) replaceFile(path string, contents io.Reader) error {
+	// The temporary name depends only on path, so the next run reuses what a killed one left behind.
+	digest := sha256.Sum256([]byte(path))
+	temporaryPath := filepath.Join(filepath.Dir(path), fmt.Sprintf(".custody-%x.partial", digest[:12]))
+	file, err := j.createFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, contents)
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = j.root.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = j.root.Remove(temporaryPath)
+	}
+	return err
+}
+
+// createFile never opens an existing file, which could be a hard link to a file outside the directory.
+func (j *exporter) createFile(path string) (*os.File, error) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	file, err := j.root.OpenFile(path, flags, fileMode)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = j.root.MkdirAll(filepath.Dir(path), directoryMode)
+	case errors.Is(err, fs.ErrExist):
+		err = j.root.Remove(path)
+	default:
+		return file, err
+	}
+	if err != nil {
+		return nil, err
+	}
+	return j.root.OpenFile(path, flags, fileMode)
+}
