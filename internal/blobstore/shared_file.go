@@ -26,7 +26,7 @@ func (f systemFile) SyncData() error {
 	if err := fsutil.SyncData(f.File); err != nil {
 		return err
 	}
-	return fsutil.CheckLinked(f.File)
+	return fsutil.CheckNotDeleted(f.File)
 }
 
 // sharedFile lets concurrent writers share fsync calls.

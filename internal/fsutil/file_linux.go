@@ -10,6 +10,22 @@ import (
 // SyncData makes the contents and the size of file durable, but not its timestamps.
 func SyncData(file *os.File) error { return callWithDescriptor(file, "fdatasync", unix.Fdatasync) }
 
+// CheckNotDeleted returns an error that matches fs.ErrNotExist if file has no
+// name, so that its contents would not survive a restart. It is cheaper than CheckLinked.
+func CheckNotDeleted(file *os.File) error {
+	return callWithDescriptor(file, "check the link count of", func(descriptor int) error {
+		// Unlike fstat, this does not query timestamps, after which every write would dirty the inode.
+		var status unix.Statx_t
+		if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status); err != nil {
+			return err
+		}
+		if status.Nlink == 0 {
+			return unix.ENOENT
+		}
+		return nil
+	})
+}
+
 // AllocateRange assigns disk blocks to a range of file and extends the file to include it.
 // The error matches errors.ErrUnsupported if the file system cannot do so.
 func AllocateRange(file *os.File, offset, length int64) error {

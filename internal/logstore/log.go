@@ -120,7 +120,7 @@ func (l *Log) appendRecord(record []byte) error {
 	if _, err := l.file.WriteAt(l.encodeFrame(record, int(writeEnd-l.end)), l.end); err != nil {
 		return err
 	}
-	if err := errors.Join(l.syncData(l.file), fsutil.CheckLinked(l.file)); err != nil {
+	if err := errors.Join(l.syncData(l.file), fsutil.CheckNotDeleted(l.file)); err != nil {
 		return err
 	}
 	l.end, l.fileSize = frameEnd, max(l.fileSize, writeEnd)
