@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -17,25 +18,25 @@ import (
 	"github.com/rclone/gofakes3"
 )
 
-const (
-	checksumPrefix      = "X-Amz-Checksum-"
-	crc64NVMEPolynomial = 0x9a6c9329ac4bc9b5
-)
+// ChecksumPrefix and the name of an algorithm form the name of a checksum header.
+const ChecksumPrefix = "X-Amz-Checksum-"
+
+const crc64NVMEPolynomial = 0x9a6c9329ac4bc9b5
 
 var getCRC64Table = sync.OnceValue(func() *crc64.Table { return crc64.MakeTable(crc64NVMEPolynomial) })
 
 // checksumAlgorithms is indexed by canonical header name.
 var checksumAlgorithms = map[string]func() hash.Hash{
-	checksumPrefix + "Crc32":     func() hash.Hash { return crc32.NewIEEE() },
-	checksumPrefix + "Crc32c":    func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
-	checksumPrefix + "Crc64nvme": func() hash.Hash { return crc64.New(getCRC64Table()) },
-	checksumPrefix + "Sha1":      sha1.New,
-	checksumPrefix + "Sha256":    sha256.New,
-	checksumPrefix + "Sha512":    sha512.New,
+	ChecksumPrefix + "Crc32":     func() hash.Hash { return crc32.NewIEEE() },
+	ChecksumPrefix + "Crc32c":    func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
+	ChecksumPrefix + "Crc64nvme": func() hash.Hash { return crc64.New(getCRC64Table()) },
+	ChecksumPrefix + "Sha1":      sha1.New,
+	ChecksumPrefix + "Sha256":    sha256.New,
+	ChecksumPrefix + "Sha512":    sha512.New,
 }
 
-// checksumOptionHeaders share checksumPrefix but carry no checksum.
-var checksumOptionHeaders = []string{checksumPrefix + "Algorithm", checksumPrefix + "Mode", checksumPrefix + "Type"}
+// checksumOptionHeaders share ChecksumPrefix but carry no checksum.
+var checksumOptionHeaders = []string{ChecksumPrefix + "Algorithm", ChecksumPrefix + "Mode", ChecksumPrefix + "Type"}
 
 // digest is a running hash and the value that it must reach.
 type digest struct {
@@ -45,6 +46,19 @@ type digest struct {
 
 func (d *digest) isMatch() bool { return bytes.Equal(d.Sum(nil), d.expected) }
 
+// parseContentMD5 returns nil if header has no Content-MD5.
+func parseContentMD5(header http.Header) (*digest, error) {
+	values := header[contentMD5Header]
+	if len(values) == 0 {
+		return nil, nil
+	}
+	expected, err := base64.StdEncoding.DecodeString(values[0])
+	if err != nil || len(expected) != md5.Size {
+		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidDigest, "Content-MD5 is %q, expected %d bytes in base64", values[0], md5.Size)
+	}
+	return &digest{Hash: md5.New(), expected: expected}, nil
+}
+
 // checksum is an x-amz-checksum-* value. expected is nil until a trailer supplies it.
 type checksum struct {
 	digest
@@ -53,7 +67,7 @@ type checksum struct {
 
 // IsChecksumHeader reports whether the canonical header name carries a checksum value.
 func IsChecksumHeader(name string) bool {
-	return strings.HasPrefix(name, checksumPrefix) && !slices.Contains(checksumOptionHeaders, name)
+	return strings.HasPrefix(name, ChecksumPrefix) && !slices.Contains(checksumOptionHeaders, name)
 }
 
 // parseChecksum returns nil if header neither carries nor announces a checksum.

@@ -1,6 +1,6 @@
 // Package payload decodes and verifies the body of an authenticated S3 request:
 // aws-chunked framing, chunk and trailer signatures, the signed SHA-256, the
-// declared length and the x-amz-checksum-* value in a header or trailer.
+// declared length, Content-MD5 and the x-amz-checksum-* value in a header or trailer.
 //
 // Every error is an S3 error response.
 package payload
@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 
@@ -25,6 +26,7 @@ const (
 const (
 	contentSHA256Header = "X-Amz-Content-Sha256"
 	decodedLengthHeader = "X-Amz-Decoded-Content-Length"
+	contentMD5Header    = "Content-Md5"
 	trailerHeader       = "X-Amz-Trailer"
 
 	unsignedPayload          = "UNSIGNED-PAYLOAD"
@@ -40,8 +42,9 @@ type Reader struct {
 	trailer      http.Header // Filled by the chunk decoder before it returns io.EOF.
 	declaredSize int64
 	readSize     int64
-	signedDigest *digest // nil if the request does not sign a SHA-256 of the whole body.
-	checksum     *checksum
+	signedDigest *digest   // nil if the request does not sign a SHA-256 of the whole body.
+	contentMD5   *digest   // nil if absent.
+	checksum     *checksum // nil if absent.
 	err          error
 }
 
@@ -53,8 +56,15 @@ func NewReader(header http.Header, body io.Reader, contentLength int64, secretKe
 	if reader.checksum, err = parseChecksum(header); err != nil {
 		return nil, err
 	}
+	if reader.contentMD5, err = parseContentMD5(header); err != nil {
+		return nil, err
+	}
 	switch encoding := header.Get(contentSHA256Header); encoding {
-	case "", unsignedPayload:
+	case "":
+		if header.Get("Authorization") != "" { // Such a signature covers an empty body; a presigned URL covers none.
+			reader.signedDigest, err = parseSignedDigest(emptySHA256)
+		}
+	case unsignedPayload:
 	case unsignedChunksAndTrailer:
 		err = reader.decodeChunks(header, nil)
 	case signedChunks, signedChunksAndTrailer:
@@ -87,6 +97,13 @@ func parseSignedDigest(text string) (*digest, error) {
 	return &digest{Hash: sha256.New(), expected: expected}, nil
 }
 
+// RemoveHeaders deletes the headers that describe the encoding and the checksums of a body.
+func RemoveHeaders(header http.Header) {
+	maps.DeleteFunc(header, func(name string, _ []string) bool {
+		return IsChecksumHeader(name) || name == contentSHA256Header || name == decodedLengthHeader || name == contentMD5Header
+	})
+}
+
 // GetSize returns the declared length of the decoded body, or -1 if it is unknown.
 func (r *Reader) GetSize() int64 { return r.declaredSize }
 
@@ -107,6 +124,9 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	r.readSize += int64(count)
 	if r.signedDigest != nil {
 		r.signedDigest.Write(buffer[:count])
+	}
+	if r.contentMD5 != nil {
+		r.contentMD5.Write(buffer[:count])
 	}
 	if r.checksum != nil {
 		r.checksum.Write(buffer[:count])
@@ -129,6 +149,9 @@ func (r *Reader) verifyEnd() error {
 	}
 	if r.signedDigest != nil && !r.signedDigest.isMatch() {
 		return gofakes3.ErrorMessagef(ErrContentSHA256Mismatch, "the body does not match %s", contentSHA256Header)
+	}
+	if r.contentMD5 != nil && !r.contentMD5.isMatch() {
+		return gofakes3.ErrorMessage(gofakes3.ErrBadDigest, "the body does not match Content-MD5")
 	}
 	if r.checksum != nil {
 		if err := r.checksum.verifyValue(r.trailer); err != nil {

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/gateway"
+	"custody/internal/protocol"
+	"custody/internal/webserver"
+)
+
+const defaultGatewayAddress = "127.0.0.1:7099"
+
+func newGatewayCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the archive through the S3 API",
+		Long: `Serve the archive through the S3 API: path-style, with SigV4 and the profile's S3 keys.
+It prints a line that starts with "ready", and runs until it is interrupted.
+'custody s3-config' prints the settings for S3 clients.`,
+		Args: cobra.NoArgs,
+	}
+	listenConfig := addListenFlags(command, defaultGatewayAddress)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return app.runServer(command.Context(), *listenConfig, func(listener *webserver.Listener, connection *serverConnection) error {
+			if err := app.printLine("ready %s", listener.GetURL()); err != nil {
+				return err
+			}
+			return connection.serveGateway(command.Context(), listener)
+		})
+	}
+	return command
+}
+
+// serveGateway returns nil when ctx ends.
+func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver.Listener) error {
+	return gateway.Serve(ctx, listener, gateway.Config{
+		Client:     c.client,
+		AccessKey:  c.profile.S3AccessKey,
+		SecretKey:  c.profile.S3SecretKey,
+		IsReadOnly: c.session.GetSelf().Role == protocol.RoleReader,
+		Logger:     c.logger,
+	})
+}

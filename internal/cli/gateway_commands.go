@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"custody/client"
+	"custody/internal/profile"
+	"custody/internal/session"
+	"custody/internal/webserver"
+)
+
+func newGatewayCommands(app *application) []*cobra.Command {
+	return []*cobra.Command{newGatewayCommand(app), newS3ConfigCommand(app)}
+}
+
+// addListenFlags defines the flags of an HTTP server, and returns the configuration that parsing fills.
+func addListenFlags(command *cobra.Command, defaultAddress string) *webserver.Config {
+	config := &webserver.Config{}
+	flags := command.Flags()
+	flags.StringVar(&config.Address, "listen", defaultAddress, "`host:port` to listen on; a non-loopback address requires TLS")
+	flags.StringVar(&config.CertificatePath, "tls-cert", "", "PEM `file` with the server's certificate chain")
+	flags.StringVar(&config.KeyPath, "tls-key", "", "PEM `file` with the server's private key")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return config
+}
+
+// serverConnection is the connection to the archive that an HTTP server uses for its lifetime.
+type serverConnection struct {
+	profile *profile.Profile
+	session *session.Session
+	client  *client.Client
+	logger  *slog.Logger
+}
+
+func (a *application) openServerConnection(ctx context.Context, profilePath string) (*serverConnection, error) {
+	loaded, err := profile.Load(profilePath)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := a.applyTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	opened, err := session.Open(ctx, loaded)
+	if err != nil {
+		return nil, err
+	}
+	archive, err := client.NewFromSession(opened, loaded.SealingKey, client.Options{Timeout: a.timeout})
+	if err != nil {
+		opened.Close()
+		return nil, err
+	}
+	return &serverConnection{profile: loaded, session: opened, client: archive, logger: slog.New(slog.NewJSONHandler(a.stderr, nil))}, nil
+}
+
+func (c *serverConnection) closeSession() {
+	_ = c.client.Close() // It always returns nil.
+	c.session.Close()
+}
+
+// runServer binds an address and connects to the archive of the selected profile for the duration of serve.
+func (a *application) runServer(ctx context.Context, config webserver.Config, serve func(*webserver.Listener, *serverConnection) error) error {
+	profilePath, err := a.getProfilePath()
+	if err != nil {
+		return err
+	}
+	listener, err := webserver.Listen(config)
+	if errors.Is(err, webserver.ErrTLSRequired) {
+		return newUsageError("%w", err)
+	} else if err != nil {
+		return err
+	}
+	defer listener.Close()
+	connection, err := a.openServerConnection(ctx, profilePath)
+	if err != nil {
+		return err
+	}
+	defer connection.closeSession()
+	return serve(listener, connection)
+}
