@@ -14,6 +14,8 @@ import (
 const (
 	// hedgeDelay is the wait before a pull doubles the number of peers that it is asking.
 	hedgeDelay = 250 * time.Millisecond
+	// maxPingCount bounds the peers that one pull asks at once.
+	maxPingCount = 32
 	// maxCandidateCount bounds the addresses that one pull tries.
 	maxCandidateCount = 256
 	// maxDenialCount is the number of denials after which a pull tries no further peer.
@@ -46,7 +48,7 @@ func pullDirectory(host *eventloop.Host, table *directory.Table, candidates []pr
 	p := &pull{host: host, table: table, done: done, untried: candidates}
 	p.timer = host.Reactor.RunAfter(hedgeDelay, func() {
 		if !p.isSynchronizing {
-			for range max(len(p.pinging), 1) {
+			for range min(max(len(p.pinging), 1), maxPingCount-len(p.pinging)) {
 				p.pingNext()
 			}
 		}
@@ -58,7 +60,7 @@ func pullDirectory(host *eventloop.Host, table *directory.Table, candidates []pr
 // advancePull takes the next step after the start, a reply or a failure.
 func (p *pull) advancePull() {
 	switch {
-	case p.done == nil || p.isSynchronizing:
+	case p.isSynchronizing:
 	case len(p.responsive) > 0:
 		p.synchronizeNext()
 	case !p.pingNext() && len(p.pinging) == 0:
@@ -76,6 +78,9 @@ func (p *pull) pingNext() bool {
 	p.untried, p.pinging = slices.Delete(p.untried, index, index+1), append(p.pinging, candidate.ID)
 	p.host.OverrideAddress(candidate.ID, candidate.Address)
 	reactor.Call(p.host.Reactor, candidate.ID, &protocol.Ping{}, defaultCallTimeout, func(_ *protocol.Done, err error) {
+		if p.done == nil {
+			return
+		}
 		p.host.OverrideAddress(candidate.ID, "")
 		p.pinging = slices.DeleteFunc(p.pinging, func(peer protocol.PeerID) bool { return peer == candidate.ID })
 		if err == nil {
@@ -126,5 +131,8 @@ func (p *pull) finishPull(source protocol.PeerID, err error) {
 	done := p.done
 	p.done = nil
 	p.timer.Stop()
+	for _, peer := range p.pinging {
+		p.host.OverrideAddress(peer, "")
+	}
 	done(source, err)
 }

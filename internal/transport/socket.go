@@ -10,8 +10,11 @@ import (
 	"time"
 )
 
-// lingerTimeout bounds the wait for the remote side to read a refusal.
-const lingerTimeout = 2 * time.Second
+// lingerTimeout and lingerSize bound the wait for the remote side to read a refusal.
+const (
+	lingerTimeout = 2 * time.Second
+	lingerSize    = 1 << 20
+)
 
 // socket is the layer between crypto/tls and TCP. crypto/tls reads and writes one
 // record at a time; socket turns many records into one system call.
@@ -94,10 +97,10 @@ func (s *socket) writeAll(bytes []byte) error {
 	return nil
 }
 
-// discardInput signals the end of output, and discards input until the remote side closes or lingerTimeout
-// passes. Closing a socket with unread input resets it, which can destroy the last bytes sent.
+// discardInput signals the end of output, and discards input until the remote side closes or a linger limit
+// is reached. Closing a socket with unread input resets it, which can destroy the last bytes sent.
 func (s *socket) discardInput() {
 	if s.Conn.(*net.TCPConn).CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, s.Conn)
+		_, _ = io.CopyN(io.Discard, s.Conn, lingerSize)
 	}
 }

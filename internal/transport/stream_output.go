@@ -87,7 +87,7 @@ func (s *Stream) sendOutput() error {
 		if limiter != nil && limiter.Limit() != rate.Inf {
 			chunk = chunk[:min(len(chunk), maxRecordSize, max(limiter.Burst(), 1))]
 			if err := limiter.WaitN(s.lifetime, len(chunk)); err != nil {
-				return err
+				return protocol.NewError(protocol.CodeUnreachable, "wait for the upload limit: %v", err)
 			}
 		}
 		if err := s.connection.transmit(chunk, maxRecordSize); err != nil {

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"context"
-
 	"custody/internal/protocol"
 )
 
@@ -19,7 +17,7 @@ func serveStreams(c *connection, handler StreamHandler) {
 			_ = c.close(err)
 			return
 		}
-		stream := newStream(context.Background(), c)
+		stream := newStream(c.endpoint.lifetime, c)
 		if denial := protocol.Authorize(c.remote.Caller, request); denial != nil {
 			_ = stream.WriteMessage(denial) // The connection closes whatever the result.
 		} else {

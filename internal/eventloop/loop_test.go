@@ -1,0 +1,67 @@
+package eventloop
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+type recordingNetwork struct {
+	mutex                  sync.Mutex
+	queuedCount, sentCount int
+}
+
+func (n *recordingNetwork) Send(protocol.PeerID, protocol.Envelope) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.queuedCount++
+}
+
+func (n *recordingNetwork) Flush() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sentCount = n.queuedCount
+}
+
+func TestTimersFireAtTheirDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New(1, &recordingNetwork{}, slog.Default())
+		var actual []time.Duration
+		record := func() { actual = append(actual, loop.Reactor.GetNow()) }
+		for _, delay := range []time.Duration{time.Minute, 2 * time.Second, time.Hour, 3 * time.Hour} {
+			loop.Run(func() { loop.Reactor.RunAfter(delay, record) })
+		}
+		cancelled := loop.Reactor.NewTimer(record)
+		loop.Run(func() { cancelled.Reset(time.Second) })
+		loop.Run(cancelled.Stop)
+		time.Sleep(2 * time.Hour) // The clock of synctest is simulated.
+		loop.Stop()
+		time.Sleep(2 * time.Hour)
+		if expected := []time.Duration{2 * time.Second, time.Minute, time.Hour}; !slices.Equal(actual, expected) {
+			t.Errorf("timers fired at %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestEventsAreSerializedAndFlushed(t *testing.T) {
+	const eventCount = 100
+	network := &recordingNetwork{}
+	loop := New(1, network, slog.Default())
+	var callers sync.WaitGroup
+	for range eventCount {
+		callers.Go(func() {
+			loop.Run(func() { loop.Reactor.Defer(func() { loop.Reactor.Notify(2, &protocol.Ping{}) }) })
+		})
+	}
+	callers.Wait()
+	loop.Stop()
+	<-loop.GetStopSignal()
+	if loop.Run(func() { t.Error("an event ran after Stop") }) || network.sentCount != eventCount {
+		t.Errorf("sent %d envelopes, expected %d and a refused event", network.sentCount, eventCount)
+	}
+}

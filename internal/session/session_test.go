@@ -1,0 +1,233 @@
+package session
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/eventloop"
+	"custody/internal/identity"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+	"custody/internal/transport"
+)
+
+const (
+	clientID    protocol.PeerID   = 100
+	testApplied protocol.Position = 42
+)
+
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func requireCode(t *testing.T, err error, expected protocol.Code) {
+	t.Helper()
+	if protocol.GetCode(err) != expected {
+		t.Fatalf("error is %v with code %s, expected code %s", err, protocol.GetCode(err), expected)
+	}
+}
+
+type testArchive struct {
+	t          *testing.T
+	authority  *identity.Authority
+	orderKey   ed25519.PrivateKey
+	parameters directory.Archive
+	options    Options
+	peers      []*testPeer
+}
+
+type testPeer struct {
+	*eventloop.Host
+	table  *directory.Table
+	record protocol.PeerRecord
+}
+
+func newTestArchive(t *testing.T) *testArchive {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return &testArchive{
+		t: t, authority: requireValue(identity.CreateAuthority()), orderKey: key, options: Options{CacheDirectory: t.TempDir()},
+		parameters: directory.Archive{GroupCount: 1, WitnessCount: 3, Epoch: time.Minute, OrderKey: key.Public().(ed25519.PublicKey)},
+	}
+}
+
+func (a *testArchive) issueCredentials(id protocol.PeerID, role protocol.Role) identity.Credentials {
+	return requireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
+}
+
+// startPeer starts a peer that all others know, and that answers group requests and streams with Done.
+func (a *testArchive) startPeer(id protocol.PeerID) *testPeer {
+	listener := requireValue(transport.Listen("127.0.0.1:0"))
+	peer := &testPeer{
+		table:  directory.NewTable(a.parameters),
+		record: protocol.PeerRecord{ID: id, Revision: uint64(len(a.peers) + 1), Address: listener.Addr().String()},
+	}
+	subject := requireValue(identity.Load(a.issueCredentials(id, protocol.RolePeer)))
+	peer.Host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: peer.table})
+	a.t.Cleanup(peer.Close)
+	peer.Endpoint.Serve(listener, func(stream *transport.Stream, _ protocol.Message) { _ = stream.WriteMessage(&protocol.Done{}) })
+	peer.Run(func() {
+		directory.NewGossip(peer.Reactor, peer.table, peer.record)
+		reactor.Handle(peer.Reactor, func(request reactor.Request, _ *protocol.GroupRequest) {
+			if !peer.GetRemoteAddress().Addr().IsLoopback() {
+				a.t.Errorf("remote address is %s, expected loopback", peer.GetRemoteAddress())
+			}
+			request.Reply(&protocol.GroupResponse{Leader: id, Applied: testApplied, Body: protocol.Operation{Message: &protocol.Done{}}})
+		})
+	})
+	a.peers = append(a.peers, peer)
+	a.updateTables(func(table *directory.Table) {
+		for _, other := range a.peers {
+			table.MergePeer(other.record)
+		}
+	})
+	return peer
+}
+
+func (a *testArchive) updateTables(update func(*directory.Table)) {
+	for _, peer := range a.peers {
+		peer.Run(func() { update(peer.table) })
+	}
+}
+
+func (a *testArchive) assignGroup(peer protocol.PeerID) {
+	route := protocol.Route{Position: protocol.Position(peer), Members: []protocol.Member{{Peer: peer, Replica: 1}}}
+	a.updateTables(func(table *directory.Table) { table.MergeRoute(route) })
+}
+
+func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, error) {
+	membership := &profile.Membership{
+		Archive: profile.ConvertArchive(a.parameters), Credentials: a.issueCredentials(clientID, protocol.RoleReader),
+	}
+	for _, record := range contacts {
+		membership.Contacts = append(membership.Contacts, profile.Contact{ID: record.ID, Address: record.Address})
+	}
+	s, err := OpenWithOptions(a.t.Context(), membership, a.options)
+	if err == nil {
+		a.t.Cleanup(s.Close)
+	}
+	return s, err
+}
+
+// createSilentContact returns an address that accepts connections and never answers.
+func createSilentContact(t *testing.T, id protocol.PeerID) protocol.PeerRecord {
+	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	return protocol.PeerRecord{ID: id, Revision: 1, Address: listener.Addr().String()}
+}
+
+func pingPeer(ctx context.Context, s *Session, peer protocol.PeerID) error {
+	_, err := Call[*protocol.Done](ctx, s, peer, &protocol.Ping{})
+	return err
+}
+
+func TestOpenSkipsDeadAndSilentContacts(t *testing.T) {
+	archive := newTestArchive(t)
+	archive.options.Transport.DialTimeout = time.Hour
+	dead, live := archive.startPeer(1), archive.startPeer(2)
+	dead.Close()
+	_, err := archive.openSession(dead.record)
+	requireCode(t, err, protocol.CodeUnreachable)
+	s := requireValue(archive.openSession(dead.record, createSilentContact(t, 3), createSilentContact(t, 4), live.record))
+	requireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
+}
+
+func TestProfileOutlivesItsContacts(t *testing.T) {
+	archive := newTestArchive(t)
+	founder := archive.startPeer(1)
+	previous := founder
+	for id := protocol.PeerID(2); id < 5; id++ {
+		next := archive.startPeer(id)
+		requireValue(archive.openSession(founder.record)).Close()
+		previous.Close()
+		previous = next
+	}
+	requireCode(t, pingPeer(t.Context(), requireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
+}
+
+func TestContactOverridesStaleCachedAddress(t *testing.T) {
+	archive := newTestArchive(t)
+	original := archive.startPeer(1)
+	requireValue(archive.openSession(original.record)).Close()
+	moved := archive.startPeer(1)
+	original.Close()
+	_, err := archive.openSession(moved.record)
+	requireCode(t, err, protocol.CodeOK)
+}
+
+func TestUnknownPeerCausesRefresh(t *testing.T) {
+	archive := newTestArchive(t)
+	s := requireValue(archive.openSession(archive.startPeer(1).record))
+	archive.startPeer(2)
+	requireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
+	archive.startPeer(3)
+	stream := requireValue(s.OpenStream(t.Context(), 3))
+	defer stream.Close()
+	_ = stream.WriteMessage(&protocol.ReadRequest{})
+	requireValue(stream.ReadMessage())
+	requireCode(t, pingPeer(t.Context(), s, 9), protocol.CodeUnreachable)
+}
+
+func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
+	archive := newTestArchive(t)
+	contact, witness := archive.startPeer(1), archive.startPeer(2)
+	archive.assignGroup(2)
+	s := requireValue(archive.openSession(contact.record))
+	witness.Close()
+	archive.startPeer(3)
+	archive.assignGroup(3)
+	_, err := CallGroup[*protocol.Done](t.Context(), s, 0, &protocol.Ping{})
+	requireCode(t, err, protocol.CodeOK)
+	if s.GetApplied(0) != testApplied || s.GetLeader(0) != 3 {
+		t.Errorf("applied is %d and leader %s, expected %d and 3", s.GetApplied(0), s.GetLeader(0), testApplied)
+	}
+}
+
+func TestCallsEndWithContextOrSession(t *testing.T) {
+	archive := newTestArchive(t)
+	s := requireValue(archive.openSession(archive.startPeer(1).record))
+	silent := createSilentContact(t, 2)
+	s.AccessTable(func(table *directory.Table) { table.MergePeer(silent) })
+	callGroup := func(ctx context.Context) error {
+		_, err := CallGroup[*protocol.Done](ctx, s, 0, &protocol.Ping{})
+		return err
+	}
+	for expected, call := range map[protocol.Code]func(context.Context) error{
+		protocol.CodeNoMajority:  callGroup,
+		protocol.CodeUnreachable: func(ctx context.Context) error { return pingPeer(ctx, s, 2) },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		err := call(ctx)
+		cancel()
+		if requireCode(t, err, expected); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("error is %v, expected the deadline", err)
+		}
+	}
+	go s.Close()
+	if err := callGroup(t.Context()); !errors.Is(err, errClosed) {
+		t.Errorf("error is %v, expected %v", err, errClosed)
+	}
+}
+
+func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
+	archive := newTestArchive(t)
+	contact := archive.startPeer(1).record
+	s := requireValue(archive.openSession(contact))
+	order := directory.SignOrder(archive.orderKey, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{clientID}})
+	archive.updateTables(func(table *directory.Table) { requireValue(table.MergeOrder(order)) })
+	if pingPeer(t.Context(), s, 1) == nil {
+		t.Error("the open connection of a revoked client was served")
+	}
+	_, err := archive.openSession(contact)
+	requireCode(t, err, protocol.CodeDenied)
+	_, err = newTestArchive(t).openSession(contact)
+	requireCode(t, err, protocol.CodeDenied)
+}
