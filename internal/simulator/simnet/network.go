@@ -27,9 +27,13 @@ const minLatency = 500 * time.Microsecond
 
 var errConnectionClosed = errors.New("connection closed")
 
-// GetLatency returns the one-way latency between two identities.
-func (w *World) GetLatency(from, to protocol.PeerID) time.Duration {
-	return minLatency + time.Duration(mixBits(uint64(from^to))%uint64(w.Conditions.MaxLatency+1))
+// DrawDelay returns the time that one message takes between two identities.
+func (w *World) DrawDelay(from, to protocol.PeerID) time.Duration {
+	delay := minLatency + time.Duration(mixBits(uint64(from^to))%uint64(w.Conditions.MaxLatency+1))
+	if w.DrawChance(w.Conditions.DelayProbability) {
+		delay += w.DrawDuration(0, w.DrawDuration(0, w.Conditions.MaxDelay))
+	}
+	return delay
 }
 
 // Dial returns the running process of a peer, or nil if there is none at the address that p knows.
@@ -66,19 +70,18 @@ func (p *Process) transmit(destination protocol.PeerID, target *Process, envelop
 	}
 	p.addConnection(target)
 	target.addConnection(p)
-	p.deliver(target, encoded)
+	deliver := func() { p.deliver(target, encoded) }
+	if w.Intercept(p.Caller.ID, destination, envelope, deliver) {
+		return
+	}
+	deliver()
 	if w.DrawChance(w.Conditions.DuplicateProbability) {
-		p.deliver(target, encoded)
+		deliver()
 	}
 }
 
 func (p *Process) deliver(target *Process, encoded []byte) {
-	w := p.world
-	delay := w.GetLatency(p.Caller.ID, target.Caller.ID)
-	if w.DrawChance(w.Conditions.DelayProbability) {
-		delay += w.DrawDuration(0, w.DrawDuration(0, w.Conditions.MaxDelay))
-	}
-	target.Post(delay, func() {
+	target.Post(p.world.DrawDelay(p.Caller.ID, target.Caller.ID), func() {
 		var envelope protocol.Envelope
 		if err := protocol.Decode(encoded, &envelope); err != nil {
 			panic(fmt.Sprintf("message from %s does not decode: %v", p.Caller.ID, err))
@@ -94,5 +97,5 @@ func (p *Process) addConnection(other *Process) {
 }
 
 func (p *Process) reportDisconnect(peer protocol.PeerID) {
-	p.Post(2*p.world.GetLatency(p.Caller.ID, peer), func() { p.Reactor.ReportDisconnect(peer, errConnectionClosed) })
+	p.Post(2*p.world.DrawDelay(p.Caller.ID, peer), func() { p.Reactor.ReportDisconnect(peer, errConnectionClosed) })
 }

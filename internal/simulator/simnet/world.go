@@ -19,9 +19,9 @@ type World struct {
 	IsCut func(from, to protocol.PeerID) bool
 	// ObserveSend runs for each envelope that a process sends, with its encoded size.
 	ObserveSend func(from *Process, to protocol.PeerID, envelope protocol.Envelope, size int)
-	// AfterEvent runs after each event.
-	AfterEvent func()
-	Logger     *slog.Logger
+	// Intercept may take over a message by returning true. Each call of deliver, then or later, sends one copy.
+	Intercept func(from, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool
+	Logger    *slog.Logger
 
 	now        time.Duration
 	events     eventHeap
@@ -38,7 +38,7 @@ func NewWorld(seed uint64) *World {
 		Conditions:  Conditions{MaxLatency: 40 * time.Millisecond},
 		IsCut:       func(_, _ protocol.PeerID) bool { return false },
 		ObserveSend: func(*Process, protocol.PeerID, protocol.Envelope, int) {},
-		AfterEvent:  func() {},
+		Intercept:   func(_, _ protocol.PeerID, _ protocol.Envelope, _ func()) bool { return false },
 		Logger:      slog.New(slog.DiscardHandler),
 		processes:   map[protocol.PeerID]*Process{},
 	}
@@ -95,7 +95,6 @@ func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 		w.eventCount++
 		w.extendTrace(uint64(w.now))
 		next.callback()
-		w.AfterEvent()
 	}
 	return true
 }
