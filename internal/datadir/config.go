@@ -11,8 +11,12 @@ import (
 	"custody/internal/units"
 )
 
-// DefaultListenAddress is the Listen of a peer that chooses none.
-const DefaultListenAddress = ":7100"
+const (
+	// DefaultListenAddress is the Listen of a peer that chooses none.
+	DefaultListenAddress = ":7100"
+	// minUploadRate is the lowest limit at which a few concurrent streams do not time out.
+	minUploadRate units.Rate = 64e3 / 8
+)
 
 // Config holds the settings of peer.toml.
 type Config struct {
@@ -45,6 +49,12 @@ func (c Config) Validate() error {
 	}
 	if _, _, isValid := splitAddress(c.Metrics); c.Metrics != "" && !isValid {
 		return fmt.Errorf("metrics is %q, expected HOST:PORT", c.Metrics)
+	}
+	if c.MaxStorage < 0 {
+		return fmt.Errorf("max_storage is %d, expected a size such as '10 GB', or 0", c.MaxStorage)
+	}
+	if c.MaxUpload != 0 && c.MaxUpload < minUploadRate {
+		return fmt.Errorf("max_upload is %d bytes per second, expected at least '%s', or 0", c.MaxUpload, minUploadRate)
 	}
 	host, port, isValid := splitAddress(c.Advertise)
 	if c.Advertise != "" && (!isValid || host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {

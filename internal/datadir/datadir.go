@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"custody/internal/fsutil"
 	"custody/internal/identity"
@@ -92,7 +93,8 @@ func (d *Directory) createSubdirectories() error {
 // Locked is a data directory that one running peer owns.
 type Locked struct {
 	*Directory
-	lock *fsutil.Lock
+	lock         *fsutil.Lock
+	renewalMutex sync.Mutex
 }
 
 // Lock takes the directory for a peer process, and repairs what a crash or an emptied disk left.

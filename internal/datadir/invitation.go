@@ -57,8 +57,9 @@ func parseInvitation(text []byte) (Invitation, *identity.Identity, error) {
 }
 
 // RenewCertificate verifies a PEM certificate, makes it durable, and then presents it on new connections.
-// Calls must not overlap.
 func (l *Locked) RenewCertificate(certificate string) error {
+	l.renewalMutex.Lock()
+	defer l.renewalMutex.Unlock()
 	if err := l.Identity.CheckRenewal(certificate); err != nil {
 		return err
 	}

@@ -1,0 +1,205 @@
+package datadir
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/fsutil"
+	"custody/internal/identity"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expected)
+	}
+}
+
+func createInvitation(t testing.TB, role protocol.Role) (Invitation, *identity.Authority) {
+	authority, err := identity.CreateAuthority()
+	requireNoError(t, err)
+	credentials, err := authority.Issue(protocol.Caller{ID: 1, Role: role}, time.Now().Add(time.Hour))
+	requireNoError(t, err)
+	archive := directory.Archive{GroupCount: 4, WitnessCount: 3, Epoch: time.Minute, OrderKey: make([]byte, ed25519.PublicKeySize)}
+	return Invitation{Domain: "north", Membership: profile.Membership{
+		Archive: profile.ConvertArchive(archive), Credentials: credentials, Contacts: []profile.Contact{{ID: 2, Address: "127.0.0.1:1"}},
+	}}, authority
+}
+
+func createLocked(t *testing.T) (*Locked, *identity.Authority) {
+	invitation, authority := createInvitation(t, protocol.RolePeer)
+	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1", MaxStorage: 10 << 30}, WitnessRecords: [][]byte{{1}}}
+	created, err := Create(filepath.Join(t.TempDir(), "peer"), spec)
+	requireNoError(t, err)
+	locked, err := created.Lock()
+	requireNoError(t, err)
+	t.Cleanup(func() { locked.Close() })
+	return locked, authority
+}
+
+func TestMovedDirectoryKeepsItsContents(t *testing.T) {
+	locked, _ := createLocked(t)
+	requireNoError(t, locked.WriteState(protocol.PeerDanger))
+	locked.Close()
+	requireNoError(t, os.Rename(locked.Path, locked.Path+"-moved"))
+	moved, err := Open(locked.Path + "-moved")
+	requireNoError(t, err)
+	state, stateErr := moved.ReadState()
+	config, configErr := moved.ReadConfig()
+	hasLog, logErr := moved.HasWitnessLog()
+	requireNoError(t, errors.Join(stateErr, configErr, logErr))
+	if state != protocol.PeerDanger || config.MaxStorage != 10<<30 || !hasLog || moved.Invitation.Domain != "north" {
+		t.Errorf("state is %s, config is %+v, witness log is %t, domain is %q", state, config, hasLog, moved.Invitation.Domain)
+	}
+}
+
+func TestOpenCreatesNothing(t *testing.T) {
+	parent := t.TempDir()
+	_, err := Open(filepath.Join(parent, "absent"))
+	requireErrorText(t, err, "does not exist")
+	_, err = Open(parent)
+	requireErrorText(t, err, "is not a data directory")
+	if entries, _ := os.ReadDir(parent); len(entries) > 0 {
+		t.Errorf("Open created %v", entries)
+	}
+}
+
+func TestDirectoryInUseIsRefused(t *testing.T) {
+	locked, _ := createLocked(t)
+	if _, err := locked.Lock(); !errors.Is(err, fsutil.ErrLocked) {
+		t.Errorf("error of a second Lock is %v, expected ErrLocked", err)
+	}
+	_, err := Create(locked.Path, Spec{Invitation: locked.Invitation, Config: Config{Listen: ":1"}})
+	requireErrorText(t, err, "is not empty")
+}
+
+func TestRevisionRisesDespiteClockStepAndLostFile(t *testing.T) {
+	locked, _ := createLocked(t)
+	first, firstErr := locked.RaiseRevision(5000)
+	second, secondErr := locked.RaiseRevision(10)
+	requireNoError(t, os.Remove(locked.getFilePath(revisionFileName)))
+	third, thirdErr := locked.RaiseRevision(6000)
+	requireNoError(t, errors.Join(firstErr, secondErr, thirdErr))
+	if second <= first || third <= second {
+		t.Errorf("revisions are %d, %d and %d, expected them to rise", first, second, third)
+	}
+}
+
+func TestDamagedStateIsNeverReadAsActive(t *testing.T) {
+	locked, _ := createLocked(t)
+	for _, text := range []string{"1 dangxr", "2 danger", "garbage"} {
+		requireNoError(t, os.WriteFile(locked.getFilePath(stateFileName), []byte(text), fileMode))
+		if state, err := locked.ReadState(); err == nil {
+			t.Errorf("state file %q gave %s, expected an error", text, state)
+		}
+	}
+}
+
+func TestDamagedTableFallsBackToContacts(t *testing.T) {
+	locked, _ := createLocked(t)
+	requireNoError(t, locked.SaveTable([]byte("garbage")))
+	table, err := locked.ReadTable()
+	if _, isKnown := table.GetPeer(2); err == nil || !isKnown {
+		t.Errorf("error is %v and the contact is known: %t; expected both", err, isKnown)
+	}
+}
+
+func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
+	invitation, _ := createInvitation(t, protocol.RolePeer)
+	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1"}, Table: []byte("founding")}
+	var err error
+	spec.Sibling, err = Create(filepath.Join(t.TempDir(), "0"), spec)
+	requireNoError(t, err)
+	second, err := Create(filepath.Join(t.TempDir(), "1"), spec)
+	requireNoError(t, err)
+	locked, err := second.Lock()
+	requireNoError(t, err)
+	defer locked.Close()
+	requireNoError(t, locked.SaveTable([]byte("changed")))
+	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(snapshotFileName)); string(contents) != "founding" {
+		t.Errorf("the sibling's table is %q, expected the founding one", contents)
+	}
+}
+
+func TestReplacedDirectoryReceivesNoWrite(t *testing.T) {
+	locked, _ := createLocked(t)
+	requireNoError(t, errors.Join(os.RemoveAll(locked.Path), os.Mkdir(locked.Path, directoryMode)))
+	if err := locked.SaveTable(nil); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error is %v, expected fs.ErrNotExist", err)
+	}
+	if entries, _ := os.ReadDir(locked.Path); len(entries) > 0 {
+		t.Errorf("the replacement has %v", entries)
+	}
+}
+
+func TestRenewalIsVerifiedAndDurable(t *testing.T) {
+	locked, authority := createLocked(t)
+	foreign, _ := createInvitation(t, protocol.RolePeer)
+	if locked.RenewCertificate(foreign.Credentials.Certificate) == nil {
+		t.Error("a certificate of another archive was accepted")
+	}
+	renewed, err := authority.Renew(locked.Identity.GetCertificate(), time.Now().Add(48*time.Hour))
+	requireNoError(t, err)
+	requireNoError(t, locked.RenewCertificate(renewed))
+	reopened, err := Open(locked.Path)
+	requireNoError(t, err)
+	if reopened.Identity.GetCertificate() != renewed || locked.Identity.GetCertificate() != renewed {
+		t.Error("the renewed certificate is not both on the disk and in use")
+	}
+}
+
+func TestConfigAsUsersSaveIt(t *testing.T) {
+	locked, _ := createLocked(t)
+	readConfig := func(text string) (Config, error) {
+		requireNoError(t, os.WriteFile(locked.getFilePath(configFileName), []byte("\ufeffversion = 1\r\n\r\n"+text+"\r\n"), fileMode))
+		return locked.ReadConfig()
+	}
+	config, err := readConfig("max_storage = '10 gb'\r\nMAX_UPLOAD = \"8 Mbps\"")
+	if expected := (Config{Listen: DefaultListenAddress, MaxStorage: 10e9, MaxUpload: 1e6}); err != nil || config != expected {
+		t.Errorf("config is %+v and error is %v, expected %+v", config, err, expected)
+	}
+	for text, expected := range map[string]string{
+		"max_storag = '1GB'": "max_storag", "max_upload = '20 Mb/s'": "ambiguous", "max_upload = 20": "20", "max_storage = -5": "-5",
+		"listen = '7100'": "listen", "advertise = '0.0.0.0:7100'": "advertise",
+	} {
+		_, err := readConfig(text)
+		requireErrorText(t, err, expected)
+	}
+}
+
+func FuzzParseInvitation(f *testing.F) {
+	for _, role := range []protocol.Role{protocol.RolePeer, protocol.RoleReader} {
+		invitation, _ := createInvitation(f, role)
+		path := filepath.Join(f.TempDir(), "invitation")
+		requireNoError(f, WriteInvitation(path, invitation))
+		text, err := os.ReadFile(path)
+		requireNoError(f, err)
+		text = bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))
+		if _, _, err := parseInvitation(text); (err == nil) != (role == protocol.RolePeer) {
+			f.Errorf("invitation with role %s gave error %v", role, err)
+		}
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if _, subject, err := parseInvitation(text); err == nil && subject.Role != protocol.RolePeer {
+			t.Errorf("accepted credentials of role %s", subject.Role)
+		}
+	})
+}
