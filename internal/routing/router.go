@@ -69,6 +69,7 @@ type groupCall struct {
 	callback   func(protocol.Message, error) // Nil once the call has finished.
 	tried      []protocol.PeerID             // Witnesses asked in this round.
 	inFlight   []protocol.PeerID
+	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
 	lastError  error
 }
 
@@ -132,6 +133,14 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	}
 	if err == nil {
 		err = c.router.recordResponse(c.request.Group, response)
+	} else if protocol.GetCode(err) == protocol.CodeDenied {
+		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
+		if !slices.Contains(c.denied, target) {
+			c.denied = append(c.denied, target)
+		}
+		if len(c.denied) <= c.router.table.GetRoute(c.request.Group).CountVoters()/2 {
+			err = protocol.NewError(protocol.CodeUnreachable, "%v", err)
+		}
 	}
 	switch protocol.GetCode(err) {
 	case protocol.CodeOK:
