@@ -1,0 +1,127 @@
+// Package spec_test checks the Promela model of the custody protocol with the spin model checker.
+package spec_test
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const modelFileName = "custody.pml"
+
+// expectedViolations maps each weakened variant to the property that it breaks.
+var expectedViolations = map[string]string{
+	"WEAKEN_COMMIT_BEFORE_FSYNC":         "currentCopyIsDurable",
+	"WEAKEN_COMMIT_UNVERIFIED_OBJECTS":   "currentCopyIsDurable",
+	"WEAKEN_COMMIT_WHEN_NOT_PENDING":     "currentCopyIsDurable",
+	"WEAKEN_DELETE_KEEPS_HANDOFF":        "currentCopyIsLatest",
+	"WEAKEN_DELETE_KEEPS_OLDER_STORES":   "versionIncreases",
+	"WEAKEN_DELETE_WITHOUT_REQUEST_ID":   "requestAppliesOnce",
+	"WEAKEN_DISCARD_AT_STARTUP":          "currentCopyIsDurable",
+	"WEAKEN_KEYS_BEFORE_BYTES":           "keyHasBytes",
+	"WEAKEN_OLDER_STORE_COMMITS":         "versionIncreases",
+	"WEAKEN_PREPARE_FROM_FORMER_HOLDER":  "currentCopyIsLatest",
+	"WEAKEN_READ_WITHOUT_CONFIRMATION":   "readIsLatest",
+	"WEAKEN_REPLACE_FINISHED_COPY":       "currentCopyIsDurable",
+	"WEAKEN_RETRY_KEEPS_EARLIER_ATTEMPT": "requestAppliesOnce",
+	"WEAKEN_STORE_KEEPS_HANDOFF":         "currentCopyIsLatest",
+	"WEAKEN_STORE_WITHOUT_REQUEST_ID":    "requestAppliesOnce",
+	"WEAKEN_UNKNOWN_IS_PROOF":            "currentCopyIsDurable",
+	"WEAKEN_WIPE_BY_OBJECT_ID":           "currentCopyIsDurable",
+	"WEAKEN_WIPE_ON_TIMEOUT":             "currentCopyIsDurable",
+	"WEAKEN_WIPE_PENDING":                "currentCopyIsDurable",
+	"WEAKEN_WIPE_WHOLE_BATCH":            "currentCopyIsDurable",
+}
+
+var (
+	variantPattern    = regexp.MustCompile(`WEAKEN_[A-Z_]+`)
+	stateCountPattern = regexp.MustCompile(`\d+ states, stored`)
+	// Spin reports "errors: 0" also for a search that a limit cut short.
+	incompletePattern = regexp.MustCompile(`max search depth too small|Search not completed|out of memory`)
+)
+
+func readModel(t *testing.T) []byte {
+	t.Helper()
+	model, err := os.ReadFile(modelFileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return model
+}
+
+func requireTools(t *testing.T) {
+	t.Helper()
+	for _, tool := range []string{"spin", "cc"} {
+		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") == "true" {
+			t.Fatalf("CI requires %s: %v", tool, err)
+		} else if err != nil {
+			t.Skipf("%s is not installed; on Debian, run: apt-get install spin gcc", tool)
+		}
+	}
+}
+
+// runVerifier generates, compiles and runs the verifier for the given macro definitions, and returns its report.
+func runVerifier(t *testing.T, optimization string, definitions ...string) (report string) {
+	t.Helper()
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, modelFileName), readModel(t), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, arguments := range [][]string{
+		slices.Concat([]string{"spin"}, definitions, []string{"-a", modelFileName}),
+		{"cc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c"},
+		{filepath.Join(directory, "pan"), "-n", "-w22"},
+	} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		output, err := command.CombinedOutput()
+		if report = string(output); err != nil {
+			t.Fatalf("%v: %v\n%s", arguments, err, report)
+		}
+	}
+	return report
+}
+
+func TestProtocolHasNoViolation(t *testing.T) {
+	requireTools(t)
+	t.Parallel()
+	for name, definitions := range map[string][]string{
+		"2 peers and 4 transfers": {"-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
+		"3 peers and 3 transfers": {"-DPEER_COUNT=3", "-DTRANSFER_COUNT=3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := runVerifier(t, "-O2", definitions...)
+			if !strings.Contains(report, "errors: 0\n") || incompletePattern.MatchString(report) {
+				t.Fatalf("expected a complete search without errors:\n%s", report)
+			}
+			t.Log(stateCountPattern.FindString(report))
+		})
+	}
+}
+
+func TestEachWeakenedVariantFails(t *testing.T) {
+	requireTools(t)
+	t.Parallel()
+	for variant, property := range expectedViolations {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			report := runVerifier(t, "-O0", "-DTRANSFER_COUNT=3", "-D"+variant)
+			if !strings.Contains(report, "assertion violated "+property) {
+				t.Fatalf("expected a violation of %s:\n%s", property, report)
+			}
+		})
+	}
+}
+
+func TestEveryVariantIsChecked(t *testing.T) {
+	defined := slices.Compact(slices.Sorted(slices.Values(variantPattern.FindAllString(string(readModel(t)), -1))))
+	if checked := slices.Sorted(maps.Keys(expectedViolations)); !slices.Equal(defined, checked) {
+		t.Fatalf("the model has variants %v, expected %v", defined, checked)
+	}
+}
