@@ -12,6 +12,9 @@ import (
 	"custody/internal/protocol"
 )
 
+// maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
+const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
+
 type writerState uint8
 
 const (
@@ -42,9 +45,10 @@ type BatchWriter struct {
 	hash      hash.Hash
 	digest    protocol.Digest
 
-	buffer       *[]byte
-	bufferOffset int64 // In the object file; a multiple of the page size.
-	bufferLength int
+	buffer        *[]byte
+	bufferOffset  int64 // In the object file; a multiple of the page size.
+	bufferLength  int
+	unsyncedBytes int
 }
 
 // CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
@@ -176,7 +180,10 @@ func (w *BatchWriter) flushPages() error {
 	}
 	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
 	w.bufferOffset += int64(length)
-	return nil
+	if w.unsyncedBytes += length; w.unsyncedBytes > maxUnsyncedBytes {
+		w.unsyncedBytes, w.err = 0, w.store.objects.syncWrites(w.mark)
+	}
+	return w.err
 }
 
 // SyncBytes makes the encrypted bytes durable and returns the labels of the objects that were not dropped.
