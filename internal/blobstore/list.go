@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"custody/internal/fsutil"
 	"custody/internal/protocol"
 )
 
@@ -27,7 +26,8 @@ func compareRefs(a, b protocol.CopyRef) int {
 // copy, and a result shorter than limit is the last.
 // It checks that each copy's bytes are present, but does not authenticate them.
 func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, error) {
-	isFileMissing := fsutil.CheckLinked(s.allocator.objects.file) != nil
+	file := &batchFile{directory: s.allocator.directory}
+	defer file.closeFile()
 	var listed []ListedCopy
 	for len(listed) < limit {
 		handles := s.findPage(after, limit-len(listed))
@@ -36,10 +36,8 @@ func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, err
 		}
 		for i := range handles {
 			handle := &handles[i]
-			err := checkPresence(&s.objects, &handle.storedCopy)
-			if isFileMissing && handle.size > 0 {
-				err = ErrMissing
-			}
+			file.selectBatch(handle.batch.id)
+			err := checkPresence(file, &handle.storedCopy)
 			if err != nil && !isDamage(err) {
 				return nil, err
 			}
