@@ -19,9 +19,9 @@ type allocator struct {
 	limitBytes   int64 // For the busy and idle pages of both files.
 	reserveBytes int64
 
-	mutex       sync.Mutex // Held during system calls that grow and shrink the files.
-	labels      fileSpace
-	objectBytes int64 // The size of the batch files.
+	mutex   sync.Mutex // Held during system calls that grow and shrink the files.
+	labels  fileSpace
+	objects fileSpace
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
@@ -47,7 +47,7 @@ func getUsageLimit(quotaBytes int64) int64 {
 }
 
 func (a *allocator) publishUsage() (usedBytes int64) {
-	busyBytes, idleBytes := a.labels.busyBytes+a.objectBytes, a.labels.idleBytes
+	busyBytes, idleBytes := a.labels.busyBytes+a.objects.busyBytes, a.labels.idleBytes+a.objects.idleBytes
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)
 	return busyBytes + idleBytes
@@ -82,19 +82,19 @@ func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, e
 	if err != nil {
 		return reservation{}, err
 	}
-	if err := a.labels.applyAllocation(slots); err != nil {
+	if err := errors.Join(a.labels.applyAllocation(slots), a.objects.applyAllocation(bytes)); err != nil {
 		a.labels.freeExtent(slots.extent)
+		a.objects.freeExtent(bytes.extent)
 		// Some of the pages have no disk blocks, so none may remain idle.
 		return reservation{}, fmt.Errorf("%w: %w", ErrFull, errors.Join(err, a.releaseIdlePages()))
 	}
-	a.objectBytes += bytes.growthBytes
 	return reservation{slots: slots.extent, bytes: bytes.extent}, nil
 }
 
 // planReservation releases the idle pages if the reservation does not fit beside them.
 func (a *allocator) planReservation(slotBytes, objectBytes int64) (slots, bytes allocation, err error) {
 	for canRelease := true; ; canRelease = false {
-		slots, bytes = a.labels.planAllocation(slotBytes), allocation{extent{0, objectBytes}, extent{0, objectBytes}.getOuterPages(), fsutil.AlignUp(objectBytes, fsutil.PageSize)}
+		slots, bytes = a.labels.planAllocation(slotBytes), a.objects.planAllocation(objectBytes)
 		limitBytes, growthBytes := a.limitBytes, slots.growthBytes+bytes.growthBytes
 		usedBytes := a.publishUsage()
 		if growthBytes > 0 {
@@ -119,17 +119,20 @@ func (a *allocator) planReservation(slotBytes, objectBytes int64) (slots, bytes 
 }
 
 func (a *allocator) releaseIdlePages() error {
-	return a.labels.releaseIdlePages(0)
+	return errors.Join(a.labels.releaseIdlePages(0), a.objects.releaseIdlePages(0))
 }
 
 // freeExtents makes extents reusable. No durable label may refer to them.
-func (a *allocator) freeExtents(slots extentSet) {
+func (a *allocator) freeExtents(slots, bytes extentSet) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, freed := range slots {
 		a.labels.freeExtent(freed)
 	}
+	for _, freed := range bytes {
+		a.objects.freeExtent(freed)
+	}
 	// Pages that cannot be released stay idle and within the quota; the next call tries again.
-	_ = a.labels.trimIdlePages()
+	_ = errors.Join(a.labels.trimIdlePages(), a.objects.trimIdlePages())
 	a.publishUsage()
 }

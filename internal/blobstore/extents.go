@@ -75,9 +75,10 @@ func (s *extentSet) removeExtent(e extent) (removedLength int64) {
 }
 
 // findFirstFit returns the lowest aligned extent of the given length within the set, and the element that contains it.
+// The element also contains the padding up to the next aligned offset, which a writer overwrites.
 func (s extentSet) findFirstFit(length, alignment int64) (fit, element extent) {
 	for _, element := range s {
-		if start := fsutil.AlignUp(element.start, alignment); start+length <= element.end {
+		if start := fsutil.AlignUp(element.start, alignment); fsutil.AlignUp(start+length, alignment) <= element.end {
 			return extent{start, start + length}, element
 		}
 	}

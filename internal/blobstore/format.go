@@ -59,6 +59,8 @@ type storedCopy struct {
 	offset     int64 // In the object file.
 	slotOffset int64 // In the label file.
 	size       int32
+	// isOverlapped is set if another label claims some of the same bytes, which a wipe must then not free.
+	isOverlapped bool
 }
 
 func (c *storedCopy) getLabel(transfer protocol.TransferID) protocol.Label {

@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
 	"testing"
 
 	"custody/internal/protocol"
@@ -63,7 +68,7 @@ func writeBytes(store *Store, labels []protocol.Label) (*BatchWriter, error) {
 		return nil, err
 	}
 	for i, label := range labels {
-		_ = writer.WriteObject(i, bytes.NewReader(generateContents(label))) // SyncBytes repeats a disk error.
+		_ = writer.WriteObject(i, newContentsReader(label)) // SyncBytes repeats a disk error.
 	}
 	if _, err := writer.SyncBytes(); err != nil {
 		writer.Discard()
@@ -98,4 +103,66 @@ func requireReadable(t testing.TB, store *Store, labels ...protocol.Label) {
 			t.Fatalf("object %s has wrong contents", label.Object)
 		}
 	}
+}
+
+func requireErrorIs(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func requireEqual(t testing.TB, name string, actual, expected any) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
+	}
+}
+
+func readCopy(store *Store, label protocol.Label) error {
+	return store.CopyRange(io.Discard, testGroup, label.GetRef(), 0, -1)
+}
+
+func collectLabels(batches []Batch) (labels []protocol.Label) {
+	for _, batch := range batches {
+		labels = append(labels, batch.Labels...)
+	}
+	return labels
+}
+
+func scanContents(t testing.TB, directory string) ScanResult {
+	t.Helper()
+	result, err := Scan(directory, ScanOptions{VerifyContents: true})
+	requireNoError(t, err)
+	return result
+}
+
+func readFile(t testing.TB, directory, name string) []byte {
+	t.Helper()
+	contents, err := os.ReadFile(filepath.Join(directory, name))
+	requireNoError(t, err)
+	return contents
+}
+
+func createDirectory(t testing.TB, labelFile, objectFile []byte) string {
+	t.Helper()
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, labelFileName), labelFile, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, objectFileName), objectFile, 0o600))
+	return directory
+}
+
+func flipBit(t testing.TB, directory, name string, offset int64) {
+	t.Helper()
+	contents := readFile(t, directory, name)
+	contents[offset] ^= 1
+	requireNoError(t, os.WriteFile(filepath.Join(directory, name), contents, 0o600))
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func newContentsReader(label protocol.Label) *bytes.Reader {
+	return bytes.NewReader(generateContents(label))
 }

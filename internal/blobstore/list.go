@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"custody/internal/fsutil"
 	"custody/internal/protocol"
 )
 
@@ -26,8 +27,7 @@ func compareRefs(a, b protocol.CopyRef) int {
 // copy, and a result shorter than limit is the last.
 // It checks that each copy's bytes are present, but does not authenticate them.
 func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, error) {
-	file := &batchFile{directory: s.allocator.directory}
-	defer file.closeFile()
+	isFileMissing := fsutil.CheckLinked(s.allocator.objects.file) != nil
 	var listed []ListedCopy
 	for len(listed) < limit {
 		handles := s.findPage(after, limit-len(listed))
@@ -36,8 +36,10 @@ func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, err
 		}
 		for i := range handles {
 			handle := &handles[i]
-			file.selectBatch(handle.batch.id)
-			err := checkPresence(file, &handle.storedCopy)
+			err := checkPresence(&s.objects, &handle.storedCopy)
+			if isFileMissing && handle.size > 0 {
+				err = ErrMissing
+			}
 			if err != nil && !isDamage(err) {
 				return nil, err
 			}

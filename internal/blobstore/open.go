@@ -13,7 +13,8 @@ import (
 
 // The idle space that the files may retain however few copies they hold.
 const (
-	minIdleLabelLimit = 256 << 10
+	minIdleLabelLimit  = 256 << 10
+	minIdleObjectLimit = 32 << 20
 )
 
 // Open opens the store in an existing directory, which only one process may use at a time.
@@ -43,7 +44,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(*os.F
 	if err := checkFormatVersion(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{labelFileName} {
+	for _, name := range []string{objectFileName, labelFileName} {
 		file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
@@ -53,13 +54,14 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(*os.F
 			return err
 		}
 	}
-	labelFile := s.files[0]
-	s.labels.diskFile = wrapFile(labelFile)
+	objectFile, labelFile := s.files[0], s.files[1]
+	s.objects.diskFile, s.labels.diskFile = wrapFile(objectFile), wrapFile(labelFile)
 	s.allocator = allocator{
 		directory:    directory,
 		limitBytes:   getUsageLimit(options.QuotaBytes),
 		reserveBytes: options.ReserveBytes,
 		labels:       fileSpace{file: labelFile, alignment: slotSize, minIdleLimit: minIdleLabelLimit},
+		objects:      fileSpace{file: objectFile, alignment: fsutil.PageSize, minIdleLimit: minIdleObjectLimit},
 	}
 	return fsutil.SyncDirectory(directory)
 }
@@ -77,18 +79,28 @@ func (s *Store) loadCopies() ([]Batch, error) {
 	if err := s.loadAllocations(slots); err != nil {
 		return nil, err
 	}
-	batches := s.loadBatches(slots)
-	return batches, s.loadBatchFiles()
+	return s.loadBatches(slots), nil
 }
 
 // loadAllocations takes slots in file order, and sorts them by the offset of their bytes.
 func (s *Store) loadAllocations(slots []slot) error {
-	var usedSlots extentSet
+	var usedSlots, usedBytes, overlappedBytes extentSet
 	for i := range slots {
 		usedSlots.addExtent(slots[i].getSlotExtent())
 	}
 	slices.SortStableFunc(slots, func(a, b slot) int { return cmp.Compare(a.offset, b.offset) })
-	if err := s.allocator.labels.loadExtents(usedSlots); err != nil {
+	for i := range slots {
+		bytes := slots[i].getExtent()
+		if len(usedBytes) > 0 {
+			overlappedBytes.addExtent(bytes.intersect(usedBytes[len(usedBytes)-1]))
+		}
+		usedBytes.addExtent(bytes)
+	}
+	// Labels overlap only if the disk lost a wipe that it had reported as durable.
+	for i := range slots {
+		slots[i].isOverlapped = overlappedBytes.getOverlapLength(slots[i].getExtent()) > 0
+	}
+	if err := errors.Join(s.allocator.labels.loadExtents(usedSlots), s.allocator.objects.loadExtents(usedBytes)); err != nil {
 		return err
 	}
 	// Releasing the free pages makes the accounting exact, because some of them are already holes.

@@ -24,7 +24,7 @@ type Reader struct {
 func (s *Store) NewReader(group protocol.GroupID, refs []protocol.CopyRef) *Reader {
 	reader := &Reader{
 		store: s, refs: refs, handles: s.findCopies(group, refs),
-		runEnds: make([]int64, len(refs)), decoder: copyDecoder{file: &batchFile{directory: s.allocator.directory}},
+		runEnds: make([]int64, len(refs)), decoder: copyDecoder{file: &s.objects},
 	}
 	for i := len(refs) - 1; i >= 0; i-- {
 		reader.runEnds[i] = reader.handles[i].getExtent().end
@@ -69,9 +69,6 @@ func (r *Reader) copyRange(destination io.Writer, index int, requested extent, r
 	if !r.store.isStored(handle) {
 		return describeReadError(r.refs[index], ErrWiped)
 	}
-	if r.decoder.file.selectBatch(handle.batch.id) {
-		r.decoder.unread = nil
-	}
 	if err := r.decoder.cipher.setKey(&handle.key); err != nil {
 		return err
 	}
@@ -100,7 +97,7 @@ func describeReadError(ref protocol.CopyRef, err error) error {
 
 // copyDecoder reads and decrypts chunks through a read-ahead buffer.
 type copyDecoder struct {
-	file         *batchFile
+	file         io.ReaderAt
 	cipher       chunkCipher
 	buffer       *[]byte
 	unread       []byte // The buffered bytes that have not been decrypted in place.
@@ -134,7 +131,6 @@ func (d *copyDecoder) fillBuffer(needed extent, readAheadEnd int64) error {
 
 func (d *copyDecoder) releaseBuffer() {
 	releaseBuffer(d.buffer)
-	d.file.closeFile()
 	*d = copyDecoder{file: d.file}
 }
 

@@ -48,9 +48,9 @@ func scanDirectory(directory string, options ScanOptions) (ScanResult, error) {
 	if err := checkFormatVersion(directory); err != nil {
 		return ScanResult{}, err
 	}
-	scan := scanner{options: options, decoder: copyDecoder{file: &batchFile{directory: directory}}}
+	scan := scanner{options: options, objectPath: filepath.Join(directory, objectFileName)}
 	for path, reader := range map[string]*io.ReaderAt{
-		filepath.Join(directory, labelFileName): &scan.labels,
+		filepath.Join(directory, labelFileName): &scan.labels, scan.objectPath: &scan.decoder.file,
 	} {
 		switch file, err := os.Open(path); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -68,10 +68,11 @@ func scanDirectory(directory string, options ScanOptions) (ScanResult, error) {
 }
 
 type scanner struct {
-	options ScanOptions
-	labels  io.ReaderAt
-	decoder copyDecoder
-	result  ScanResult
+	options    ScanOptions
+	labels     io.ReaderAt
+	objectPath string
+	decoder    copyDecoder
+	result     ScanResult
 }
 
 func (s *scanner) scanSlots() error {
@@ -95,9 +96,8 @@ func (s *scanner) scanSlots() error {
 }
 
 func (s *scanner) scanCopy(found *slot) error {
-	s.decoder.file.selectBatch(found.batch)
 	damage := s.checkCopy(&found.storedCopy)
-	scanned := ScannedCopy{ListedCopy: found.describeCopy(found.batch, damage), Path: getBatchPath(s.decoder.file.directory, found.batch)}
+	scanned := ScannedCopy{ListedCopy: found.describeCopy(found.batch, damage), Path: s.objectPath}
 	if damage == nil {
 		s.result.Copies = append(s.result.Copies, scanned)
 		return nil

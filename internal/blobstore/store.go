@@ -1,7 +1,7 @@
 // Package blobstore keeps a holder's copies on disk.
 //
-// A store is one file of fixed-size slots with each copy's label and key,
-// and one file of encrypted bytes for each batch.
+// A store is two files in one directory: fixed-size slots with each copy's label
+// and key, and the encrypted bytes. Freed space in both is reused in place.
 // Four rules define what survives a crash:
 //
 //  1. A copy exists if and only if its slot is valid.
@@ -17,7 +17,6 @@ import (
 	"errors"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"custody/internal/fsutil"
 	"custody/internal/protocol"
@@ -58,9 +57,8 @@ type batchID struct {
 
 // storedBatch is guarded by Store.mutex. It has no copies while it is being written and after its last wipe.
 type storedBatch struct {
-	id        batchID
-	diskBytes atomic.Int64
-	copies    []storedCopy // In the order of their bytes.
+	id     batchID
+	copies []storedCopy // In the order of their bytes.
 }
 
 // findCopy returns the index of an object, or -1. It starts at hint, which makes lookups in order O(1).
@@ -83,7 +81,7 @@ type copyHandle struct {
 // Store is an open directory of copies.
 type Store struct {
 	files             []*os.File
-	labels            sharedFile
+	labels, objects   sharedFile
 	allocator         allocator
 	damagedLabelCount int
 

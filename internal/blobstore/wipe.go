@@ -24,12 +24,8 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	s.wipeMutex.Lock()
 	slots, bytes := s.removeCopies(handles)
 	s.wipeMutex.Unlock()
-	s.allocator.freeExtents(slots)
-	for batch, wiped := range bytes {
-		s.mutex.RLock()
-		isEmpty := len(batch.copies) == 0
-		s.mutex.RUnlock()
-		s.allocator.freeBatchBytes(batch, isEmpty, wiped)
+	if len(slots) > 0 {
+		s.allocator.freeExtents(slots, bytes)
 	}
 	return nil
 }
@@ -47,8 +43,7 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) 
 }
 
 // removeCopies unregisters those of the copies that no concurrent Wipe has removed, and returns their extents.
-func (s *Store) removeCopies(handles []copyHandle) (slots extentSet, bytes map[*storedBatch]extentSet) {
-	bytes = map[*storedBatch]extentSet{}
+func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// In reverse order, removing a whole batch moves no element and leaves every hint exact.
@@ -60,9 +55,9 @@ func (s *Store) removeCopies(handles []copyHandle) (slots extentSet, bytes map[*
 			continue
 		}
 		slots.addExtent(handle.getSlotExtent())
-		wiped := bytes[batch]
-		wiped.addExtent(handle.getExtent())
-		bytes[batch] = wiped
+		if !handle.isOverlapped {
+			bytes.addExtent(handle.getExtent())
+		}
 		s.copyCount--
 		if batch.copies = slices.Delete(batch.copies, index, index+1); len(batch.copies) == 0 {
 			delete(s.batches, batch.id)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 
 	"custody/internal/fsutil"
 	"custody/internal/protocol"
 )
+
+// maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
+const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
 
 type writerState uint8
 
@@ -32,7 +34,7 @@ type BatchWriter struct {
 	batch    *storedBatch
 	labels   []protocol.Label
 	reserved reservation
-	file     *os.File
+	mark     writeMark
 	state    writerState
 	err      error // The disk error that failed the batch.
 
@@ -43,9 +45,10 @@ type BatchWriter struct {
 	hash      hash.Hash
 	digest    protocol.Digest
 
-	buffer       *[]byte
-	bufferOffset int64 // In the object file; a multiple of the page size.
-	bufferLength int
+	buffer        *[]byte
+	bufferOffset  int64 // In the object file; a multiple of the page size.
+	bufferLength  int
+	unsyncedBytes int
 }
 
 // CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
@@ -66,14 +69,9 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 		return nil, err
 	}
 	writer := &BatchWriter{
-		store: s, batch: batch, labels: labels, reserved: reserved,
+		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
 		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)),
 		hash: sha256.New(), buffer: acquireBuffer(), bufferOffset: reserved.bytes.start,
-	}
-	batch.diskBytes.Store(reserved.bytes.getOuterPages().getLength())
-	if writer.file, err = os.OpenFile(getBatchPath(s.allocator.directory, batch.id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		writer.Discard()
-		return nil, err
 	}
 	rand.Read(writer.keys)
 	return writer, nil
@@ -177,12 +175,15 @@ func (w *BatchWriter) encryptObject(key *copyKey, size int64, source io.Reader) 
 // flushPages writes only whole pages, so the kernel never has to read a page in order to modify it.
 func (w *BatchWriter) flushPages() error {
 	buffer, length := *w.buffer, fsutil.AlignDown(w.bufferLength, fsutil.PageSize)
-	if _, w.err = w.file.WriteAt(buffer[:length], w.bufferOffset); w.err != nil {
+	if _, w.err = w.store.objects.WriteAt(buffer[:length], w.bufferOffset); w.err != nil {
 		return w.err
 	}
 	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
 	w.bufferOffset += int64(length)
-	return nil
+	if w.unsyncedBytes += length; w.unsyncedBytes > maxUnsyncedBytes {
+		w.unsyncedBytes, w.err = 0, w.store.objects.syncWrites(w.mark)
+	}
+	return w.err
 }
 
 // SyncBytes makes the encrypted bytes durable and returns the labels of the objects that were not dropped.
@@ -197,7 +198,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 		return nil, err
 	}
 	w.releaseBuffer()
-	if w.err = errors.Join(fsutil.SyncData(w.file), fsutil.SyncDirectory(w.store.allocator.directory)); w.err != nil {
+	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
 		return nil, w.err
 	}
 	w.state = stateBytesDurable
@@ -252,10 +253,8 @@ func (w *BatchWriter) closeBatch(copies []storedCopy) {
 		unusedBytes.removeExtent(copies[i].getExtent())
 	}
 	if len(unusedSlots) > 0 {
-		w.store.allocator.freeExtents(unusedSlots)
-		w.store.allocator.freeBatchBytes(w.batch, len(copies) == 0, unusedBytes)
+		w.store.allocator.freeExtents(unusedSlots, unusedBytes)
 	}
-	_ = w.file.Close()
 	w.store.publishCopies(w.batch, copies)
 	w.releaseBuffer()
 	clear(w.keys)
