@@ -39,7 +39,7 @@ func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver
 		Client:     c.client,
 		AccessKey:  c.profile.S3AccessKey,
 		SecretKey:  c.profile.S3SecretKey,
-		IsReadOnly: c.session.GetSelf().Role == protocol.RoleReader,
+		IsReadOnly: c.admin.GetSession().GetSelf().Role == protocol.RoleReader,
 		Logger:     c.logger,
 	})
 }

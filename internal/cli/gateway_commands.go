@@ -8,13 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
+	"custody/internal/admin"
 	"custody/internal/profile"
-	"custody/internal/session"
 	"custody/internal/webserver"
 )
 
 func newGatewayCommands(app *application) []*cobra.Command {
-	return []*cobra.Command{newGatewayCommand(app), newS3ConfigCommand(app)}
+	return []*cobra.Command{newGatewayCommand(app), newS3ConfigCommand(app), newDashboardCommand(app)}
 }
 
 // addListenFlags defines the flags of an HTTP server, and returns the configuration that parsing fills.
@@ -31,7 +31,7 @@ func addListenFlags(command *cobra.Command, defaultAddress string) *webserver.Co
 // serverConnection is the connection to the archive that an HTTP server uses for its lifetime.
 type serverConnection struct {
 	profile *profile.Profile
-	session *session.Session
+	admin   *admin.Admin
 	client  *client.Client
 	logger  *slog.Logger
 }
@@ -43,21 +43,21 @@ func (a *application) openServerConnection(ctx context.Context, profilePath stri
 	}
 	ctx, cancel := a.applyTimeout(ctx, client.DefaultTimeout)
 	defer cancel()
-	opened, err := session.Open(ctx, loaded)
+	opened, err := admin.Open(ctx, loaded, admin.Options{})
 	if err != nil {
 		return nil, err
 	}
-	archive, err := client.NewFromSession(opened, loaded.SealingKey, client.Options{Timeout: a.timeout})
+	archive, err := client.NewFromSession(opened.GetSession(), loaded.SealingKey, client.Options{Timeout: a.timeout})
 	if err != nil {
 		opened.Close()
 		return nil, err
 	}
-	return &serverConnection{profile: loaded, session: opened, client: archive, logger: slog.New(slog.NewJSONHandler(a.stderr, nil))}, nil
+	return &serverConnection{profile: loaded, admin: opened, client: archive, logger: slog.New(slog.NewJSONHandler(a.stderr, nil))}, nil
 }
 
 func (c *serverConnection) closeSession() {
 	_ = c.client.Close() // It always returns nil.
-	c.session.Close()
+	c.admin.Close()
 }
 
 // runServer binds an address and connects to the archive of the selected profile for the duration of serve.

@@ -1,0 +1,21 @@
+const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const fractionFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
+
+export const formatCount = (value) => countFormat.format(value);
+
+export const formatRate = (value) => (value < 100 ? fractionFormat : countFormat).format(value);
+
+export function formatSize(byteCount) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);
+  return `${formatRate(byteCount / 1000 ** exponent)} ${units[exponent]}`;
+}
+
+export function formatDuration(seconds) {
+  if (seconds < 10) return `${fractionFormat.format(Math.max(seconds, 0))} s`;
+  const wholeSeconds = Math.round(seconds);
+  if (wholeSeconds < 120) return `${wholeSeconds} s`;
+  if (wholeSeconds >= 7200) return `${formatRate(seconds / 3600)} h`;
+  const remainder = wholeSeconds % 60;
+  return `${Math.floor(wholeSeconds / 60)} min${remainder ? ` ${remainder} s` : ""}`;
+}
