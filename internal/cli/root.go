@@ -62,7 +62,9 @@ func newRootCommand(app *application) *cobra.Command {
 	flags.BoolVar(&app.isJSON, "json", false, "print one JSON object, or JSON Lines for a list")
 
 	addCommandGroup(root, "Researcher", newResearcherCommands(app)...)
+	addCommandGroup(root, "S3 and dashboard", newGatewayCommands(app)...)
 	addCommandGroup(root, "Volunteer", newVolunteerCommands(app)...)
+	addCommandGroup(root, "Administrator", newAdministratorCommands(app)...)
 	root.AddCommand(newVersionCommand(app))
 	app.prepareCommands(root)
 	return root

@@ -1,0 +1,189 @@
+// Package admin implements the operator's functions: surveys, audits, signed orders, certificates and group recovery.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/identity"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+	"custody/internal/session"
+	"custody/internal/transport"
+)
+
+const (
+	// DefaultReplyTimeout covers a first packet that takes seconds, and the election of a new leader.
+	DefaultReplyTimeout = 6 * time.Second
+	// maxConnectionCount lets an audit of 12,000 peers make one handshake with each.
+	maxConnectionCount = 16384
+
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = time.Second
+)
+
+// Options configures an Admin. The zero value selects the defaults.
+type Options struct {
+	// ReplyTimeout is the silence after which a peer counts as unreachable, and a group as having no majority.
+	ReplyTimeout time.Duration
+	// CacheDirectory is passed to the session.
+	CacheDirectory string
+}
+
+// Admin is a connection to an archive. Surveys and events need only a reader's profile. It is safe for concurrent use.
+type Admin struct {
+	profile      *profile.Profile
+	session      *session.Session
+	keys         *sealing.Keys
+	replyTimeout time.Duration
+}
+
+// Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
+func Open(ctx context.Context, operator *profile.Profile, options Options) (*Admin, error) {
+	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
+		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount)},
+		CacheDirectory: options.CacheDirectory,
+	})
+	if err != nil {
+		return nil, err
+	}
+	created, err := NewFromSession(opened, operator, options)
+	if err != nil {
+		opened.Close()
+	}
+	return created, err
+}
+
+// NewFromSession returns an Admin that uses an open session of the same profile. Its Close closes the session.
+func NewFromSession(opened *session.Session, operator *profile.Profile, options Options) (*Admin, error) {
+	keys, err := sealing.NewKeys(operator.SealingKey)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{profile: operator, session: opened, keys: keys, replyTimeout: cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)}, nil
+}
+
+// Close closes every connection.
+func (a *Admin) Close() { a.session.Close() }
+
+// GetSession returns the underlying session, which a client may share.
+func (a *Admin) GetSession() *session.Session { return a.session }
+
+// GetArchive returns the archive's fixed parameters.
+func (a *Admin) GetArchive() directory.Archive { return a.session.GetArchive() }
+
+// RefreshDirectory pulls the peers, routes and orders that the local directory lacks.
+func (a *Admin) RefreshDirectory(ctx context.Context) error { return a.session.Refresh(ctx) }
+
+// checkAdministrator fails early for an operation in which each peer's denial would otherwise look like its silence.
+func (a *Admin) checkAdministrator() error {
+	if role := a.session.GetSelf().Role; role != protocol.RoleAdministrator {
+		return protocol.NewError(protocol.CodeDenied, "the profile has role %s, expected administrator", role)
+	}
+	return nil
+}
+
+func (a *Admin) checkGroupID(group protocol.GroupID) error {
+	if groupCount := a.GetArchive().GroupCount; int64(group) >= int64(groupCount) {
+		return protocol.NewError(protocol.CodeInvalid, "group is %d, expected 0 to %d", group, groupCount-1)
+	}
+	return nil
+}
+
+func (a *Admin) getCertificateExpiry() time.Time {
+	description, _ := identity.DescribeCertificate(a.profile.Credentials.Certificate) // Open has parsed it.
+	return description.Expiry
+}
+
+func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Value) {
+	a.session.AccessTable(func(table *directory.Table) { value = read(table) })
+	return value
+}
+
+func (a *Admin) getRoute(group protocol.GroupID) protocol.Route {
+	return readTable(a, func(table *directory.Table) protocol.Route { return table.GetRoute(group) })
+}
+
+func (a *Admin) mergeRoute(route protocol.Route) {
+	a.session.AccessTable(func(table *directory.Table) { table.MergeRoute(route) })
+}
+
+func (a *Admin) listGroupIDs() []protocol.GroupID {
+	ids := make([]protocol.GroupID, a.GetArchive().GroupCount)
+	for index := range ids {
+		ids[index] = protocol.GroupID(index)
+	}
+	return ids
+}
+
+// callPeer sends an idempotent request. It repeats it once within the reply timeout, because a pooled connection may be stale.
+func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
+	defer cancel()
+	reply, err := session.Call[Reply](ctx, a.session, peer, request)
+	if protocol.GetCode(err) == protocol.CodeUnreachable && ctx.Err() == nil {
+		return session.Call[Reply](ctx, a.session, peer, request)
+	}
+	return reply, err
+}
+
+func callGroup[Reply protocol.Message](ctx context.Context, a *Admin, group protocol.GroupID, body protocol.Message) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
+	defer cancel()
+	return session.CallGroup[Reply](ctx, a.session, group, body)
+}
+
+// listCopies yields the copies on a peer's disk, one page at a time. An error is the last element.
+func (a *Admin) listCopies(ctx context.Context, peer protocol.PeerID, query protocol.ListCopies) iter.Seq2[[]protocol.ListedCopy, error] {
+	return func(yield func([]protocol.ListedCopy, error) bool) {
+		for {
+			page, err := callPeer[*protocol.CopyPage](ctx, a, peer, new(query))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(page.Copies, nil) || !page.HasMore {
+				return
+			}
+			query.Start = page.Next
+		}
+	}
+}
+
+// listRecords yields a group's records, one page at a time. An error is the last element.
+func (a *Admin) listRecords(ctx context.Context, group protocol.GroupID, query protocol.ListRecords) iter.Seq2[*protocol.RecordPage, error] {
+	return func(yield func(*protocol.RecordPage, error) bool) {
+		for {
+			page, err := callGroup[*protocol.RecordPage](ctx, a, group, new(query))
+			if !yield(page, err) || err != nil || !page.HasMore {
+				return
+			}
+			query.Start = page.Next
+		}
+	}
+}
+
+// pollUntil calls check, with growing pauses, until it reports true or fails, or ctx ends.
+func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error {
+	for delay := minPollInterval; ; delay = min(2*delay, maxPollInterval) {
+		if isDone, err := check(); isDone || err != nil {
+			return err
+		}
+		if err := sleepFor(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+func sleepFor(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

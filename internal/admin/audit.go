@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// DefaultRecheckPeriod exceeds the time in which a holder that reaches its witnesses wipes an obsolete copy.
+	DefaultRecheckPeriod = 15 * time.Second
+	// maxFindingCount bounds the findings of each kind that a report lists. The counts include all.
+	maxFindingCount = 1000
+)
+
+// Shard is one of Count disjoint parts of an audit: the records of every Count-th group, and the disks
+// of every Count-th peer ID. The counts of all shards add up to those of a full audit, except that
+// several shards may report one incomplete group. The zero Shard is the whole.
+type Shard struct {
+	Index, Count int
+}
+
+// Set parses "INDEX/COUNT". It implements pflag.Value.
+func (s *Shard) Set(text string) error {
+	_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &s.Index, &s.Count)
+	if err != nil || s.Index < 0 || s.Index >= s.Count {
+		return fmt.Errorf("invalid shard %q: expected INDEX/COUNT with INDEX from 0 to COUNT-1", text)
+	}
+	return nil
+}
+
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// Type implements pflag.Value.
+func (*Shard) Type() string { return "index/count" }
+
+func (s Shard) containsKey(key uint64) bool { return key%uint64(max(s.Count, 1)) == uint64(s.Index) }
+
+// AuditOptions configures AuditArchive. The zero value audits everything.
+type AuditOptions struct {
+	Shard Shard
+	// RecheckPeriod is how long an obsolete copy may remain before it is a duplicate. Zero means DefaultRecheckPeriod.
+	RecheckPeriod time.Duration
+}
+
+// FindingKind classifies a Finding.
+type FindingKind string
+
+// The kinds of finding.
+const (
+	FindingMissing   FindingKind = "missing"   // The recognized holder replied, and lacks the copy.
+	FindingCorrupt   FindingKind = "corrupt"   // The recognized holder reported that the copy fails verification.
+	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
+	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
+	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply.
+	FindingUndecided FindingKind = "undecided" // The copy's group has no verdict on it, as during a recovery.
+)
+
+// Finding is one copy that an audit reports.
+type Finding struct {
+	Kind     FindingKind         `json:"kind"`
+	Object   protocol.ObjectID   `json:"object_id"`
+	Group    protocol.GroupID    `json:"group"`
+	Peer     protocol.PeerID     `json:"peer"`
+	Transfer protocol.TransferID `json:"transfer_id"`
+	Name     string              `json:"name,omitempty"` // Empty if the object has no readable record.
+}
+
+// AuditReport is the result of an audit or of one shard.
+type AuditReport struct {
+	CheckedCount         int64              `json:"checked_count"`      // Custody records of documents.
+	CheckedCopyCount     int64              `json:"checked_copy_count"` // Copies found on disks.
+	MissingCount         int64              `json:"missing_count"`
+	CorruptCount         int64              `json:"corrupt_count"`
+	DuplicateCount       int64              `json:"duplicate_count"`
+	OverdueCount         int64              `json:"overdue_count"`
+	StrandedCount        int64              `json:"stranded_count"`
+	UndecidedCount       int64              `json:"undecided_count"`
+	UnreachablePeerCount int                `json:"unreachable_peer_count"`
+	IncompleteGroupCount int                `json:"incomplete_group_count"` // Without a majority, or recovering.
+	UnreachablePeers     []protocol.PeerID  `json:"unreachable_peers,omitempty" table:"-"`
+	IncompleteGroups     []protocol.GroupID `json:"incomplete_groups,omitempty" table:"-"`
+	Findings             []Finding          `json:"findings,omitempty" table:"-"` // At most 1,000 of each kind.
+}
+
+// HasViolation reports whether the audit found a broken promise.
+func (r *AuditReport) HasViolation() bool {
+	return r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
+}
+
+// IsComplete reports whether every record and every disk of the shard was compared.
+func (r *AuditReport) IsComplete() bool {
+	return r.StrandedCount+r.UndecidedCount == 0 && r.UnreachablePeerCount+r.IncompleteGroupCount == 0
+}
+
+// AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
+// is current or pending. It is exact during rotation, and its memory does not grow with the number of objects.
+// Peers and groups that do not reply are part of the report, not an error.
+func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditReport, error) {
+	if err := a.checkAdministrator(); err != nil {
+		return nil, err
+	}
+	if err := a.RefreshDirectory(ctx); err != nil {
+		return nil, err
+	}
+	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
+	run := &audit{admin: a, options: options, counts: map[FindingKind]int64{}}
+	groups := slices.DeleteFunc(a.listGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.containsKey(uint64(id)) })
+	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool {
+		return peer.State.IsRetired() || !options.Shard.containsKey(uint64(peer.ID))
+	})
+	err := runConcurrently(ctx,
+		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
+		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
+	if err == nil {
+		err = visitConcurrently(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return run.finishReport(), nil
+}
+
+// audit is the state of one AuditArchive call.
+type audit struct {
+	admin   *Admin
+	options AuditOptions
+	// A peer or group that failed once is not asked again, so that each costs one timeout.
+	failedPeers  concurrentSet[protocol.PeerID]
+	failedGroups concurrentSet[protocol.GroupID]
+
+	incompleteGroups concurrentSet[protocol.GroupID]
+	unlistedPeers    concurrentSet[protocol.PeerID]
+
+	mutex  sync.Mutex
+	report AuditReport
+	counts map[FindingKind]int64
+}
+
+func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, ref := range copies {
+		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
+			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer})
+		}
+	}
+}
+
+func (r *audit) addChecked(recordCount, copyCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.CheckedCount += int64(recordCount)
+	r.report.CheckedCopyCount += int64(copyCount)
+}
+
+func (r *audit) addFindingName(ctx context.Context, index int, finding Finding) error {
+	if record, err := callAuditedGroup[*protocol.Record](ctx, r, finding.Group, &protocol.GetRecord{Object: finding.Object}); err == nil {
+		r.report.Findings[index].Name, _ = r.admin.keys.OpenName(record.Name) // The object ID identifies a finding without a name.
+	}
+	return nil
+}
+
+func (r *audit) finishReport() *AuditReport {
+	report := &r.report
+	report.MissingCount, report.CorruptCount = r.counts[FindingMissing], r.counts[FindingCorrupt]
+	report.DuplicateCount, report.OverdueCount = r.counts[FindingDuplicate], r.counts[FindingOverdue]
+	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
+	report.UnreachablePeers, report.IncompleteGroups = r.unlistedPeers.listSorted(), r.incompleteGroups.listSorted()
+	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)
+	slices.SortFunc(report.Findings, func(left, right Finding) int {
+		return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Name, right.Name))
+	})
+	return report
+}
+
+// callAuditedGroup is callGroup, but fails at once for a group that has already shown no majority.
+func callAuditedGroup[Reply protocol.Message](ctx context.Context, r *audit, group protocol.GroupID, body protocol.Message) (reply Reply, err error) {
+	if r.failedGroups.contains(group) {
+		return reply, protocol.NewError(protocol.CodeNoMajority, "group %d had no majority earlier in the audit", group)
+	}
+	if reply, err = callGroup[Reply](ctx, r.admin, group, body); protocol.GetCode(err) == protocol.CodeNoMajority {
+		r.failedGroups.add(group)
+	}
+	return reply, err
+}
+
+// findAbsentCopies returns those of the copies that are not on a peer's disk. isAnswered is false if the peer does not reply.
+func (r *audit) findAbsentCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (absent []protocol.CopyRef, isAnswered bool) {
+	for chunk := range slices.Chunk(copies, protocol.MaxCopyRefCount) {
+		if r.failedPeers.contains(peer) {
+			return nil, false
+		}
+		reply, err := callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
+		if err != nil {
+			r.failedPeers.add(peer)
+			return nil, false
+		}
+		absent = append(absent, reply.Copies...)
+	}
+	return absent, true
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"custody/internal/fsutil"
+	"custody/internal/protocol"
+)
+
+const (
+	secretFileMode      fs.FileMode = 0o600
+	secretDirectoryMode fs.FileMode = 0o700
+)
+
+// Layout is the directory that CreateArchive fills, or that holds one machine's share of the peers.
+type Layout string
+
+// GetAdminProfilePath returns the path of the administrator's profile.
+func (l Layout) GetAdminProfilePath() string { return filepath.Join(string(l), "admin.toml") }
+
+// GetClientProfilePath returns the path of the first writer's profile.
+func (l Layout) GetClientProfilePath() string { return filepath.Join(string(l), "client.toml") }
+
+// GetAuthorityPath returns the path of the CA's certificate and key.
+func (l Layout) GetAuthorityPath() string { return filepath.Join(string(l), "ca.key") }
+
+// GetBundlePath returns the path of the founding bundle, which exists only if no data directories were created.
+func (l Layout) GetBundlePath() string { return filepath.Join(string(l), "founders.bundle") }
+
+// GetPeerDirectory returns the data directory of the founding peer with an index.
+func (l Layout) GetPeerDirectory(index int) string {
+	return filepath.Join(string(l), "peers", strconv.Itoa(index))
+}
+
+// GetLogDirectory returns the directory of the founding peers' log files.
+func (l Layout) GetLogDirectory() string { return filepath.Join(string(l), "logs") }
+
+// GetPeerLogPath returns the log file of the founding peer with an index.
+func (l Layout) GetPeerLogPath(index int) string {
+	return filepath.Join(l.GetLogDirectory(), strconv.Itoa(index)+".log")
+}
+
+// getFoundedMarkerPath returns the empty file that records that a data directory was created from a bundle.
+func (l Layout) getFoundedMarkerPath(index int) string {
+	return filepath.Join(string(l), "founded", strconv.Itoa(index))
+}
+
+// writeOperatorFiles writes the administrator's profile last, so that its presence implies the other files.
+func (i *Issuer) writeOperatorFiles(layout Layout) error {
+	err := errors.Join(
+		CheckPathIsUnused(layout.GetAuthorityPath()),
+		CheckPathIsUnused(layout.GetClientProfilePath()),
+		CheckPathIsUnused(layout.GetAdminProfilePath()),
+		os.MkdirAll(string(layout), secretDirectoryMode))
+	if err != nil {
+		return err
+	}
+	if err := fsutil.WriteFile(layout.GetAuthorityPath(), []byte(i.authority.Encode()), secretFileMode); err != nil {
+		return err
+	}
+	if _, err := i.InviteClient(layout.GetClientProfilePath(), protocol.RoleWriter); err != nil {
+		return err
+	}
+	return i.operator.Save(layout.GetAdminProfilePath())
+}
+
+// removeArchive removes what a failed CreateArchive has written.
+func (l Layout) removeArchive() error {
+	return errors.Join(
+		os.RemoveAll(filepath.Dir(l.GetPeerDirectory(0))), os.RemoveAll(l.GetBundlePath()),
+		os.RemoveAll(l.GetAuthorityPath()), os.RemoveAll(l.GetClientProfilePath()))
+}
+
+// ListPeerIndexes returns the indexes of the data directories that exist, in ascending order.
+func (l Layout) ListPeerIndexes() ([]int, error) {
+	entries, err := os.ReadDir(filepath.Dir(l.GetPeerDirectory(0)))
+	var indexes []int
+	for _, entry := range entries {
+		if index, err := strconv.Atoi(entry.Name()); err == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes, err
+}

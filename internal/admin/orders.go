@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/protocol"
+)
+
+const (
+	// orderFanout is the number of peers to which an order is pushed at once. Gossip reaches the others.
+	orderFanout = 32
+	// orderConfirmationCount is the number of peers that must have an order before it counts as published.
+	orderConfirmationCount = 3
+)
+
+// publishOrder signs an order and returns once several peers have it.
+func (a *Admin) publishOrder(ctx context.Context, order protocol.Order) error {
+	signed, err := a.signOrder(order)
+	if err != nil {
+		return err
+	}
+	return a.spreadOrder(ctx, order, signed)
+}
+
+func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
+	key, err := a.profile.GetOrderSigningKey()
+	if err != nil {
+		return protocol.SignedOrder{}, err
+	}
+	order.Serial = readTable(a, func(table *directory.Table) uint64 {
+		return table.GetNextOrderSerial(protocol.NewTimestamp(time.Now()))
+	})
+	return directory.SignOrder(key, order), nil
+}
+
+// spreadOrder pushes an order to random peers until enough have confirmed it. The order enters the local directory
+// only after a confirmation, because the next exchange would otherwise publish an order that was reported as failed.
+func (a *Admin) spreadOrder(ctx context.Context, order protocol.Order, signed protocol.SignedOrder) error {
+	candidates := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool {
+		return order.Kind == protocol.OrderRevoke && slices.Contains(order.Peers, peer.ID)
+	})
+	confirmedCount := 0
+	for wave := range slices.Chunk(candidates, orderFanout) {
+		results := make(chan error, len(wave))
+		for _, peer := range wave {
+			go func() { results <- a.pushOrder(ctx, peer.ID, signed) }()
+		}
+		for range wave {
+			if confirmedCount += countIf(<-results == nil); confirmedCount == orderConfirmationCount {
+				return readTable(a, func(table *directory.Table) error {
+					_, err := table.MergeOrder(signed)
+					return err
+				})
+			}
+		}
+	}
+	return protocol.NewError(protocol.CodeOutcomeUnknown,
+		"%d peers confirmed the %s order, expected %d: it may still spread, and repeating the command is safe",
+		confirmedCount, order.Kind, orderConfirmationCount)
+}
+
+func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
+	_, err := callPeer[*protocol.Done](ctx, a, peer, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{signed}})
+	return err
+}
+
+// listShuffledPeers returns the peers that are not retired in random order, with the fleeing ones last.
+func (a *Admin) listShuffledPeers() []Peer {
+	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool { return peer.State.IsRetired() })
+	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
+	slices.SortStableFunc(peers, func(left, right Peer) int { return countIf(left.State.IsFleeing()) - countIf(right.State.IsFleeing()) })
+	return peers
+}

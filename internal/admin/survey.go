@@ -1,0 +1,256 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+)
+
+// expiryWarningPeriod is how long before a certificate expires the status warns about it.
+const expiryWarningPeriod = 60 * 24 * time.Hour
+
+// SurveyArchive asks every group and every peer once. Its memory grows with the number of peers, groups and
+// pending transfers, not objects. Groups and peers that do not reply are part of the result, not an error.
+func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
+	if err := a.RefreshDirectory(ctx); err != nil {
+		return nil, err
+	}
+	var groups *groupSweep
+	var peers []Peer
+	err := runConcurrently(ctx,
+		func(ctx context.Context) (err error) {
+			groups, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
+			return err
+		},
+		func(ctx context.Context) (err error) {
+			peers, err = a.pollPeers(ctx, a.ListKnownPeers())
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	survey := &Survey{Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers}
+	survey.addHolderLoads(groups.loads)
+	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
+	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
+	survey.Status.Warnings = a.listExpiryWarnings(peers)
+	return survey, nil
+}
+
+// countBucketMarkers returns the number of records that are not documents. They are the first ones of the first group.
+func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count int64) {
+	if firstGroup.ObjectCount == 0 {
+		return 0
+	}
+	for page, err := range a.listRecords(ctx, firstGroup.ID, protocol.ListRecords{OmitDetails: true}) {
+		for index := 0; err == nil && index < len(page.Records); index++ {
+			if !sealing.IsBucketMarker(page.Records[index].Label.Object) {
+				return count
+			}
+			count++
+		}
+	}
+	return count
+}
+
+// ListGroups asks every group once, and returns them in ID order.
+func (a *Admin) ListGroups(ctx context.Context) ([]Group, error) {
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{})
+	return sweep.groups, err
+}
+
+// ListTransfers returns the pending transfers, oldest first, and the number of groups that did not answer.
+func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groupsWithoutMajority int, err error) {
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeTransfers: true})
+	return sweep.transfers, sweep.totals.GroupsWithoutMajority, err
+}
+
+// ListKnownPeers returns the peers of the local directory in ID order, without contacting any.
+// It sets only ID, Address, Domain, State, IsAlerted, SeatCount and SoftwareVersion.
+func (a *Admin) ListKnownPeers() []Peer {
+	peers := readTable(a, func(table *directory.Table) []Peer {
+		peers := make([]Peer, table.GetPeerCount())
+		for index := range peers {
+			peers[index] = describePeer(table, table.GetPeerAt(index))
+		}
+		return peers
+	})
+	slices.SortFunc(peers, func(left, right Peer) int { return cmp.Compare(left.ID, right.ID) })
+	return peers
+}
+
+func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
+	peer := Peer{
+		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
+		SeatCount: table.GetSeatCount(record.ID), SoftwareVersion: record.SoftwareVersion,
+	}
+	switch {
+	case table.IsRevoked(record.ID):
+		peer.State = StateRevoked
+	case record.State == protocol.PeerLeft:
+		peer.State = StateLeft
+	case record.State == protocol.PeerLeaving || table.IsDraining(record.ID):
+		peer.State = StateLeaving
+	case table.IsFleeing(record.ID):
+		peer.State = StateDanger
+	}
+	return peer
+}
+
+// pollPeers adds to each peer that is not retired what it says about itself.
+func (a *Admin) pollPeers(ctx context.Context, peers []Peer) ([]Peer, error) {
+	return peers, visitConcurrently(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+		if peer.State.IsRetired() {
+			return nil
+		}
+		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
+			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
+			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
+		} else if peer.State == StateActive {
+			peer.State = StateUnreachable
+		}
+		peers[index] = peer
+		return nil
+	})
+}
+
+func (s *Survey) addHolderLoads(loads map[protocol.PeerID]protocol.HolderLoad) {
+	s.Status.StrandedCount = s.Status.ObjectCount
+	for index := range s.Peers {
+		peer := &s.Peers[index]
+		load := loads[peer.ID]
+		peer.ObjectCount, peer.ByteCount = load.ObjectCount, load.ByteCount
+		peer.OverdueCount, peer.DamagedCount = load.OverdueCount, load.DamagedCount
+		if peer.IsReachable {
+			s.Status.StrandedCount -= load.ObjectCount
+		}
+		s.Status.PeerCount += countIf(!peer.State.IsRetired())
+		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable)
+		s.Status.FleeingPeerCount += countIf(peer.State.IsFleeing())
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (a *Admin) listExpiryWarnings(peers []Peer) (warnings []string) {
+	var expiries []time.Time
+	for _, peer := range peers {
+		if peer.IsReachable && time.Until(peer.CertificateExpiry) < expiryWarningPeriod {
+			expiries = append(expiries, peer.CertificateExpiry)
+		}
+	}
+	if len(expiries) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the certificates of %d peers expire soon, the first on %s: run 'custody renew'",
+			len(expiries), slices.MinFunc(expiries, time.Time.Compare).Format(time.DateOnly)))
+	}
+	if expiry := a.getCertificateExpiry(); time.Until(expiry) < expiryWarningPeriod {
+		warnings = append(warnings, fmt.Sprintf("this profile's certificate expires on %s: run 'custody renew'", expiry.Format(time.DateOnly)))
+	}
+	return warnings
+}
+
+// groupSweep accumulates one GroupStatus per group.
+type groupSweep struct {
+	witnessCount int
+
+	mutex     sync.Mutex
+	totals    Status
+	groups    []Group
+	loads     map[protocol.PeerID]protocol.HolderLoad
+	transfers []Transfer
+}
+
+func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
+	ids := a.listGroupIDs()
+	sweep := &groupSweep{
+		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
+		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},
+	}
+	err := visitConcurrently(ctx, ids, groupConcurrency, func(ctx context.Context, _ int, id protocol.GroupID) error {
+		group, status, err := a.GetGroupStatus(ctx, id, query)
+		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
+			return err
+		}
+		sweep.addGroup(group, status)
+		return nil
+	})
+	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
+	return sweep, err
+}
+
+// addGroup includes one group. status is nil if the group has no majority.
+func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.groups[group.ID] = group
+	totals := &s.totals
+	if status == nil {
+		totals.GroupsWithoutMajority++
+		return
+	}
+	totals.ObjectCount += status.ObjectCount
+	totals.ByteCount += status.ByteCount
+	totals.HandoffCount += status.HandoffCount
+	totals.HandoffByteCount += status.HandoffByteCount
+	totals.OverdueCount += status.OverdueCount
+	totals.DamagedCount += status.DamagedCount
+	totals.PendingTransferCount += status.PendingTransferCount
+	totals.UnconfirmedWipeCount += status.UnconfirmedWipeCount
+	totals.LongestTenureSeconds = max(totals.LongestTenureSeconds, group.LongestTenureSeconds)
+	totals.DegradedGroupCount += countIf(status.ReachableVoterCount < s.witnessCount)
+	totals.RecoveringGroupCount += countIf(status.Recovering)
+	for _, load := range status.Holders {
+		sum := s.loads[load.Holder]
+		s.loads[load.Holder] = protocol.HolderLoad{
+			ObjectCount: sum.ObjectCount + load.ObjectCount, ByteCount: sum.ByteCount + load.ByteCount,
+			OverdueCount: sum.OverdueCount + load.OverdueCount, DamagedCount: sum.DamagedCount + load.DamagedCount,
+		}
+	}
+	for _, pending := range status.Transfers {
+		s.transfers = append(s.transfers, Transfer{
+			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, Sender: pending.Sender, Receiver: pending.Receiver,
+			ObjectCount: pending.ObjectCount, PreparedAt: pending.PreparedAt.GetTime(),
+		})
+	}
+}
+
+// GetGroupStatus asks one group. With an error, the GroupStatus is nil and the Group still names the known witnesses.
+func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query protocol.GetGroupStatus) (Group, *protocol.GroupStatus, error) {
+	status, err := callGroup[*protocol.GroupStatus](ctx, a, id, &query)
+	route := a.getRoute(id)
+	group := Group{ID: id, Generation: route.Position.GetGeneration()}
+	for _, member := range route.Members {
+		if member.IsLearner {
+			group.Learners = append(group.Learners, member.Peer)
+		} else {
+			group.Witnesses = append(group.Witnesses, member.Peer)
+		}
+	}
+	if err != nil {
+		return group, nil, err
+	}
+	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
+	group.ReachableVoterCount, group.IsRecovering = status.ReachableVoterCount, status.Recovering
+	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
+	if status.ObjectCount > 0 {
+		group.LongestTenureSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
+	}
+	return group, status, nil
+}
+
+// GetPeerStatus asks one peer about itself.
+func (a *Admin) GetPeerStatus(ctx context.Context, id protocol.PeerID, query protocol.GetPeerStatus) (*protocol.PeerStatus, error) {
+	return callPeer[*protocol.PeerStatus](ctx, a, id, &query)
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+	"custody/internal/roster"
+)
+
+// alertNoticeInterval is the least time between two progress lines of alert --wait.
+const alertNoticeInterval = 5 * time.Second
+
+type alertOptions struct {
+	peerListPath, domain  string
+	isClearing, isWaiting bool
+}
+
+type alertReport struct {
+	PeerCount int  `json:"peer_count"`
+	IsCleared bool `json:"is_cleared"`
+	admin.AlertResult
+	Evacuation *admin.Evacuation `json:"evacuation,omitempty"`
+}
+
+func newAlertCommand(app *application) *cobra.Command {
+	var options alertOptions
+	command := &cobra.Command{
+		Use:   "alert (--peers FILE | --domain NAME) [--clear | --wait]",
+		Short: "Put peers in danger, so that they hand off everything at once",
+		Long: `Put peers in danger, so that they hand off their objects and witness seats at once and accept no more.
+
+Each line of FILE starts with a peer's ID or its host:port. An alert on a domain also covers peers that join
+it later. Only 'custody alert --clear' ends an alert. With --wait the exit code is 0 once every alerted
+peer has reported an empty disk, and 4 after --timeout (default 30m).`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.peerListPath, "peers", "", "`file` with one peer a line")
+	flags.StringVar(&options.domain, "domain", "", "failure domain `name`")
+	flags.BoolVar(&options.isClearing, "clear", false, "end the alerts on these peers")
+	flags.BoolVar(&options.isWaiting, "wait", false, "wait until the peers are empty")
+	command.MarkFlagsOneRequired("peers", "domain")
+	command.MarkFlagsMutuallyExclusive("clear", "wait")
+	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		return runAlert(ctx, app, archive, &options)
+	})
+}
+
+func runAlert(ctx context.Context, app *application, archive *admin.Admin, options *alertOptions) error {
+	scope, err := options.resolveScope(app, archive)
+	if err != nil {
+		return err
+	}
+	deliverOrder, summary := archive.RaiseAlert, "Alerted %d peers."
+	if options.isClearing {
+		deliverOrder, summary = archive.ClearAlert, "Cleared the alert on %d peers."
+	}
+	result, err := deliverOrder(ctx, scope)
+	if err != nil {
+		return explainOrderError(err)
+	}
+	for _, peer := range result.UnreachablePeers {
+		app.printNotice("Peer %s did not confirm. It gets the order when it next reaches any other peer.", peer)
+	}
+	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
+	if !options.isWaiting {
+		return app.printResult(report, summary, report.PeerCount)
+	}
+	return waitForAlertedPeers(ctx, app, archive, report)
+}
+
+func (o *alertOptions) resolveScope(app *application, archive *admin.Admin) (scope admin.AlertScope, err error) {
+	if scope.Domain, err = roster.ParseDomain(o.domain); err != nil {
+		return scope, newUsageError("--domain: %w", err)
+	}
+	if o.peerListPath == "" {
+		return scope, nil
+	}
+	references, err := parseListFile(app, o.peerListPath, roster.ParsePeerReferences)
+	if err == nil {
+		scope.Peers, err = archive.ResolvePeers(references)
+	}
+	return scope, err
+}
+
+func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.Admin, report alertReport) error {
+	var noticeTime time.Time
+	progress, err := archive.WaitUntilEmpty(ctx, report.Peers, func(progress admin.Evacuation) {
+		if len(progress.RemainingPeers) > 0 && time.Since(noticeTime) >= alertNoticeInterval {
+			noticeTime = time.Now()
+			app.printNotice("Waiting for %d of %d peers: %d copies and %d witness seats remain, and %d peers are unreachable.",
+				len(progress.RemainingPeers), report.PeerCount, progress.CopyCount, progress.SeatCount, progress.UnreachablePeerCount)
+		}
+	})
+	report.Evacuation = &progress
+	emptyCount := report.PeerCount - len(progress.RemainingPeers)
+	printError := app.printResult(report, "Alerted %d peers, of which %d are empty.", report.PeerCount, emptyCount)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return newExitError(exitRefused, errorTimeout,
+			"%d peers have not reported an empty disk: the alert stays in force, and 'custody peers' shows them", len(progress.RemainingPeers))
+	}
+	return errors.Join(err, printError)
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+)
+
+func newAuditCommand(app *application) *cobra.Command {
+	var options admin.AuditOptions
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Compare every custody record with the peers' disks",
+		Long: `Check that every custody record has its copy on its holder's disk, and that every copy on a disk is current
+or pending. Rotation may continue. The report lists up to 1,000 findings of each kind.
+
+The exit code is 1 if an object is missing, corrupt, duplicated or overdue. Otherwise it is 4 if a peer
+or a group did not answer; objects on an unreachable holder count as stranded, not as missing.`,
+		Args: cobra.NoArgs,
+	}
+	command.Flags().Var(&options.Shard, "shard", "audit only one of COUNT disjoint parts, from 0")
+	command.Flags().DurationVar(&options.RecheckPeriod, "recheck", admin.DefaultRecheckPeriod, "how long an obsolete copy may remain before it is a duplicate")
+	return app.setAdminAction(command, 0, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		report, err := archive.AuditArchive(ctx, options)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(printAuditReport(app, report), convertAuditToError(report))
+	})
+}
+
+func printAuditReport(app *application, report *admin.AuditReport) error {
+	if err := app.printObject(report); err != nil || app.isJSON {
+		return err
+	}
+	if len(report.UnreachablePeers) > 0 {
+		app.printNotice("Unreachable peers: %v", report.UnreachablePeers)
+	}
+	if len(report.IncompleteGroups) > 0 {
+		app.printNotice("Groups that have no majority or are recovering: %v", report.IncompleteGroups)
+	}
+	if len(report.Findings) == 0 {
+		return nil
+	}
+	return cmp.Or(app.printLine(""), printList(app, report.Findings))
+}
+
+func convertAuditToError(report *admin.AuditReport) error {
+	switch {
+	case report.HasViolation():
+		return newExitError(exitFailure, errorViolation, "the audit found %d missing, %d corrupt, %d duplicate and %d overdue copies",
+			report.MissingCount, report.CorruptCount, report.DuplicateCount, report.OverdueCount)
+	case !report.IsComplete():
+		return newExitError(exitRefused, errorIncomplete,
+			"the audit found no violation, but is incomplete: %d unreachable peers, %d stranded objects, %d incomplete groups, %d undecided copies",
+			report.UnreachablePeerCount, report.StrandedCount, report.IncompleteGroupCount, report.UndecidedCount)
+	}
+	return nil
+}

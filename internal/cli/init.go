@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+	"custody/internal/protocol"
+	"custody/internal/roster"
+)
+
+type operatorFiles struct {
+	AdminProfile  string `json:"admin_profile"`
+	ClientProfile string `json:"client_profile"`
+	AuthorityKey  string `json:"ca_key"`
+}
+
+func newOperatorFiles(layout admin.Layout) operatorFiles {
+	return operatorFiles{layout.GetAdminProfilePath(), layout.GetClientProfilePath(), layout.GetAuthorityPath()}
+}
+
+type initReport struct {
+	operatorFiles
+	Bundle     string            `json:"bundle,omitempty"`
+	PeerCount  int               `json:"peer_count"`
+	GroupCount int               `json:"group_count"`
+	Peers      []protocol.PeerID `json:"peers" table:"-"` // Element N belongs to peers/N.
+}
+
+func newInitCommand(app *application) *cobra.Command {
+	var spec admin.ArchiveSpec
+	var archiveDirectory, peerListPath string
+	command := &cobra.Command{
+		Use:   "init --dir DIR --peers FILE",
+		Short: "Create an archive: keys, profiles and the founding peers' data directories",
+		Long: `Create an archive in DIR, which must be absent or empty.
+
+FILE has one founding peer a line: "host:port [failure_domain]". The default domain is the host. Blank
+lines and comments, which start with #, are ignored. An archive needs at least --witnesses + 2 peers.
+
+DIR receives admin.toml, client.toml (a writer), ca.key, and the data directory peers/N of the Nth peer,
+from 0. With --no-peer-directories it receives founders.bundle instead of peers, for 'custody host'.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if spec.Founders, err = parseListFile(app, peerListPath, roster.ParseFounders); err != nil {
+				return err
+			}
+			layout := admin.Layout(archiveDirectory)
+			ids, err := admin.CreateArchive(command.Context(), layout, spec)
+			if err != nil {
+				return err
+			}
+			report := initReport{operatorFiles: newOperatorFiles(layout), PeerCount: len(ids), GroupCount: spec.GroupCount, Peers: ids}
+			if spec.WritesBundle {
+				report.Bundle = layout.GetBundlePath()
+			}
+			return app.printObject(report)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&archiveDirectory, "dir", "", "`directory` of the new archive")
+	flags.StringVar(&peerListPath, "peers", "", "`file` with the founding peers")
+	flags.BoolVar(&spec.WritesBundle, "no-peer-directories", false, "write one bundle from which each machine creates its data directories")
+	addArchiveFlags(command, &spec, admin.DefaultEpoch, admin.DefaultGroupCount)
+	requireFlags(command, "dir", "peers")
+	return command
+}
+
+func addArchiveFlags(command *cobra.Command, spec *admin.ArchiveSpec, defaultEpoch time.Duration, defaultGroupCount int) {
+	flags := command.Flags()
+	flags.DurationVar(&spec.Epoch, "epoch", defaultEpoch, "time after which an object changes holder")
+	flags.IntVar(&spec.GroupCount, "groups", defaultGroupCount, "number of witness groups, which is permanent")
+	flags.IntVar(&spec.WitnessCount, "witnesses", admin.DefaultWitnessCount, "witnesses in each group: 3, 5 or 7")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		// admin.ArchiveSpec would take a zero for its default.
+		if spec.Epoch == 0 || spec.GroupCount == 0 || spec.WitnessCount == 0 {
+			return newUsageError("--epoch is %s, --groups is %d and --witnesses is %d, expected none to be zero", spec.Epoch, spec.GroupCount, spec.WitnessCount)
+		}
+		return nil
+	}
+}

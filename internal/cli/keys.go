@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"custody/internal/admin"
+)
+
+const passphraseVariable = "CUSTODY_PASSPHRASE"
+
+const passphraseHelp = "\n\nThe passphrase comes from --passphrase-file, else from $" + passphraseVariable + ", else from the terminal."
+
+func newKeysCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "keys", Short: "Back up or restore the archive's keys"}
+	command.AddCommand(newKeysBackupCommand(app), newKeysRestoreCommand(app))
+	return command
+}
+
+func newKeysBackupCommand(app *application) *cobra.Command {
+	var issuerOptions issuerFlags
+	var outputPath, passphrasePath string
+	command := &cobra.Command{
+		Use:   "backup --out FILE",
+		Short: "Write the CA, sealing and order keys to one passphrase-protected file",
+		Long: "Write the CA key and the administrator's profile, which has the sealing and order keys, to one file in the age format.\n" +
+			"Without the sealing key no document can be read again." + passphraseHelp,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			issuer, err := issuerOptions.loadIssuerWithContacts(command.Context(), app)
+			if err != nil {
+				return err
+			}
+			passphrase, err := app.readPassphrase(passphrasePath, "Passphrase: ", "Repeat the passphrase: ")
+			if err != nil {
+				return err
+			}
+			if err := issuer.WriteKeyBackup(outputPath, passphrase); err != nil {
+				return err
+			}
+			return app.printResult(map[string]string{"path": outputPath}, "Wrote %s. Keep it apart from this machine and from its passphrase.", outputPath)
+		},
+	}
+	issuerOptions.addFlags(command)
+	command.Flags().StringVar(&outputPath, "out", "", "backup `file` to create")
+	command.Flags().StringVar(&passphrasePath, "passphrase-file", "", "`file` whose first line is the passphrase")
+	requireFlags(command, "out")
+	return command
+}
+
+func newKeysRestoreCommand(app *application) *cobra.Command {
+	var inputPath, archiveDirectory, passphrasePath string
+	command := &cobra.Command{
+		Use:   "restore --in FILE --dir DIR",
+		Short: "Recreate admin.toml, client.toml and ca.key from a backup",
+		Long:  "Write admin.toml, a new writer's client.toml and ca.key to DIR. It replaces no file." + passphraseHelp,
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			passphrase, err := app.readPassphrase(passphrasePath, "Passphrase: ")
+			if err != nil {
+				return err
+			}
+			layout := admin.Layout(archiveDirectory)
+			if err := admin.RestoreKeyBackup(inputPath, passphrase, layout); err != nil {
+				return err
+			}
+			return app.printObject(newOperatorFiles(layout))
+		},
+	}
+	command.Flags().StringVar(&inputPath, "in", "", "`file` that 'custody keys backup' wrote")
+	command.Flags().StringVar(&archiveDirectory, "dir", "", "`directory` for the restored files")
+	command.Flags().StringVar(&passphrasePath, "passphrase-file", "", "`file` whose first line is the passphrase")
+	requireFlags(command, "in", "dir")
+	return command
+}
+
+// readPassphrase asks once for each prompt if it reads from the terminal, and requires equal answers.
+func (a *application) readPassphrase(path string, prompts ...string) (string, error) {
+	if path != "" {
+		text, err := os.ReadFile(path)
+		line, _, _ := strings.Cut(strings.TrimPrefix(string(text), "\ufeff"), "\n")
+		return strings.TrimSuffix(line, "\r"), err
+	}
+	if passphrase := os.Getenv(passphraseVariable); passphrase != "" {
+		return passphrase, nil
+	}
+	terminal, isFile := a.stdin.(*os.File)
+	if !isFile || !term.IsTerminal(int(terminal.Fd())) {
+		return "", newUsageError("no passphrase: pass --passphrase-file, set %s, or run the command in a terminal", passphraseVariable)
+	}
+	var passphrase string
+	for index, prompt := range prompts {
+		_, _ = a.stderr.Write([]byte(prompt))
+		typed, err := term.ReadPassword(int(terminal.Fd()))
+		a.printNotice("")
+		if err != nil {
+			return "", err
+		}
+		if index > 0 && string(typed) != passphrase {
+			return "", newUsageError("the two passphrases differ")
+		}
+		passphrase = string(typed)
+	}
+	return passphrase, nil
+}

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+)
+
+func newPeersCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "peers",
+		Short: "List the peers",
+		Long: `List every peer that has ever run. The state is active, unreachable, danger, leaving, left or revoked.
+Object counts come from the custody records, so they are also known for an unreachable peer.`,
+		Args: cobra.NoArgs,
+	}
+	return app.setAdminAction(command, 0, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		survey, err := archive.SurveyArchive(ctx)
+		if err != nil {
+			return err
+		}
+		if count := survey.Status.GroupsWithoutMajority; count > 0 {
+			app.printNotice("warning: the object counts omit %d groups without a majority", count)
+		}
+		return printList(app, survey.Peers)
+	})
+}

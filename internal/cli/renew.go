@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+	"custody/internal/identity"
+)
+
+type renewalReport struct {
+	Expiry           time.Time              `json:"expiry"`
+	RenewedPaths     []string               `json:"renewed_paths"`
+	RenewedPeerCount int                    `json:"renewed_peer_count"`
+	FailedPeerCount  int                    `json:"failed_peer_count"`
+	Failures         []admin.RenewalFailure `json:"failures,omitempty" table:"-"`
+}
+
+func newRenewCommand(app *application) *cobra.Command {
+	var issuerOptions issuerFlags
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:   "renew [PATH...]",
+		Short: "Renew certificates",
+		Long: `Without arguments, renew the administrator's profile, the client.toml beside it, and every running peer.
+The exit code is 4 if a peer was not reachable; repeat the command when it is back.
+
+With arguments, renew only those client profiles, or data directories of stopped peers, in place.
+That also works after a certificate has expired. IDs and keys never change.`,
+		RunE: func(command *cobra.Command, paths []string) error {
+			if lifetime < time.Minute {
+				return newUsageError("--lifetime is %s, expected at least 1m", lifetime)
+			}
+			issuer, err := issuerOptions.loadIssuerWithContacts(command.Context(), app)
+			if err != nil {
+				return err
+			}
+			issuer.Lifetime = lifetime
+			return runRenew(command.Context(), app, issuer, paths)
+		},
+	}
+	issuerOptions.addFlags(command)
+	command.Flags().DurationVar(&lifetime, "lifetime", identity.DefaultLifetime, "validity of the new certificates")
+	return command
+}
+
+func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths []string) (err error) {
+	report := renewalReport{Expiry: time.Now().Add(issuer.Lifetime).UTC().Truncate(time.Second), RenewedPaths: paths}
+	if len(paths) == 0 {
+		if report.RenewedPaths, err = app.listOperatorProfiles(); err != nil {
+			return err
+		}
+	}
+	for _, path := range report.RenewedPaths {
+		if err := issuer.RenewPath(path); err != nil {
+			return err
+		}
+	}
+	if len(paths) == 0 {
+		if report.RenewedPeerCount, report.Failures, err = renewPeers(ctx, app, issuer); err != nil {
+			return err
+		}
+	}
+	report.FailedPeerCount = len(report.Failures)
+	if err := app.printObject(report); err != nil || report.FailedPeerCount == 0 {
+		return err
+	}
+	for _, failure := range report.Failures {
+		app.printNotice("%s: %s", failure.Peer, failure.Cause)
+	}
+	return newExitError(exitRefused, errorIncomplete, "%d peers keep their previous certificate: repeat the command when they are back", report.FailedPeerCount)
+}
+
+// listOperatorProfiles returns the selected profile, and the writer's profile that init wrote beside it.
+func (a *application) listOperatorProfiles() ([]string, error) {
+	path, err := a.getProfilePath()
+	if clientPath := admin.Layout(filepath.Dir(path)).GetClientProfilePath(); admin.CheckPathIsUnused(clientPath) != nil {
+		return []string{path, clientPath}, err
+	}
+	return []string{path}, err
+}
+
+// renewPeers loads the profile again, because its previous certificate may have expired.
+func renewPeers(ctx context.Context, app *application, issuer *admin.Issuer) (int, []admin.RenewalFailure, error) {
+	operator, _, err := app.loadOperatorProfile()
+	if err != nil {
+		return 0, nil, err
+	}
+	ctx, cancel := app.applyTimeout(ctx, 0)
+	defer cancel()
+	archive, err := openAdmin(ctx, operator, admin.Options{})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer archive.Close()
+	return archive.RenewPeers(ctx, issuer)
+}

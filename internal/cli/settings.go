@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+)
+
+const defaultOrderTimeout = time.Minute
+
+func newSettingsCommand(app *application) *cobra.Command {
+	getCommand := &cobra.Command{Use: "get", Short: "Print the settings", Args: cobra.NoArgs}
+	app.setAdminAction(getCommand, defaultOrderTimeout, func(_ context.Context, archive *admin.Admin, _ []string) error {
+		return app.printObject(archive.GetSettings())
+	})
+	setCommand := &cobra.Command{
+		Use:   "set (epoch=DURATION | rotation=paused|on)...",
+		Short: "Change settings of the running archive; evacuation ignores a pause",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	app.setAdminAction(setCommand, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, assignments []string) error {
+		settings := archive.GetSettings()
+		for _, assignment := range assignments {
+			if err := settings.ApplyAssignment(assignment); err != nil {
+				return err
+			}
+		}
+		if err := archive.SetSettings(ctx, settings); err != nil {
+			return explainOrderError(err)
+		}
+		return app.printObject(settings)
+	})
+	command := &cobra.Command{Use: "settings", Short: "Show or change the epoch, and pause rotation"}
+	command.AddCommand(getCommand, setCommand)
+	return command
+}

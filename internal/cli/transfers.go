@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/admin"
+)
+
+func newTransfersCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "transfers", Short: "List the pending transfers, oldest first", Args: cobra.NoArgs}
+	return app.setAdminAction(command, 0, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		transfers, groupsWithoutMajority, err := archive.ListTransfers(ctx)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(printList(app, transfers), checkAllGroupsAnswered(groupsWithoutMajority))
+	})
+}
