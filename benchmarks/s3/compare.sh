@@ -36,14 +36,10 @@ go -C "$repository/benchmarks/s3" build -o "$run_directory/s3load" .
 cd "$run_directory"
 
 ./custody dev --dir archive --peers "${PEER_COUNT:-100}" --groups "${GROUP_COUNT:-64}" --epoch "${EPOCH:-10m}" \
-  --base-port $((base_port + 10)) &>archive.log &
+  --gateway "$gateway_address" --base-port $((base_port + 10)) &>archive.log &
 server_pids+=($!)
 wait_for_ready_line archive.log $!
-export CUSTODY_PROFILE=archive/client.toml
-./custody gateway --listen "$gateway_address" &>gateway.log &
-server_pids+=($!)
-wait_for_ready_line gateway.log $!
-eval "$(./custody s3-config --format env)"
+eval "$(./custody s3-config --profile archive/client.toml --format env --endpoint "http://$gateway_address")"
 
 HOME=$run_directory MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
   MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off \

@@ -33,9 +33,19 @@ type workload struct {
 	duration    time.Duration
 }
 
+// invocationIDTransport gives each request a new invocation ID.
+type invocationIDTransport struct{ next http.RoundTripper }
+
+func (t invocationIDTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Amz-Sdk-Invocation-Id", cryptorand.Text())
+	return t.next.RoundTrip(request)
+}
+
 func main() {
 	address := flag.String("address", "", "`host:port` of the server (plain HTTP)")
 	label := flag.String("label", "", "name of the server in the output")
+	sendsInvocationID := flag.Bool("invocation-id", false, "send amz-sdk-invocation-id, as the AWS SDKs do")
 	load := workload{bucket: fmt.Sprintf("load-%d", time.Now().UnixNano())}
 	flag.IntVar(&load.objectSize, "size", 4096, "object size in bytes")
 	flag.IntVar(&load.concurrency, "concurrency", 64, "number of requests in flight")
@@ -44,10 +54,11 @@ func main() {
 	if *address == "" || load.concurrency < 1 || load.objectSize < 0 || load.duration <= 0 {
 		log.Fatal("expected -address, a positive -concurrency and -duration, and a non-negative -size")
 	}
-	client, err := minio.NewCore(*address, &minio.Options{
-		Creds: credentials.NewEnvAWS(), Region: "us-east-1", MaxRetries: 1,
-		Transport: &http.Transport{MaxIdleConnsPerHost: load.concurrency, DisableCompression: true},
-	})
+	var transport http.RoundTripper = &http.Transport{MaxIdleConnsPerHost: load.concurrency, DisableCompression: true}
+	if *sendsInvocationID {
+		transport = invocationIDTransport{transport}
+	}
+	client, err := minio.NewCore(*address, &minio.Options{Creds: credentials.NewEnvAWS(), Region: "us-east-1", MaxRetries: 1, Transport: transport})
 	if err != nil {
 		log.Fatal(err)
 	}
