@@ -33,6 +33,8 @@ type Client struct {
 	holders     *holderCache
 	writeQueues []writeQueue // One per group.
 
+	failedReceivers failedReceivers
+
 	lifetime    context.Context // Ends at Close.
 	endLifetime context.CancelFunc
 }

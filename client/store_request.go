@@ -11,8 +11,8 @@ import (
 	"custody/internal/stream"
 )
 
-// maxAvoidCount bounds the list of failed receivers, and the attempts whose progress extends the timeout.
-const maxAvoidCount = 16
+// maxExtensionCount bounds the failed streams whose progress extends the timeout of a store.
+const maxExtensionCount = 16
 
 // storeRequest is one idempotent store of a batch. The group commits at most one of its transfers.
 type storeRequest struct {
@@ -23,6 +23,7 @@ type storeRequest struct {
 	token        protocol.WriteToken
 	createdAt    uint64 // Orders the attempts of different requests that derive from one keyed Token.
 	attemptCount atomic.Uint64
+	failureCount int // Of streams.
 	avoid        []PeerID
 }
 
@@ -32,6 +33,7 @@ func (c *Client) newStoreRequest(writes []*write, round int) *storeRequest {
 		client: c, group: first.object.group, writes: writes, items: make([]protocol.StoreItem, len(writes)),
 		token:     protocol.WriteToken{Request: newRequestID(first.key, first.object.id, round)},
 		createdAt: uint64(time.Now().UnixNano()),
+		avoid:     c.failedReceivers.getPeers(),
 	}
 	for index, w := range writes {
 		request.items[index] = w.object.item
@@ -70,8 +72,15 @@ func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
 		if outcome, streamErr = r.sendObjects(ctx, prepared, retrier); streamErr == nil {
 			return outcome, nil
 		}
-		r.recordFailure(newStreamError(streamErr))
-		r.avoid = append(slices.Clone(r.avoid[max(0, len(r.avoid)+1-maxAvoidCount):]), prepared.Receiver)
+		r.recordStreamFailure(prepared.Receiver, streamErr)
+	}
+}
+
+func (r *storeRequest) recordStreamFailure(receiver PeerID, cause error) {
+	r.recordFailure(newStreamError(cause))
+	r.failureCount, r.avoid = r.failureCount+1, appendBounded(r.avoid, receiver)
+	if GetCode(cause) == CodeUnreachable {
+		r.client.failedReceivers.recordFailure(receiver)
 	}
 }
 
@@ -169,7 +178,7 @@ func (r *storeRequest) sendObjects(ctx context.Context, prepared *protocol.Prepa
 			})
 		}
 	}
-	ctx, monitor := r.client.monitorPeer(ctx, prepared.Receiver, len(r.avoid), retrier.getCallTimeout())
+	ctx, monitor := r.client.monitorPeer(ctx, prepared.Receiver, r.failureCount, retrier.getCallTimeout())
 	defer monitor.release()
 	outcome, err := r.client.sendBatch(ctx, prepared.Receiver, stream.Batch{
 		Header: header,
@@ -181,7 +190,7 @@ func (r *storeRequest) sendObjects(ctx context.Context, prepared *protocol.Prepa
 	if err == nil {
 		return outcome, checkCodeCount(outcome.Codes, len(r.items))
 	}
-	if r.attemptCount.Load() <= maxAvoidCount {
+	if r.failureCount < maxExtensionCount {
 		retrier.extendDeadline(monitor.getProgressDuration())
 	}
 	return nil, monitor.explainError(err)

@@ -1,0 +1,271 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/test/testcluster"
+)
+
+type treeSummary struct {
+	CopiedCount    int `json:"copied_count"`
+	UnchangedCount int `json:"unchanged_count"`
+	FailedCount    int `json:"failed_count"`
+}
+
+func expectTreeSummary(t *testing.T, output testcluster.Output, exitCode int, expected treeSummary) {
+	t.Helper()
+	if actual := testcluster.ParseJSON[treeSummary](output.ExpectExitCode(exitCode)); actual != expected {
+		t.Fatalf("summary is %+v, expected %+v; stderr: %s", actual, expected, output.Stderr)
+	}
+}
+
+func writeFileTree(t *testing.T, directory string, files testcluster.Documents) {
+	t.Helper()
+	for relative, contents := range files {
+		path := filepath.Join(directory, relative)
+		testcluster.ExpectNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, contents, 0o600)))
+	}
+}
+
+// expectFileTree compares the regular files below directory.
+func expectFileTree(t *testing.T, directory string, expected testcluster.Documents) {
+	t.Helper()
+	actual := testcluster.Documents{}
+	testcluster.ExpectNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			actual[path], err = os.ReadFile(filepath.Join(directory, path))
+		}
+		return err
+	}))
+	expectSameNames(t, actual.ListNames(), expected.ListNames())
+	if !maps.EqualFunc(actual, expected, bytes.Equal) {
+		t.Errorf("the files in %s differ from the expected files", directory)
+	}
+}
+
+func TestResearcherCommandsOnOneDocument(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	const name = "letters/june \x1b[2J.txt"
+	directory := t.TempDir()
+	input, output := filepath.Join(directory, "input"), filepath.Join(directory, "output")
+	writeFileTree(t, directory, testcluster.Documents{"input": []byte("hello")})
+	type report map[string]any
+
+	cluster.RunCommand("get", name, output).ExpectExitCode(3)
+	stored := testcluster.ParseJSON[report](cluster.RunCommand("put", name, input, "--if-version", "0", "--json").ExpectExitCode(0))
+	if code := cluster.RunCommand("put", name, input, "--if-version", "0", "--json").ExpectExitCode(1).GetErrorCode(); code != "precondition_failed" {
+		t.Errorf("error code is %q, expected precondition_failed", code)
+	}
+	cluster.RunCommand("get", name, output).ExpectExitCode(0)
+	if stdout := cluster.RunCommand("get", name, "-", "--json").ExpectExitCode(0).Stdout; stdout != "hello" {
+		t.Errorf("stdout is %q, expected the document only", stdout)
+	}
+	for _, command := range []string{"stat", "ls"} {
+		record := testcluster.ParseJSON[report](cluster.RunCommand(command, name, "--json").ExpectExitCode(0))
+		for _, field := range []string{"name", "object_id", "size", "version", "epoch", "holder", "transfer_id", "held_since", "group"} {
+			if value, isKnown := stored[field]; record[field] == nil || isKnown && record[field] != value {
+				t.Errorf("%s: field %s is %v after put reported %v", command, field, record[field], stored)
+			}
+		}
+		if stdout := cluster.RunCommand(command, name).ExpectExitCode(0).Stdout; strings.Contains(stdout, "\x1b") {
+			t.Errorf("%s printed a control character: %q", command, stdout)
+		}
+	}
+	if rows := testcluster.ParseJSONLines[report](cluster.RunCommand("history", name, "--json").ExpectExitCode(0)); len(rows) == 0 || rows[0]["committed_at"] == nil {
+		t.Errorf("history is %v, expected an epoch with committed_at", rows)
+	}
+	cluster.RunCommand("rm", name).ExpectExitCode(0)
+	for _, arguments := range [][]string{{"rm", name}, {"stat", name}, {"history", name}, {"get", name, output}} {
+		cluster.RunCommand(arguments...).ExpectExitCode(3)
+	}
+	expectFileTree(t, directory, testcluster.Documents{"input": []byte("hello"), "output": []byte("hello")})
+}
+
+func TestResearcherCommandsRefuseOversizedInputWithoutArchive(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "large")
+	testcluster.ExpectNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, client.MaxDocumentSize+1)))
+	for expected, arguments := range map[string][]string{
+		"256 MiB":    {"put", "b/large", path},
+		"1025 bytes": {"put", "b/" + strings.Repeat("k", client.MaxKeySize+1), "-"},
+		"bucket/key": {"get", "no-key", "-"},
+	} {
+		if stderr := testcluster.NewCommand(t, arguments...).WaitForOutput().ExpectExitCode(2).Stderr; !strings.Contains(stderr, expected) {
+			t.Errorf("stderr is %q, expected it to contain %q", stderr, expected)
+		}
+	}
+}
+
+func TestLargestDocumentStreamsInBoundedMemory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	const name = "large/document"
+	expected := sha256.New()
+	put := cluster.NewCommand("put", name, "-")
+	put.Stdin = io.TeeReader(newSeededReader(1, client.MaxDocumentSize), expected)
+	runInBoundedMemory(t, put)
+
+	path := filepath.Join(t.TempDir(), "output")
+	runInBoundedMemory(t, cluster.NewCommand("get", name, path))
+	file, err := os.Open(path)
+	testcluster.ExpectNoError(t, err)
+	defer file.Close()
+	actual := sha256.New()
+	if _, err := io.Copy(actual, file); err != nil || !bytes.Equal(actual.Sum(nil), expected.Sum(nil)) {
+		t.Errorf("SHA-256 is %x with error %v, expected %x", actual.Sum(nil), err, expected.Sum(nil))
+	}
+}
+
+// runInBoundedMemory reads the heap sizes from the collector's trace, because the
+// peak resident size of a child process includes that of the test before the exec.
+func runInBoundedMemory(t *testing.T, command *testcluster.Command) {
+	t.Helper()
+	const maxHeapMegabytes = 64
+	command.Env = append(command.Environ(), "GODEBUG=gctrace=1")
+	stderr := command.WaitForOutput().ExpectExitCode(0).Stderr
+	for _, match := range regexp.MustCompile(`->(\d+)->`).FindAllStringSubmatch(stderr, -1) {
+		if size, _ := strconv.Atoi(match[1]); size > maxHeapMegabytes {
+			t.Errorf("the heap of %v reached %d MB, expected at most %d", command.Args, size, maxHeapMegabytes)
+		}
+	}
+}
+
+func TestFailedGetLeavesFileUnchanged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})
+	const name = "partial/document"
+	cluster.PutDocuments(testcluster.Documents{name: generateSeededBytes(1, 16<<20)})
+	directory, files := t.TempDir(), testcluster.Documents{"output": []byte("previous")}
+	writeFileTree(t, directory, files)
+	holder := cluster.GetHolder(name)
+	cluster.LimitUplink(holder, 200_000)
+	get := cluster.NewCommand("get", name, filepath.Join(directory, "output"))
+	testcluster.ExpectNoError(t, get.Start())
+	cluster.WaitUntil("the download has begun", func(context.Context) error {
+		if entries, _ := os.ReadDir(directory); len(entries) < 2 {
+			return errors.New("there is no temporary file")
+		}
+		return nil
+	})
+	holder.Kill()
+	cluster.LimitUplink(holder, 0)
+	get.WaitForOutput().ExpectExitCode(4)
+	expectFileTree(t, directory, files)
+}
+
+func TestImportAndExportCopyOnlyChangedFiles(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	files := testcluster.GenerateDocuments("scans/1921", 600, 1000)
+	files["empty"], files["large"], files["Größe\n.txt"] = nil, generateSeededBytes(1, 20<<20), []byte("text")
+	source, destination := t.TempDir(), filepath.Join(t.TempDir(), "new")
+	writeFileTree(t, source, files)
+	cluster.PutDocuments(testcluster.Documents{"b/tree2/outside": nil})
+	expectCopies := func(expected treeSummary) {
+		t.Helper()
+		expectTreeSummary(t, cluster.RunCommand("import", source, "b/tree", "--json"), 0, expected)
+		expectTreeSummary(t, cluster.RunCommand("export", "b/tree", destination, "--json"), 0, expected)
+		expectFileTree(t, destination, files)
+	}
+	expectCopies(treeSummary{CopiedCount: len(files)})
+
+	// The change keeps the size and the modification time.
+	const changed = "scans/1921/7"
+	status, err := os.Stat(filepath.Join(source, changed))
+	testcluster.ExpectNoError(t, err)
+	files[changed][0]++
+	writeFileTree(t, source, testcluster.Documents{changed: files[changed]})
+	testcluster.ExpectNoError(t, os.Chtimes(filepath.Join(source, changed), status.ModTime(), status.ModTime()))
+	expectCopies(treeSummary{CopiedCount: 1, UnchangedCount: len(files) - 1})
+	expectTreeSummary(t, cluster.RunCommand("import", source, "b/tree/", "--force", "--json"), 0, treeSummary{CopiedCount: len(files)})
+}
+
+func TestImportResumesAfterInterruption(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 8, PausesRotation: true})
+	files, source := testcluster.GenerateDocuments("files", 200, 100), t.TempDir()
+	writeFileTree(t, source, files)
+	// Without its witnesses one group cannot finish, so the interruption comes before the end.
+	for _, witness := range cluster.GetWitnesses(0)[:2] {
+		witness.Kill()
+	}
+	command := cluster.NewCommand("import", source, "b", "--timeout", "10m")
+	testcluster.ExpectNoError(t, command.Start())
+	cluster.WaitUntil("a document is stored", func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		for _, err := range cluster.Client.List(ctx, client.ListOptions{ContinueOnError: true}) {
+			return err
+		}
+		return errors.New("the archive is empty")
+	})
+	testcluster.ExpectNoError(t, command.Process.Signal(syscall.SIGINT))
+	command.WaitForOutput().ExpectExitCode(1)
+
+	cluster.StartAllPeers()
+	summary := testcluster.ParseJSON[treeSummary](cluster.RunCommand("import", source, "b", "--json").ExpectExitCode(0))
+	if summary.CopiedCount == 0 || summary.UnchangedCount == 0 || summary.CopiedCount+summary.UnchangedCount != len(files) {
+		t.Errorf("summary is %+v, expected both copied and unchanged files, %d in total", summary, len(files))
+	}
+}
+
+func TestImportListsEachFailure(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	source := t.TempDir()
+	longPath := strings.Repeat(strings.Repeat("d", 200)+"/", 6) + "long-name"
+	writeFileTree(t, source, testcluster.Documents{"valid": nil, "oversized": nil, "latin1-\xe9": nil, longPath: nil})
+	testcluster.ExpectNoError(t, os.Truncate(filepath.Join(source, "oversized"), client.MaxDocumentSize+1))
+	testcluster.ExpectNoError(t, os.Symlink("valid", filepath.Join(source, "link")))
+	output := cluster.RunCommand("import", source, "b", "--json")
+	expectTreeSummary(t, output, 1, treeSummary{CopiedCount: 1, FailedCount: 4})
+	for _, name := range []string{"oversized", "latin1-", "long-name", "link"} {
+		if !strings.Contains(output.Stderr, "/"+name) {
+			t.Errorf("stderr does not list %s: %s", name, output.Stderr)
+		}
+	}
+	expectListedNames(t, cluster.Client, client.ListOptions{}, "b/valid")
+}
+
+func TestExportStaysInsideItsDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	parent := t.TempDir()
+	outside, destination := filepath.Join(parent, "outside"), filepath.Join(parent, "destination")
+	original := []byte("original")
+	writeFileTree(t, parent, testcluster.Documents{"outside/file": original})
+	testcluster.ExpectNoError(t, errors.Join(
+		os.Mkdir(destination, 0o700),
+		os.Symlink(outside, filepath.Join(destination, "absolute")),
+		os.Symlink("../outside", filepath.Join(destination, "relative")),
+		os.Symlink("../outside/file", filepath.Join(destination, "symbolic")),
+		os.Link(filepath.Join(outside, "file"), filepath.Join(destination, "hard")),
+	))
+	exported := []byte("exported")
+	refused := []string{"../outside/file", "../new", outside + "/file", "absolute/file", "relative/new/file", "a//b", "nul\x00"}
+	documents := testcluster.Documents{"b/directory/": nil, "b/symbolic": exported, "b/hard": exported}
+	for _, key := range refused {
+		documents[fmt.Sprintf("b/%s", key)] = exported
+	}
+	cluster.PutDocuments(documents)
+
+	expectTreeSummary(t, cluster.RunCommand("export", "b", destination, "--json"), 1, treeSummary{CopiedCount: 3, FailedCount: len(refused)})
+	expectFileTree(t, parent, testcluster.Documents{"outside/file": original, "destination/symbolic": exported, "destination/hard": exported})
+}

@@ -1,0 +1,164 @@
+package test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/test/breakpoint"
+	"custody/test/testcluster"
+)
+
+func TestClientWithUnreachableHolder(t *testing.T) {
+	t.Parallel()
+	for description, stopPeer := range map[string]func(*testcluster.Cluster, *testcluster.Peer){
+		"killed": func(_ *testcluster.Cluster, peer *testcluster.Peer) { peer.Kill() },
+		"paused": (*testcluster.Cluster).PausePeer,
+	} {
+		t.Run(description, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+			archive, ctx := cluster.Client, t.Context()
+			documents := testcluster.GenerateDocuments("stranded", 10, 100)
+			cluster.PutDocuments(documents)
+			expectListedNames(t, archive, client.ListOptions{Stranded: true})
+			const name = "stranded/0"
+			holder := cluster.GetHolder(name)
+			held := slices.DeleteFunc(documents.ListNames(), func(name string) bool { return cluster.GetHolder(name) != holder })
+			stopPeer(cluster, holder)
+
+			_, err := archive.Get(ctx, name, client.GetOptions{})
+			expectClientCode(t, err, client.CodeHolderUnreachable)
+			expectClientError(t, err, client.ErrRefused)
+			expectListedNames(t, archive, client.ListOptions{Stranded: true}, held...)
+			expectListedNames(t, archive, client.ListOptions{Holder: holder.ID}, held...)
+
+			// Some of these stores are assigned to the stopped peer.
+			replacements := testcluster.GenerateDocuments("stranded", 10, 200)
+			for name, contents := range replacements {
+				_, err := putText(ctx, archive, name, string(contents), client.PutOptions{})
+				testcluster.ExpectNoError(t, err)
+			}
+			cluster.ExpectDocuments(replacements)
+			expectListedNames(t, archive, client.ListOptions{Stranded: true})
+		})
+	}
+}
+
+func TestClientReadsViaOnePeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	const name = "via/peer"
+	cluster.PutDocuments(testcluster.Documents{name: []byte("contents")})
+	holder := cluster.GetHolder(name)
+	for _, peer := range cluster.GetPeers() {
+		expected := client.CodeNotHolder
+		if peer == holder {
+			expected = client.CodeOK
+		}
+		_, err := testcluster.ReadDocument(t.Context(), cluster.Client, name, client.GetOptions{ViaPeer: peer.ID})
+		expectClientCode(t, err, expected)
+	}
+}
+
+func TestClientIsRefusedWithoutMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const name = "refused/present"
+	documents := testcluster.Documents{name: []byte("original")}
+	cluster.PutDocuments(documents)
+	archive, ctx := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 2 * time.Second}), t.Context()
+	for _, witness := range cluster.GetWitnesses(0)[:2] {
+		witness.Kill()
+	}
+
+	_, err := archive.Get(ctx, "refused/absent", client.GetOptions{})
+	expectClientCode(t, err, client.CodeNoMajority)
+	_, err = putText(ctx, archive, name, "replacement", client.PutOptions{})
+	expectClientCode(t, err, client.CodeNoMajority)
+	shortContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, err = putText(shortContext, cluster.Client, name, "abandoned", client.PutOptions{})
+	expectClientError(t, err, client.ErrRefused)
+	expectClientError(t, err, context.DeadlineExceeded)
+	expectClientCode(t, archive.Delete(ctx, name, client.DeleteOptions{}), client.CodeNoMajority)
+	for _, options := range []client.ListOptions{{}, {ContinueOnError: true}, {Stranded: true}} {
+		var lastErr error
+		for _, err := range archive.List(ctx, options) {
+			lastErr = err
+		}
+		expectClientCode(t, lastErr, client.CodeNoMajority)
+	}
+
+	cluster.StartAllPeers()
+	cluster.ExpectDocuments(documents)
+}
+
+// A caller gives up while the receiver is about to commit, or to report the commit, and then repeats the store.
+func TestClientTokenResolvesUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	for _, step := range []breakpoint.Step{breakpoint.ReceiverCommits, breakpoint.ReceiverReplies} {
+		t.Run(string(step), func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesBreakpoints: true, UsesProxy: true})
+			const name = "token/key"
+			archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
+			options := client.PutOptions{Token: client.NewToken(), Precondition: client.RequireAbsence()}
+			testcluster.ExpectNoError(t, cluster.Breakpoints.Arm(step))
+			results := make(chan error)
+			go func() {
+				_, err := putText(t.Context(), archive, name, "contents", options)
+				results <- err
+			}()
+			cluster.WaitUntil("the receiver has stopped", func(context.Context) error { return cluster.Breakpoints.CheckStopped() })
+			cluster.CutOffClients()
+			err := <-results
+			if err != nil { // The client may have resolved the store before the cut.
+				expectClientError(t, err, client.ErrOutcomeUnknown)
+			}
+			testcluster.ExpectNoError(t, cluster.Breakpoints.Release())
+			cluster.Heal()
+
+			var info client.Info
+			cluster.WaitUntil("the repeated store has succeeded", func(ctx context.Context) (err error) {
+				info, err = putText(ctx, archive, name, "contents", options)
+				return err
+			})
+			if record := cluster.StatDocument(name); record.Version != info.Version || record.Epoch != 1 {
+				t.Errorf("record is %+v, expected version %d in epoch 1", record, info.Version)
+			}
+		})
+	}
+}
+
+func TestClientTokensApplyOnce(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	other, ctx := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{}), t.Context()
+	putToken, deleteToken := client.NewToken(), client.NewToken()
+	for name, testCase := range map[string]struct {
+		repeater                    *client.Client
+		getPutToken, getDeleteToken func() *client.Token
+	}{
+		"token/same-process": {cluster.Client, func() *client.Token { return putToken }, func() *client.Token { return deleteToken }},
+		"token/other-process": {
+			other, func() *client.Token { return client.NewKeyedToken("put") }, func() *client.Token { return client.NewKeyedToken("delete") },
+		},
+	} {
+		first, err := putText(ctx, cluster.Client, name, "first", client.PutOptions{Token: testCase.getPutToken()})
+		testcluster.ExpectNoError(t, err)
+		testcluster.ExpectNoError(t, cluster.Client.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		testcluster.ExpectNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		later := testcluster.Documents{name: []byte("later")}
+		cluster.PutDocuments(later)
+
+		repeated, err := putText(ctx, testCase.repeater, name, "first", client.PutOptions{Token: testCase.getPutToken()})
+		if err != nil || repeated.Version != first.Version {
+			t.Errorf("%s: version is %d with error %v, expected %d", name, repeated.Version, err, first.Version)
+		}
+		testcluster.ExpectNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		cluster.ExpectDocuments(later)
+	}
+}
