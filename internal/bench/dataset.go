@@ -73,6 +73,19 @@ func (d Dataset) GetSize(index int) int64 {
 	return int64(min(max(size, stampSize), protocol.MaxDocumentSize))
 }
 
+// drawPurpose makes the draws for one object independent of each other.
+type drawPurpose uint64
+
+const (
+	drawFragmentation drawPurpose = 1 << (32 + iota)
+	drawReadBack
+)
+
+// drawFraction returns a reproducible number that is uniformly distributed in [0, 1).
+func (d Dataset) drawFraction(index int, purpose drawPurpose) float64 {
+	return rand.New(rand.NewPCG(d.Seed, uint64(purpose)|uint64(index))).Float64()
+}
+
 // OpenDocument returns the contents that a write stores. The initial load is write number 0.
 func (d Dataset) OpenDocument(index, writeNumber int) *io.SectionReader {
 	return io.NewSectionReader(d.newDocument(index, writeNumber), 0, d.GetSize(index))

@@ -78,11 +78,3 @@ func TestShardsPartitionTheIndexes(t *testing.T) {
 		}
 	}
 }
-
-func TestShardRejectsInvalidText(t *testing.T) {
-	for _, text := range []string{"", "1", "1/1", "-1/2", "0/0", "a/b", "0/2/3"} {
-		if err := new(Shard).UnmarshalText([]byte(text)); err == nil {
-			t.Errorf("shard %q was accepted", text)
-		}
-	}
-}

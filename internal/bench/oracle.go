@@ -107,14 +107,13 @@ func (o *oracle) checkContents(index, floor, writeNumber int) error {
 	return nil
 }
 
-// checkAbsence checks an operation that began at floor and found no object.
-// It disregards the write numbered ownWrite, so that a delete cannot explain its own failure; 0 means none.
-func (o *oracle) checkAbsence(index, floor, ownWrite int) error {
+// checkAbsence checks a read that began at floor and found no object.
+func (o *oracle) checkAbsence(index, floor int) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	history := o.getHistory(index)
 	for writeNumber, write := range slices.Backward(history.Writes) {
-		if write.IsDelete && writeNumber != ownWrite && history.isReadable(writeNumber, floor) {
+		if write.IsDelete && history.isReadable(writeNumber, floor) {
 			return nil
 		}
 	}
@@ -126,4 +125,34 @@ func (o *oracle) hasWrites(index int) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.histories[index] != nil
+}
+
+// savedState carries the histories of one shard from one phase to the next.
+type savedState struct {
+	Dataset   Dataset                `json:"dataset"`
+	Shard     Shard                  `json:"shard"`
+	Histories map[int]*objectHistory `json:"histories"`
+}
+
+// saveState must not run concurrently with a write.
+func (o *oracle) saveState(path string, dataset Dataset, shard Shard) error {
+	return writeVersionedFile(path, stateFile, &savedState{Dataset: dataset, Shard: shard, Histories: o.histories})
+}
+
+func loadOracle(path string, dataset Dataset, shard Shard) (*oracle, error) {
+	var state savedState
+	if err := readVersionedFile(path, stateFile, &state); err != nil {
+		return nil, err
+	}
+	if state.Dataset != dataset || state.Shard != shard {
+		return nil, fmt.Errorf("%s describes dataset %+v and shard %s, expected %+v and %s", path, state.Dataset, state.Shard, dataset, shard)
+	}
+	loaded := newOracle()
+	for index, history := range state.Histories {
+		if history == nil || history.Floor < 0 || history.Floor >= len(history.Writes) {
+			return nil, fmt.Errorf("%s has a malformed history for object %d", path, index)
+		}
+		loaded.histories[index] = history
+	}
+	return loaded, nil
 }

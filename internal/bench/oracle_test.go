@@ -40,7 +40,7 @@ func TestOracleChecksReads(t *testing.T) {
 				recordWrite(t, o, write.IsDelete, write.Outcome)
 			}
 			if answer == absent {
-				return o.checkAbsence(0, floor, 0)
+				return o.checkAbsence(0, floor)
 			}
 			return o.checkContents(0, floor, answer)
 		}

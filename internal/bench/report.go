@@ -70,7 +70,7 @@ func summarizeMatching(result *Result, name string, matches func(*Interval) bool
 // findViolations considers every phase, including the warm-up. Where faults are
 // expected, objects may be overdue during the run, and may stay on unreachable peers.
 func findViolations(result *Result) []string {
-	violations := []string{}
+	violations := append([]string{}, result.ScenarioFailures...)
 	addViolation := func(count int64, description string) {
 		if count > 0 {
 			violations = append(violations, fmt.Sprintf("%d %s", count, description))
@@ -97,7 +97,7 @@ func findViolations(result *Result) []string {
 	addViolation(audit.MissingCount, "missing copies in the audit")
 	addViolation(audit.DuplicateCount, "duplicate copies in the audit")
 	addViolation(audit.OverdueCount, "overdue objects in the audit")
-	addViolation(audit.GroupsWithoutMajority, "groups without a majority in the audit")
+	addViolation(audit.IncompleteGroupCount, "groups that the audit could not check")
 	if !result.ExpectsFaults {
 		addViolation(overdueCount, "overdue objects during the run")
 		addViolation(int64(readBack[VerdictHolderUnreachable]), "objects on unreachable holders in the read-back")

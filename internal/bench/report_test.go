@@ -45,7 +45,7 @@ func writeTestResults(t *testing.T, results ...*Result) (paths []string) {
 
 func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 	merged, err := MergeFiles(writeTestResults(t,
-		newTestResult(Shard{0, 2}, time.Millisecond), newTestResult(Shard{1, 2}, 100*time.Millisecond)))
+		newTestResult(Shard{Index: 0, Count: 2}, time.Millisecond), newTestResult(Shard{Index: 1, Count: 2}, 100*time.Millisecond)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,9 +87,9 @@ func TestMergeRefusesIncompatibleResults(t *testing.T) {
 		"given twice":        func(r *Result) { r.Shards[PhaseRun][0].Index = 0 },
 		"sampling period is": func(r *Result) { r.Intervals[0].Length = time.Second },
 	} {
-		other := newTestResult(Shard{1, 2}, time.Millisecond)
+		other := newTestResult(Shard{Index: 1, Count: 2}, time.Millisecond)
 		change(other)
-		_, err := MergeFiles(writeTestResults(t, newTestResult(Shard{0, 2}, time.Millisecond), other))
+		_, err := MergeFiles(writeTestResults(t, newTestResult(Shard{Index: 0, Count: 2}, time.Millisecond), other))
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,15 +14,16 @@ const maxExampleCount = 5
 type Result struct {
 	Dataset Dataset `json:"dataset"`
 	// Shards lists the shards that ran each phase.
-	Shards        map[Phase][]Shard    `json:"shards"`
-	ExpectsFaults bool                 `json:"expects_faults,omitempty"`
-	Load          LoadResult           `json:"load,omitzero"`
-	Intervals     []Interval           `json:"intervals,omitempty"` // In time order.
-	Ranges        []Range              `json:"ranges,omitempty"`
-	Figures       []Figure             `json:"figures,omitempty"`
-	ReadBack      Operations           `json:"read_back,omitzero"`
-	Audit         *AuditResult         `json:"audit,omitempty"`
-	Examples      map[Verdict][]string `json:"examples,omitempty"`
+	Shards           map[Phase][]Shard    `json:"shards"`
+	ExpectsFaults    bool                 `json:"expects_faults,omitempty"`
+	Load             LoadResult           `json:"load,omitzero"`
+	Intervals        []Interval           `json:"intervals,omitempty"` // In time order.
+	Ranges           []Range              `json:"ranges,omitempty"`
+	Figures          []Figure             `json:"figures,omitempty"`
+	ScenarioFailures []string             `json:"scenario_failures,omitempty"`
+	ReadBack         Operations           `json:"read_back,omitzero"`
+	Audit            *AuditResult         `json:"audit,omitempty"`
+	Examples         map[Verdict][]string `json:"examples,omitempty"`
 }
 
 // LoadResult describes the initial load.
@@ -37,12 +39,12 @@ type LoadResult struct {
 
 // AuditResult is the comparison of the custody records with the disks.
 type AuditResult struct {
-	CheckedCount          int64 `json:"checked_count"`
-	MissingCount          int64 `json:"missing_count"`
-	DuplicateCount        int64 `json:"duplicate_count"`
-	OverdueCount          int64 `json:"overdue_count"`
-	UnreachablePeerCount  int64 `json:"unreachable_peer_count"`
-	GroupsWithoutMajority int64 `json:"groups_without_majority"`
+	CheckedCount         int64 `json:"checked_count"`
+	MissingCount         int64 `json:"missing_count"` // Includes corrupt copies.
+	DuplicateCount       int64 `json:"duplicate_count"`
+	OverdueCount         int64 `json:"overdue_count"`
+	UnreachablePeerCount int64 `json:"unreachable_peer_count"`
+	IncompleteGroupCount int64 `json:"incomplete_group_count"`
 }
 
 // Figure is a measurement that a Scenario made.
@@ -71,9 +73,11 @@ func (r *Result) Merge(other *Result) error {
 	r.Load.add(&other.Load)
 	r.Ranges = append(r.Ranges, other.Ranges...)
 	r.Figures = append(r.Figures, other.Figures...)
+	r.ScenarioFailures = append(r.ScenarioFailures, other.ScenarioFailures...)
 	r.ReadBack.add(&other.ReadBack)
 	if other.Audit != nil {
-		r.Audit = other.Audit
+		r.Audit = cmp.Or(r.Audit, new(AuditResult))
+		r.Audit.add(other.Audit)
 	}
 	for verdict, examples := range other.Examples {
 		for _, example := range examples {
@@ -135,6 +139,15 @@ func (r *Result) addExample(verdict Verdict, message string) {
 	if len(r.Examples[verdict]) < maxExampleCount {
 		r.Examples[verdict] = append(r.Examples[verdict], message)
 	}
+}
+
+func (a *AuditResult) add(other *AuditResult) {
+	a.CheckedCount += other.CheckedCount
+	a.MissingCount += other.MissingCount
+	a.DuplicateCount += other.DuplicateCount
+	a.OverdueCount += other.OverdueCount
+	a.UnreachablePeerCount += other.UnreachablePeerCount
+	a.IncompleteGroupCount += other.IncompleteGroupCount
 }
 
 func (l *LoadResult) add(other *LoadResult) {

@@ -1,36 +1,20 @@
 package bench
 
-import (
-	"fmt"
-	"strconv"
-	"strings"
-)
+import "custody/internal/admin"
 
 // Shard is one of Count equal shares of the objects, peers and groups.
-type Shard struct {
-	Index int
-	Count int
-}
+type Shard admin.Shard
 
 // WholeArchive is the only shard of a run on one machine.
 var WholeArchive = Shard{Index: 0, Count: 1}
 
-func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
+func (s Shard) String() string { return admin.Shard(s).String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (s Shard) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// UnmarshalText parses "I/N".
-func (s *Shard) UnmarshalText(text []byte) error {
-	indexText, countText, _ := strings.Cut(string(text), "/")
-	index, indexErr := strconv.Atoi(indexText)
-	count, countErr := strconv.Atoi(countText)
-	if indexErr != nil || countErr != nil || index < 0 || index >= count {
-		return fmt.Errorf("invalid shard %q: expected I/N with 0 <= I < N", text)
-	}
-	*s = Shard{Index: index, Count: count}
-	return nil
-}
+// UnmarshalText parses "INDEX/COUNT".
+func (s *Shard) UnmarshalText(text []byte) error { return (*admin.Shard)(s).Set(string(text)) }
 
 // owns reports whether an object index, peer ID or group ID belongs to the shard.
 func (s Shard) owns(number uint64) bool { return number%uint64(s.Count) == uint64(s.Index) }

@@ -65,6 +65,7 @@ func newRootCommand(app *application) *cobra.Command {
 	addCommandGroup(root, "S3 and dashboard", newGatewayCommands(app)...)
 	addCommandGroup(root, "Volunteer", newVolunteerCommands(app)...)
 	addCommandGroup(root, "Administrator", newAdministratorCommands(app)...)
+	addCommandGroup(root, "Measurement", newBenchCommand(app))
 	root.AddCommand(newVersionCommand(app))
 	app.prepareCommands(root)
 	return root

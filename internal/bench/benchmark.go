@@ -1,0 +1,113 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"custody/client"
+	"custody/internal/admin"
+	"custody/internal/profile"
+	"custody/internal/testbed"
+)
+
+// operationTimeout is how long a read or write retries before it counts as refused.
+const operationTimeout = 10 * time.Second
+
+// benchmark is the state of one invocation.
+type benchmark struct {
+	Config
+	client      *client.Client
+	admin       *admin.Admin
+	local       *testbed.Archive // Nil for an archive that the benchmark did not start.
+	objectCount int              // Of this shard.
+	oracle      *oracle
+
+	resultMutex sync.Mutex
+	result      Result
+}
+
+// RunOnExistingArchive runs a valid configuration without a Scenario on the archive of a profile.
+// After an error, the Result is nil or holds what was measured until then.
+func RunOnExistingArchive(ctx context.Context, operator *profile.Profile, config Config) (*Result, error) {
+	connection, err := admin.Open(ctx, operator, admin.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	archiveClient, err := client.NewFromSession(connection.GetSession(), operator.SealingKey, client.Options{Timeout: operationTimeout})
+	if err != nil {
+		return nil, err
+	}
+	return (&benchmark{Config: config, client: archiveClient, admin: connection}).runPhases(ctx)
+}
+
+// RunOnLocalArchive creates an archive, runs a valid configuration on it, and kills its peers.
+// After an error, the Result is nil or holds what was measured until then.
+func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config Config) (result *Result, err error) {
+	archiveConfig.UsesProxy = scenarios[config.Scenario].usesProxy
+	config.ExpectsFaults = config.ExpectsFaults || scenarios[config.Scenario].strandsObjects
+	config.ReportProgress("starting %d peers in %s", archiveConfig.PeerCount, archiveConfig.Directory)
+	archive, err := testbed.Create(ctx, archiveConfig)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, archive.Close()) }()
+	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if err := archive.Start(startContext); err != nil {
+		return nil, fmt.Errorf("start the local archive: %w", err)
+	}
+	archiveClient, err := archive.NewClient(client.Options{Timeout: operationTimeout})
+	if err != nil {
+		return nil, err
+	}
+	return (&benchmark{Config: config, client: archiveClient, admin: archive.Admin, local: archive}).runPhases(ctx)
+}
+
+func (b *benchmark) runPhases(ctx context.Context) (result *Result, err error) {
+	defer b.client.Close()
+	b.objectCount, b.oracle = b.Shard.countShare(b.Dataset.ObjectCount), newOracle()
+	b.result = Result{Dataset: b.Dataset, ExpectsFaults: b.ExpectsFaults}
+	if b.StatePath != "" && !b.hasPhase(PhaseLoad) {
+		if b.oracle, err = loadOracle(b.StatePath, b.Dataset, b.Shard); err != nil {
+			return nil, err
+		}
+	}
+	runners := map[Phase]func(context.Context) error{
+		PhaseLoad: b.loadObjects, PhaseRun: b.runWorkload, PhaseVerify: b.readObjectsBack, PhaseAudit: b.auditArchive,
+	}
+	for _, phase := range AllPhases {
+		if !b.hasPhase(phase) {
+			continue
+		}
+		b.ReportProgress("%s phase", phase)
+		b.result.addShard(phase, b.Shard)
+		if err := errors.Join(runners[phase](ctx), b.saveState(), b.saveResult()); err != nil {
+			return &b.result, fmt.Errorf("%s phase: %w", phase, err)
+		}
+	}
+	return &b.result, nil
+}
+
+func (b *benchmark) updateResult(update func(*Result)) {
+	b.resultMutex.Lock()
+	defer b.resultMutex.Unlock()
+	update(&b.result)
+}
+
+func (b *benchmark) saveResult() (err error) {
+	if b.ResultPath != "" {
+		b.updateResult(func(result *Result) { err = WriteResult(b.ResultPath, result) })
+	}
+	return err
+}
+
+func (b *benchmark) saveState() error {
+	if b.StatePath == "" {
+		return nil
+	}
+	return b.oracle.saveState(b.StatePath, b.Dataset, b.Shard)
+}

@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"custody/client"
+)
+
+// LoadMode selects how the load phase stores the objects.
+type LoadMode string
+
+// The load modes.
+const (
+	LoadBulk LoadMode = "bulk" // In full batches, like "custody import".
+	LoadPut  LoadMode = "put"  // One put for each object.
+)
+
+// maxFruitlessRoundCount is the number of rounds of retries without a success after which the load fails.
+const maxFruitlessRoundCount = 3
+
+// loadRound is one attempt to store a list of objects.
+type loadRound struct {
+	mutex     sync.Mutex
+	failed    []int32
+	lastError error
+}
+
+func (r *loadRound) recordStore(index int32, err error) {
+	if err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.failed, r.lastError = append(r.failed, index), err
+	}
+}
+
+// loadObjects stores write 0 of every object of the shard, and repeats each store until it is acknowledged.
+func (b *benchmark) loadObjects(ctx context.Context) error {
+	load := LoadResult{ObjectCount: int64(b.objectCount)}
+	remaining := make([]int32, b.objectCount)
+	for rank := range remaining {
+		remaining[rank] = int32(b.Shard.getIndex(rank))
+		load.ByteCount += b.Dataset.GetSize(b.Shard.getIndex(rank))
+	}
+	load.Start = time.Now()
+	for fruitlessCount := 0; len(remaining) > 0; {
+		var round loadRound
+		if b.LoadMode == LoadBulk {
+			b.storeInBatches(ctx, remaining, &round)
+		} else {
+			b.storeOneByOne(ctx, remaining, &round)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if len(round.failed) == len(remaining) {
+			fruitlessCount++
+		}
+		if fruitlessCount == maxFruitlessRoundCount || errors.Is(round.lastError, client.ErrDenied) {
+			return fmt.Errorf("%d of %d objects were not stored: %w", len(round.failed), b.objectCount, round.lastError)
+		}
+		if remaining = round.failed; len(remaining) > 0 {
+			b.ReportProgress("repeating %d stores: %v", len(remaining), round.lastError)
+			load.RetryCount += int64(len(remaining))
+		}
+	}
+	load.End = time.Now()
+	load.Fragmentation = *b.fragmentArchive(ctx)
+	b.updateResult(func(result *Result) { result.Load = load })
+	return ctx.Err()
+}
+
+func (b *benchmark) storeOneByOne(ctx context.Context, indexes []int32, round *loadRound) {
+	visitConcurrently(ctx, len(indexes), b.Concurrency, func(position int) {
+		index := int(indexes[position])
+		_, err := b.client.Put(ctx, b.Dataset.GetName(index), b.Dataset.OpenDocument(index, 0), client.PutOptions{})
+		round.recordStore(indexes[position], err)
+	})
+}
+
+// storeInBatches gives each goroutine whole groups, so that every batch but a group's last is full.
+func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *loadRound) {
+	indexesByGroup := make([][]int32, b.client.GetGroupCount())
+	for _, index := range indexes {
+		group := b.client.GetGroup(b.Dataset.GetName(int(index)))
+		indexesByGroup[group] = append(indexesByGroup[group], index)
+	}
+	// A random order keeps the shards from loading the same groups at the same time.
+	groups := rand.Perm(len(indexesByGroup))
+	writer := b.client.NewBulkWriter(ctx)
+	defer writer.Flush()
+	visitConcurrently(ctx, len(groups), runtime.GOMAXPROCS(0), func(position int) {
+		for _, index := range indexesByGroup[groups[position]] {
+			if ctx.Err() != nil {
+				return
+			}
+			name, document := b.Dataset.GetName(int(index)), b.Dataset.OpenDocument(int(index), 0)
+			writer.Put(name, document, client.PutOptions{}, func(_ client.Info, err error) { round.recordStore(index, err) })
+		}
+		writer.FlushGroup(client.GroupID(groups[position]))
+	})
+}
+
+// fragmentArchive deletes half of the FragmentShare of the objects, and overwrites the other half.
+func (b *benchmark) fragmentArchive(ctx context.Context) *Operations {
+	var counter operationCounter
+	visitConcurrently(ctx, b.objectCount, b.Concurrency, func(rank int) {
+		index := b.Shard.getIndex(rank)
+		if draw := b.Dataset.drawFraction(index, drawFragmentation); draw < b.FragmentShare {
+			b.measureOperation(time.Now(), func() (Verdict, error) { return b.writeObject(ctx, index, draw < b.FragmentShare/2) }, &counter)
+		}
+	})
+	return counter.takeOperations()
+}
+
+// visitConcurrently calls visit for each number below count, on at most limit goroutines, until ctx ends.
+func visitConcurrently(ctx context.Context, count, limit int, visit func(number int)) {
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(count, limit) {
+		workers.Go(func() {
+			for next := int(taken.Add(1)); next <= count && ctx.Err() == nil; next = int(taken.Add(1)) {
+				visit(next - 1)
+			}
+		})
+	}
+	workers.Wait()
+}

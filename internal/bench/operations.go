@@ -1,0 +1,124 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"custody/client"
+)
+
+// maxReadAttemptCount bounds the restarts of a read whose document is overwritten while it streams.
+const maxReadAttemptCount = 10
+
+// readObject reads one object and checks the answer. The error explains any verdict but VerdictAnswered.
+func (b *benchmark) readObject(ctx context.Context, index int) (Verdict, error) {
+	floor, _ := b.oracle.getFloor(index)
+	writeNumber, err := b.downloadObject(ctx, index)
+	for attempt := 1; client.GetCode(err) == client.CodeSuperseded && attempt < maxReadAttemptCount; attempt++ {
+		writeNumber, err = b.downloadObject(ctx, index)
+	}
+	switch {
+	case err == nil:
+		err = b.oracle.checkContents(index, floor, writeNumber)
+	case errors.Is(err, client.ErrNotFound):
+		err = b.oracle.checkAbsence(index, floor)
+	case !errors.Is(err, errUnknownContents):
+		return classifyFailure(err), err
+	}
+	if err != nil {
+		return VerdictWrong, fmt.Errorf("get %s: %w", b.Dataset.GetName(index), err)
+	}
+	return VerdictAnswered, nil
+}
+
+func (b *benchmark) downloadObject(ctx context.Context, index int) (writeNumber int, err error) {
+	reader, err := b.client.Get(ctx, b.Dataset.GetName(index), client.GetOptions{})
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	return b.Dataset.IdentifyWrite(index, reader)
+}
+
+// errWritePending is returned by writeObject without sending anything.
+var errWritePending = errors.New("an earlier write of the object is pending")
+
+// writeObject overwrites an object, or deletes one that exists.
+func (b *benchmark) writeObject(ctx context.Context, index int, isDelete bool) (Verdict, error) {
+	writeNumber, isAccepted := b.oracle.beginWrite(index, isDelete)
+	if !isAccepted {
+		return VerdictNotSent, errWritePending
+	}
+	name := b.Dataset.GetName(index)
+	var err error
+	if isDelete {
+		err = b.client.Delete(ctx, name, client.DeleteOptions{})
+	} else {
+		_, err = b.client.Put(ctx, name, b.Dataset.OpenDocument(index, writeNumber), client.PutOptions{})
+	}
+	outcome, verdict := outcomeAcknowledged, VerdictAnswered
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		outcome, verdict = outcomeUnknown, VerdictOutcomeUnknown
+	} else if err != nil {
+		outcome, verdict = outcomeRefused, classifyFailure(err)
+	}
+	if contradiction := b.oracle.finishWrite(index, writeNumber, outcome); contradiction != nil {
+		return VerdictWrong, fmt.Errorf("%w: %w", contradiction, err)
+	}
+	return verdict, err
+}
+
+// classifyFailure returns the verdict on a failed operation whose object exists.
+func classifyFailure(err error) Verdict {
+	switch client.GetCode(err) {
+	case client.CodeHolderUnreachable:
+		return VerdictHolderUnreachable
+	case client.CodeNoMajority:
+		return VerdictNoMajority
+	case client.CodeMissing, client.CodeCorrupt:
+		return VerdictLost
+	case client.CodeNotFound:
+		return VerdictWrong
+	default:
+		return VerdictOtherRefusal
+	}
+}
+
+// operationCounter accumulates the results of concurrent operations.
+type operationCounter struct {
+	mutex      sync.Mutex
+	operations Operations
+}
+
+func (c *operationCounter) recordOperation(verdict Verdict, latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.operations.addCount(verdict, 1)
+	if verdict == VerdictAnswered {
+		c.operations.Latency.Record(latency, 1)
+	}
+}
+
+// takeOperations returns what was recorded since the previous call.
+func (c *operationCounter) takeOperations() *Operations {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	taken := c.operations
+	c.operations = Operations{}
+	return &taken
+}
+
+// measureOperation runs operation and records its verdict, with the latency since scheduledAt.
+func (b *benchmark) measureOperation(scheduledAt time.Time, operation func() (Verdict, error), counters ...*operationCounter) {
+	verdict, err := operation()
+	latency := time.Since(scheduledAt)
+	for _, counter := range counters {
+		counter.recordOperation(verdict, latency)
+	}
+	if err != nil {
+		b.updateResult(func(result *Result) { result.addExample(verdict, err.Error()) })
+	}
+}

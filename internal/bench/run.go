@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// runWorkload is the run phase. It begins and ends at the bounds of Intervals.
+func (b *benchmark) runWorkload(ctx context.Context) error {
+	plannedStart := roundUp(cmp.Or(b.Start, time.Now()), b.SamplingPeriod)
+	measuredFrom := roundUp(plannedStart.Add(b.Warmup), b.SamplingPeriod)
+	// A shard that is late misses some Intervals, but ends with the others.
+	start := plannedStart
+	if now := time.Now(); now.After(start) {
+		start = roundUp(now, b.SamplingPeriod)
+	}
+	if err := sleepUntil(ctx, start); err != nil {
+		return err
+	}
+	workload := newTraffic(b)
+	schedule, endSchedule := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { workload.generateOperations(ctx, schedule) })
+	var hasScenarioEnded atomic.Bool
+	tasks.Go(func() {
+		if b.Scenario != "" && sleepUntil(schedule, measuredFrom) == nil {
+			runScenario(schedule, workload)
+			hasScenarioEnded.Store(true)
+		}
+	})
+	counters := newSampler(b.admin, b.Shard)
+	counters.fillInterval(ctx, &Interval{Length: b.SamplingPeriod})
+	var err error
+	for ; err == nil && schedule.Err() == nil; start = start.Add(b.SamplingPeriod) {
+		interval := Interval{Start: start.UTC(), Length: b.SamplingPeriod, IsWarmup: start.Before(measuredFrom), ShardCount: 1}
+		if sleepUntil(ctx, interval.getEnd()) != nil {
+			break
+		}
+		if hasScenarioEnded.Load() || b.Scenario == "" && interval.getEnd().Sub(measuredFrom) >= b.Duration {
+			endSchedule()
+		}
+		workload.moveOperations(&interval.Flows)
+		counters.fillInterval(ctx, &interval)
+		err = b.recordInterval(interval, measuredFrom)
+	}
+	endSchedule()
+	tasks.Wait()
+	// The operations that were still in flight are the slowest, so they must count.
+	if count := len(b.result.Intervals); count > 0 {
+		workload.moveOperations(&b.result.Intervals[count-1].Flows)
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) error {
+	b.updateResult(func(result *Result) { result.Intervals = append(result.Intervals, interval) })
+	summary := summarizeIntervals("", []Interval{interval})
+	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest tenure %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
+		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestTenure,
+		summary.Reads.AnsweredRate, summary.Reads.P99, summary.MaxGroupsWithoutMajority)
+	return b.saveResult()
+}
+
+// moveOperations adds the reads and writes that have returned since the previous call.
+func (t *traffic) moveOperations(flows *Flows) {
+	flows.Reads.add(t.reads.takeOperations())
+	flows.Writes.add(t.writes.takeOperations())
+}
+
+// roundUp returns the first multiple of period that is not before instant.
+func roundUp(instant time.Time, period time.Duration) time.Time {
+	return instant.Add(period - 1).Truncate(period)
+}

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"custody/internal/admin"
+	"custody/internal/protocol"
+	"custody/internal/testbed"
+)
+
+// ScenarioName selects the faults that the run phase injects into a local archive.
+type ScenarioName string
+
+// The scenarios.
+const (
+	ScenarioStorm       ScenarioName = "storm"
+	ScenarioEvacuation  ScenarioName = "evacuation"
+	ScenarioChurn       ScenarioName = "churn"
+	ScenarioLeaderKill  ScenarioName = "leader-kill"
+	ScenarioSplit       ScenarioName = "split"
+	ScenarioStaleHolder ScenarioName = "stale-holder"
+)
+
+// recoveryTimeout bounds a wait for something that should take seconds.
+const recoveryTimeout = 5 * time.Minute
+
+type scenarioDefinition struct {
+	run            func(*scenario, context.Context) error
+	usesProxy      bool
+	strandsObjects bool // Whether objects may rightly become overdue.
+}
+
+var scenarios = map[ScenarioName]scenarioDefinition{
+	ScenarioStorm:       {run: (*scenario).runStorm},
+	ScenarioEvacuation:  {run: (*scenario).runEvacuation, usesProxy: true, strandsObjects: true},
+	ScenarioChurn:       {run: (*scenario).runChurn, strandsObjects: true},
+	ScenarioLeaderKill:  {run: (*scenario).runLeaderKill},
+	ScenarioSplit:       {run: (*scenario).runSplit, usesProxy: true, strandsObjects: true},
+	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, usesProxy: true, strandsObjects: true},
+}
+
+// ListScenarios returns the names in sorted order.
+func ListScenarios() []ScenarioName { return slices.Sorted(maps.Keys(scenarios)) }
+
+// GetDefaultDuration returns the Config.Duration that suits a scenario, or a run without one.
+func (n ScenarioName) GetDefaultDuration(epoch time.Duration) time.Duration {
+	switch n {
+	case ScenarioSplit:
+		return epoch + protocol.GracePeriod + 10*time.Second // Long enough for an object to become overdue.
+	case ScenarioChurn:
+		return 4 * time.Minute
+	default:
+		return 30 * time.Second
+	}
+}
+
+// scenario is the state of one run of a scenario.
+type scenario struct {
+	*traffic
+	random *rand.Rand
+}
+
+// runScenario records the figures of the scenario, or its failure, in the result.
+func runScenario(ctx context.Context, workload *traffic) {
+	s := &scenario{traffic: workload, random: rand.New(rand.NewPCG(workload.Dataset.Seed, 0))}
+	err := scenarios[s.Scenario].run(s, ctx)
+	if err == nil {
+		err = s.waitUntilNoneOverdue(ctx)
+	}
+	if err != nil {
+		s.updateResult(func(result *Result) {
+			result.ScenarioFailures = append(result.ScenarioFailures, fmt.Sprintf("scenario %s: %v", s.Scenario, err))
+		})
+	}
+}
+
+func (s *scenario) addFigure(name string, value float64) {
+	s.updateResult(func(result *Result) { result.Figures = append(result.Figures, Figure{Name: name, Value: value}) })
+}
+
+// measureStage runs stage as a named Range, and adds figures for its duration and for the reads that returned in it.
+func (s *scenario) measureStage(name string, stage func() error) error {
+	s.ReportProgress("%s begins", name)
+	s.windowReads.takeOperations()
+	start := time.Now()
+	err := stage()
+	end := time.Now()
+	s.updateResult(func(result *Result) { result.Ranges = append(result.Ranges, Range{Name: name, Start: start, End: end}) })
+	if err != nil {
+		return err
+	}
+	s.addFigure(name+"_seconds", end.Sub(start).Seconds())
+	if reads := summarizeOperations(s.windowReads.takeOperations(), end.Sub(start).Seconds()); len(reads.Counts) > 0 {
+		s.addFigure(name+"_read_p99_milliseconds", reads.P99)
+		s.addFigure(name+"_reads_answered_percent", reads.AnsweredPercent)
+	}
+	return nil
+}
+
+// drawPeers returns count distinct running peers.
+func (s *scenario) drawPeers(count int) []*testbed.Peer {
+	peers := slices.DeleteFunc(s.local.GetPeers(), func(peer *testbed.Peer) bool { return !peer.IsRunning() })
+	s.random.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
+	return peers[:min(count, len(peers))]
+}
+
+// waitForEach waits concurrently until check returns nil for every item, and returns the time since start that each took.
+func waitForEach[Item any](
+	ctx context.Context, start time.Time, timeout time.Duration, items []Item, check func(context.Context, Item) error,
+) ([]time.Duration, error) {
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	durations, failures := make([]time.Duration, len(items)), make([]error, len(items))
+	visitConcurrently(ctx, len(items), len(items), func(index int) {
+		failures[index] = testbed.WaitUntil(waitContext, func() error { return check(waitContext, items[index]) })
+		durations[index] = time.Since(start)
+	})
+	return durations, errors.Join(ctx.Err(), cmp.Or(failures...))
+}
+
+// waitForRecovery waits until check returns nil.
+func waitForRecovery(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return testbed.WaitUntil(ctx, func() error { return check(ctx) })
+}
+
+// waitUntilNoneOverdue checks that rotation catches up once the faults have ended.
+func (s *scenario) waitUntilNoneOverdue(ctx context.Context) error {
+	return s.waitForEveryGroup(ctx, func(group admin.Group) error {
+		if group.OverdueCount > 0 {
+			return fmt.Errorf("group %d still has %d overdue objects", group.ID, group.OverdueCount)
+		}
+		return nil
+	})
+}
+
+// waitForEveryGroup waits until one sweep finds that every group answers and satisfies check.
+func (s *scenario) waitForEveryGroup(ctx context.Context, check func(admin.Group) error) error {
+	return waitForRecovery(ctx, func(ctx context.Context) error {
+		groups, err := s.admin.ListGroups(ctx)
+		for index := 0; err == nil && index < len(groups); index++ {
+			if !groups[index].HasMajority {
+				return fmt.Errorf("group %d has no majority", groups[index].ID)
+			}
+			err = check(groups[index])
+		}
+		return err
+	})
+}

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"custody/internal/bench"
+	"custody/internal/fsutil"
+	"custody/internal/profile"
+	"custody/internal/testbed"
+	"custody/internal/units"
+)
+
+const benchHelp = `Load generated objects, read and write them during rotation, check every answer, and print the figures.
+The exit code is 1 if any object was lost, duplicated or overdue, or any answer was wrong.
+
+Without --profile, bench starts a local archive and removes it afterwards. $CUSTODY_PROFILE is ignored,
+because bench leaves its objects in the archive. The audit phase needs the administrator's profile.
+
+On many machines, give each its --shard and the same --seed, --objects and --start. Rates are totals over all
+shards. Phases may run as separate commands that share a --state file. 'bench merge' combines the --out files.
+
+Scenarios inject faults into a local archive after the warm-up:
+  storm         alerts a sixth of the peers, and times their evacuation
+  evacuation    alerts one peer whose link is limited to --uplink
+  churn         replaces --churn percent of the peers an hour for --duration, and times witness repair
+  leader-kill   kills three leaders and freezes three, and times the outage of their groups
+  split         separates the peers 60/40 for --duration, and times the cleanup after the heal
+  stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe`
+
+// localBenchFlags apply only to an archive that bench starts.
+var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "dir", "scenario"}
+
+type benchOptions struct {
+	config   bench.Config
+	archive  testbed.Config
+	phases   []string
+	start    string
+	uplink   units.Rate
+	plotPath string
+}
+
+func newBenchCommand(app *application) *cobra.Command {
+	options := benchOptions{uplink: 20e6 / 8}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure an archive under a verified workload",
+		Long:  benchHelp,
+		Example: `  custody bench --peers 100 --objects 1000000 --epoch 10s
+  custody bench --peers 100 --objects 333300 --epoch 60s --scenario storm
+  custody bench --profile admin.toml --seed 1 --objects 40000000 --shard 3/100 --phases load --state 3.state --out 3.load`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.completeConfig(app, command.Flags()); err != nil {
+				return newUsageError("%w", err)
+			}
+			return runBench(command.Context(), app, &options)
+		},
+	}
+	options.addFlags(command.Flags())
+	command.AddCommand(newBenchMergeCommand(app))
+	return command
+}
+
+func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
+	config := &o.config
+	flags.SortFlags = false
+	flags.IntVar(&o.archive.PeerCount, "peers", 20, "peer processes of the local archive")
+	flags.IntVar(&o.archive.GroupCount, "groups", 64, "witness groups of the local archive")
+	flags.IntVar(&o.archive.WitnessCount, "witnesses", 5, "witnesses per group of the local archive")
+	flags.DurationVar(&o.archive.Epoch, "epoch", 10*time.Second, "epoch of the local archive")
+	flags.StringVar(&o.archive.Directory, "dir", "", "empty `directory` in which to keep the local archive (default a temporary one)")
+
+	flags.IntVar(&config.Dataset.ObjectCount, "objects", 100_000, "objects over all shards")
+	flags.StringVar((*string)(&config.Dataset.Sizes), "sizes", string(bench.SizesSmall), "4k, or lognormal with a mean of 200 KB")
+	flags.Uint64Var(&config.Dataset.Seed, "seed", 0, "determines names, sizes and contents (default random)")
+	flags.StringVar((*string)(&config.LoadMode), "load", string(bench.LoadBulk), "bulk, or put for one store per object")
+	flags.Float64Var(&config.FragmentShare, "fragment", 0, "`share` of the objects, 0 to 1, to delete or overwrite after the load")
+	flags.IntVar(&config.Concurrency, "concurrency", 128, "single operations in progress in the load and verify phases")
+
+	flags.DurationVar(&config.Warmup, "warmup", 10*time.Second, "unmeasured start of the run")
+	flags.DurationVar(&config.Duration, "duration", 0, "measured part of the run (default 30s, or what the scenario needs)")
+	flags.DurationVar(&config.SamplingPeriod, "interval", 5*time.Second, "sampling period of the time series")
+	flags.Float64Var(&config.ReadRate, "reads", 3000, "Zipf reads per second over all shards")
+	flags.Float64Var(&config.WriteRate, "writes", 30, "Zipf overwrites per second over all shards")
+	flags.Float64Var(&config.VerifyShare, "verify", 1, "`share` of the objects, 0 to 1, to read back; overwritten ones always are")
+
+	flags.StringVar((*string)(&config.Scenario), "scenario", "", "faults to inject; see above")
+	flags.Float64Var(&config.ChurnRate, "churn", 50, "`percent` of the peers that vanish per hour in the churn scenario")
+	flags.Var(&o.uplink, "uplink", "link limit in the evacuation scenario")
+
+	flags.TextVar(&config.Shard, "shard", bench.WholeArchive, "this machine's share, as `index/count`")
+	flags.StringSliceVar(&o.phases, "phases", []string{"load", "run", "verify", "audit"}, "phases to run")
+	flags.StringVar(&o.start, "start", "", "`time` at which the run phase begins, in RFC 3339 or seconds since 1970")
+	flags.BoolVar(&config.ExpectsFaults, "expect-faults", false, "accept overdue objects during the run, and unreachable holders after it")
+	flags.StringVar(&config.StatePath, "state", "", "`file` that carries the acknowledged writes from one phase to the next")
+	flags.StringVar(&config.ResultPath, "out", "", "result `file` for 'bench merge'")
+	flags.StringVar(&o.plotPath, "plot", "", "SVG `file` for the time series")
+}
+
+// completeConfig applies the defaults that depend on other flags, and validates the result.
+func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (err error) {
+	config := &o.config
+	config.UplinkRate, config.ReportProgress = int64(o.uplink), app.printNotice
+	for _, phase := range o.phases {
+		config.Phases = append(config.Phases, bench.Phase(phase))
+	}
+	if !flags.Changed("duration") {
+		config.Duration = config.Scenario.GetDefaultDuration(o.archive.Epoch)
+	}
+	if o.start != "" {
+		if config.Start, err = bench.ParseTime(o.start); err != nil {
+			return err
+		}
+	}
+	if !flags.Changed("seed") {
+		if config.Shard.Count > 1 || flags.Changed("state") {
+			return errors.New("--shard and --state need a --seed, so that all invocations generate the same objects")
+		}
+		config.Dataset.Seed = uint64(rand.Uint32())
+	}
+	for _, name := range localBenchFlags {
+		if app.profilePath != "" && flags.Changed(name) {
+			return errors.New("--" + name + " describes a local archive, and cannot be combined with --profile")
+		}
+	}
+	if app.profilePath == "" && (config.Shard.Count > 1 || !slices.Contains(config.Phases, bench.PhaseLoad)) {
+		return errors.New("--shard, and --phases without load, need the --profile of an existing archive")
+	}
+	return config.Validate()
+}
+
+func runBench(ctx context.Context, app *application, options *benchOptions) error {
+	ctx, cancel := app.applyTimeout(ctx, 0)
+	defer cancel()
+	result, err := options.runOnArchive(ctx, app.profilePath)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, reportBenchResult(app, result, options.plotPath))
+}
+
+func (o *benchOptions) runOnArchive(ctx context.Context, profilePath string) (result *bench.Result, err error) {
+	if profilePath != "" {
+		operator, err := profile.Load(profilePath)
+		if err != nil {
+			return nil, err
+		}
+		return bench.RunOnExistingArchive(ctx, operator, o.config)
+	}
+	if o.archive.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if o.archive.Directory == "" {
+		if o.archive.Directory, err = os.MkdirTemp("", "custody-bench-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(o.archive.Directory)
+	}
+	return bench.RunOnLocalArchive(ctx, o.archive, o.config)
+}
+
+// reportBenchResult prints the report, draws the plot unless plotPath is empty, and fails if there is a violation.
+func reportBenchResult(app *application, result *bench.Result, plotPath string) (err error) {
+	report := bench.NewReport(result)
+	if app.isJSON {
+		err = app.printObject(report)
+	} else {
+		err = report.WriteText(app.stdout)
+	}
+	if plotPath != "" {
+		err = errors.Join(err, fsutil.ReplaceFile(plotPath, 0o644, func(file io.Writer) error { return bench.WritePlot(file, result) }))
+	}
+	if len(report.Violations) > 0 {
+		return errors.Join(newExitError(exitFailure, errorViolation, "the figures do not count: %s", strings.Join(report.Violations, "; ")), err)
+	}
+	return err
+}

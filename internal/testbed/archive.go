@@ -1,0 +1,237 @@
+// Package testbed runs an archive of real peer processes on this machine and
+// injects faults into it. Benchmarks and tests share it.
+//
+// Each peer has its own address in 127.0.0.0/8, which Linux and Windows provide without configuration.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/client"
+	"custody/internal/admin"
+	"custody/internal/datadir"
+	"custody/internal/faultproxy"
+	"custody/internal/localarchive"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+	"custody/internal/roster"
+)
+
+// pollInterval is the pause between the checks of WaitUntil, and so the resolution of times measured with it.
+const pollInterval = 50 * time.Millisecond
+
+// Config describes a new archive. A zero GroupCount, WitnessCount or Epoch selects the default of "custody init".
+type Config struct {
+	Binary       string // Path of the custody executable.
+	Directory    string // Must be absent or empty.
+	PeerCount    int
+	GroupCount   int
+	WitnessCount int
+	Epoch        time.Duration
+	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
+	UsesProxy   bool
+	Environment []string // KEY=VALUE pairs for every peer.
+}
+
+// Archive is a local archive. It is safe for concurrent use once Start has returned.
+type Archive struct {
+	admin.Layout
+	// Admin is open from Start until Close.
+	Admin *admin.Admin
+
+	operator  *profile.Profile
+	addresses addressPlan
+	launcher  *localarchive.Launcher
+	network   *faultproxy.Network // Nil without Config.UsesProxy.
+
+	mutex     sync.Mutex
+	peers     []*Peer
+	hostCount int
+}
+
+// Create writes the files of an archive and starts no peer. The caller must call Close.
+func Create(ctx context.Context, config Config) (*Archive, error) {
+	addresses, err := reservePort()
+	if err != nil {
+		return nil, err
+	}
+	archive := &Archive{
+		Layout: admin.Layout(config.Directory), addresses: addresses,
+		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: config.Environment}),
+	}
+	if config.UsesProxy {
+		archive.network = faultproxy.New()
+	}
+	if err := archive.createFounders(ctx, config); err != nil {
+		return nil, errors.Join(err, archive.Close())
+	}
+	return archive, nil
+}
+
+func (a *Archive) createFounders(ctx context.Context, config Config) (err error) {
+	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
+	hosts := make([]Host, config.PeerCount)
+	for index := range hosts {
+		if hosts[index], err = a.AllocateHost(); err != nil {
+			return err
+		}
+		spec.Founders = append(spec.Founders, roster.Founder{Address: hosts[index].Advertise.String(), Domain: hosts[index].Listen.Addr().String()})
+	}
+	ids, err := admin.CreateArchive(ctx, a.Layout, spec)
+	if err != nil {
+		return err
+	}
+	for index, id := range ids {
+		if _, err := a.AddPeer(id, a.GetPeerDirectory(index), hosts[index]); err != nil {
+			return err
+		}
+	}
+	a.operator, err = profile.Load(a.GetAdminProfilePath())
+	return err
+}
+
+// Start starts every peer that is not running, and waits until every group answers.
+func (a *Archive) Start(ctx context.Context) (err error) {
+	if err := a.launcher.StartAll(ctx); err != nil {
+		return err
+	}
+	if a.Admin == nil {
+		if a.Admin, err = admin.Open(ctx, a.operator, admin.Options{CacheDirectory: filepath.Join(string(a.Layout), "cache")}); err != nil {
+			return err
+		}
+	}
+	return WaitUntil(ctx, func() error {
+		groups, err := a.Admin.ListGroups(ctx)
+		if index := slices.IndexFunc(groups, func(group admin.Group) bool { return !group.HasMajority }); index >= 0 && err == nil {
+			return fmt.Errorf("group %d has no majority", index)
+		}
+		return err
+	})
+}
+
+// Close kills every peer and releases the addresses. It leaves the files.
+func (a *Archive) Close() error {
+	if a.Admin != nil {
+		a.Admin.Close()
+	}
+	a.launcher.KillAll()
+	var err error
+	if a.network != nil {
+		err = a.network.Close()
+	}
+	return errors.Join(err, a.addresses.reservation.Close())
+}
+
+// NewClient returns a client that shares the connections of Admin.
+func (a *Archive) NewClient(options client.Options) (*client.Client, error) {
+	return client.NewFromSession(a.Admin.GetSession(), a.operator.SealingKey, options)
+}
+
+// GetPeers returns the founders in order, and then the peers that joined.
+func (a *Archive) GetPeers() []*Peer {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.peers)
+}
+
+// FindPeer returns nil if no peer has the ID.
+func (a *Archive) FindPeer(id protocol.PeerID) *Peer {
+	for _, peer := range a.GetPeers() {
+		if peer.ID == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+// Host is the pair of addresses of one simulated machine. They are equal without a proxy.
+type Host struct {
+	Listen, Advertise netip.AddrPort
+}
+
+// AllocateHost returns addresses that no peer has used.
+func (a *Archive) AllocateHost() (Host, error) {
+	a.mutex.Lock()
+	index := a.hostCount
+	a.hostCount++
+	a.mutex.Unlock()
+	listen := a.addresses.getAddress(peerSubnet, index)
+	if a.network == nil {
+		return Host{Listen: listen, Advertise: listen}, nil
+	}
+	advertise, err := a.network.Forward(a.addresses.getAddress(proxySubnet, index), listen)
+	return Host{Listen: listen, Advertise: advertise}, err
+}
+
+// InvitePeer creates the data directory of a new peer on a new host, and does not start it.
+func (a *Archive) InvitePeer() (*Peer, error) {
+	host, err := a.AllocateHost()
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := admin.LoadIssuer(a.operator, a.GetAuthorityPath())
+	if err != nil {
+		return nil, err
+	}
+	dataDirectory := filepath.Join(filepath.Dir(a.GetPeerDirectory(0)), host.Listen.Addr().String())
+	invitationPath := dataDirectory + ".invitation"
+	id, err := issuer.InvitePeer(invitationPath, host.Listen.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(invitationPath)
+	invitation, _, err := datadir.ReadInvitation(invitationPath)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := datadir.Create(dataDirectory, datadir.Spec{Invitation: invitation, Config: datadir.Config{Listen: host.Listen.String()}}); err != nil {
+		return nil, err
+	}
+	return a.AddPeer(id, dataDirectory, host)
+}
+
+// AddPeer takes control of an existing data directory, such as one from "custody join", and does not start it.
+func (a *Archive) AddPeer(id protocol.PeerID, dataDirectory string, host Host) (*Peer, error) {
+	a.mutex.Lock()
+	index := len(a.peers)
+	process := a.launcher.AddPeer(localarchive.PeerSpec{DataDirectory: dataDirectory, LogPath: a.GetPeerLogPath(index)})
+	peer := &Peer{Peer: process, ID: id, Index: index}
+	a.peers = append(a.peers, peer)
+	a.mutex.Unlock()
+	return peer, peer.MoveTo(host)
+}
+
+// SetRotation pauses or resumes rotation.
+func (a *Archive) SetRotation(ctx context.Context, rotation admin.Rotation) error {
+	if err := a.Admin.RefreshDirectory(ctx); err != nil {
+		return err
+	}
+	return a.Admin.SetSettings(ctx, admin.Settings{Epoch: a.Admin.GetSettings().Epoch, Rotation: rotation})
+}
+
+// WaitUntil repeats check until it returns nil. If ctx ends first, the error includes the last one that check returned in time.
+func WaitUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package breakpoint stops a peer process at a step of the protocol, so that a
+// test can inject a fault exactly there.
+//
+// The shipped binary does not contain this package. WriteOverlay makes "go build
+// -overlay" insert calls to Reach into a copy of the sources. A test and its
+// peers communicate through files in one directory.
+package breakpoint
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// directoryVariable is the environment variable that names the shared directory.
+const directoryVariable = "CUSTODY_BREAKPOINT_DIRECTORY"
+
+const releasePollInterval = 2 * time.Millisecond
+
+// Step is a point in the protocol. Its name says which party is about to do what.
+type Step string
+
+// Controller is the test's side of a shared directory.
+type Controller string
+
+func (c Controller) getArmedPath(step Step) string {
+	return filepath.Join(string(c), "armed "+string(step))
+}
+
+func (c Controller) getStoppedPath() string { return filepath.Join(string(c), "stopped") }
+
+func (c Controller) getReceiverPath() string { return filepath.Join(string(c), "receiver") }
+
+// GetEnvironment returns the KEY=VALUE pair that the peers need.
+func (c Controller) GetEnvironment() string { return directoryVariable + "=" + string(c) }
+
+// Arm stops the first peer that reaches step, until Release. Later peers pass.
+func (c Controller) Arm(step Step) error { return os.WriteFile(c.getArmedPath(step), nil, 0o600) }
+
+// CheckStopped returns nil while a peer is stopped at the armed step.
+func (c Controller) CheckStopped() error {
+	_, err := os.Stat(c.getStoppedPath())
+	return err
+}
+
+// Release lets the stopped peer continue.
+func (c Controller) Release() error { return os.Remove(c.getStoppedPath()) }
+
+// GetReceiver returns the receiver that was last chosen for a handoff or store.
+func (c Controller) GetReceiver() (protocol.PeerID, error) {
+	target, err := os.ReadFile(c.getReceiverPath())
+	if err != nil {
+		return 0, err
+	}
+	return protocol.ParsePeerID(string(target))
+}
+
+// Reach blocks if step is armed and no other peer has reached it first.
+func Reach(step Step) {
+	controller := Controller(os.Getenv(directoryVariable))
+	if controller == "" || os.Rename(controller.getArmedPath(step), controller.getStoppedPath()) != nil {
+		return
+	}
+	for controller.CheckStopped() == nil {
+		time.Sleep(releasePollInterval)
+	}
+}
+
+// ReachMessage reaches the step that is named by action and the type of message, and records a chosen receiver.
+func ReachMessage(action string, message protocol.Message) {
+	switch command := message.(type) {
+	case *protocol.PrepareHandoff:
+		recordReceiver(command.Receiver)
+	case *protocol.PrepareStore:
+		recordReceiver(command.Receiver)
+	}
+	Reach(Step(fmt.Sprintf("%s %s", action, protocol.GetMessageName(message))))
+}
+
+func recordReceiver(receiver protocol.PeerID) {
+	if controller := Controller(os.Getenv(directoryVariable)); controller != "" {
+		// A failure shows as an error of GetReceiver.
+		_ = os.WriteFile(controller.getReceiverPath(), []byte(receiver.String()), 0o600)
+	}
+}

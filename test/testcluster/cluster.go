@@ -1,0 +1,148 @@
+package testcluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/admin"
+	"custody/internal/testbed"
+	"custody/test/breakpoint"
+)
+
+// Timeout bounds every wait and command. It exceeds each timeout of the protocol, and detects only a hang.
+const Timeout = 2 * time.Minute
+
+const logTailSize = 3000
+
+// crashPattern matches what the Go runtime prints for a panic, a fatal error or a data race.
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
+// Peer is one peer of a Cluster.
+type Peer = testbed.Peer
+
+// Options describes an archive. The zero value selects the defaults.
+type Options struct {
+	PeerCount    int           // The default is 8.
+	GroupCount   int           // The default is 4.
+	WitnessCount int           // The default is 3.
+	Epoch        time.Duration // The default is 2 s.
+	// PausesRotation makes Start pause rotation before it returns.
+	PausesRotation bool
+	// UsesProxy enables CutOff, CutOffClients, Partition, Heal and LimitUplink.
+	UsesProxy bool
+	// UsesBreakpoints enables Cluster.Breakpoints, with a binary that differs from the shipped one.
+	UsesBreakpoints bool
+	// ConfigurePeers runs before the first start. It may append to each Peer.Arguments, such as "--max-storage", "1MB".
+	ConfigurePeers func(peers []*Peer)
+	// Weight is the number of idle peers whose load equals that of the test. The default is PeerCount.
+	Weight int
+}
+
+// Cluster is a running archive that ends with its test.
+// If the test fails, or a peer has crashed, it logs the end of each peer's log.
+type Cluster struct {
+	*testbed.Archive
+	// Client has the writer's profile and the default options.
+	Client      *client.Client
+	Breakpoints breakpoint.Controller
+
+	t         testing.TB
+	directory string
+}
+
+// Start creates an archive, starts its peers, and waits until every group answers.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	config := testbed.Config{
+		Binary: GetBinary(t), PeerCount: cmp.Or(options.PeerCount, 8), GroupCount: cmp.Or(options.GroupCount, 4),
+		WitnessCount: cmp.Or(options.WitnessCount, 3), Epoch: cmp.Or(options.Epoch, 2*time.Second), UsesProxy: options.UsesProxy,
+	}
+	ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
+	directory, err := os.MkdirTemp("", "custody-test-")
+	ExpectNoError(t, err)
+	c := &Cluster{t: t, directory: directory}
+	t.Cleanup(c.removeDirectory)
+	config.Directory = filepath.Join(directory, "archive")
+	if options.UsesBreakpoints {
+		c.Breakpoints = breakpoint.Controller(directory)
+		config.Environment = []string{c.Breakpoints.GetEnvironment()}
+		config.Binary, err = buildBreakpointBinary()
+		ExpectNoError(t, err)
+	}
+	c.Archive, err = testbed.Create(t.Context(), config)
+	ExpectNoError(t, err)
+	t.Cleanup(c.closeArchive)
+	if options.ConfigurePeers != nil {
+		options.ConfigurePeers(c.GetPeers())
+	}
+	c.StartAllPeers()
+	if options.PausesRotation {
+		c.PauseRotation()
+	}
+	c.Client = c.OpenClient(c.GetClientProfilePath(), client.Options{})
+	return c
+}
+
+func (c *Cluster) closeArchive() {
+	if err := c.Close(); err != nil {
+		c.t.Error(err)
+	}
+	logs := map[*Peer][]byte{}
+	for _, peer := range c.GetPeers() {
+		logs[peer], _ = os.ReadFile(peer.LogPath) // A peer that never started has no log.
+		if match := crashPattern.FindIndex(logs[peer]); match != nil {
+			crash := logs[peer][match[0]:]
+			c.t.Errorf("peer %d crashed:\n%s", peer.Index, crash[:min(len(crash), 2*logTailSize)])
+		}
+	}
+	if c.t.Failed() {
+		for _, peer := range c.GetPeers() {
+			tail := logs[peer][max(0, len(logs[peer])-logTailSize):]
+			c.t.Logf("log of peer %d (%s):\n%s", peer.Index, peer.ID, bytes.TrimSpace(tail))
+		}
+	}
+}
+
+func (c *Cluster) removeDirectory() {
+	if c.t.Failed() && *keepsDirectories {
+		c.t.Logf("kept %s", c.directory)
+	} else if err := os.RemoveAll(c.directory); err != nil {
+		c.t.Error(err)
+	}
+}
+
+// runWithTimeout fails the test if operation fails or exceeds Timeout.
+func (c *Cluster) runWithTimeout(operation func(context.Context) error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	ExpectNoError(c.t, operation(ctx))
+}
+
+// OpenClient returns a client with its own connections, which is closed when the test ends.
+func (c *Cluster) OpenClient(profilePath string, options client.Options) *client.Client {
+	c.t.Helper()
+	opened, err := client.Open(c.t.Context(), profilePath, options)
+	ExpectNoError(c.t, err)
+	c.t.Cleanup(func() { opened.Close() })
+	return opened
+}
+
+// PauseRotation orders the pause. Handoffs end shortly afterwards; see WaitForSingleCopies.
+func (c *Cluster) PauseRotation() {
+	c.t.Helper()
+	c.runWithTimeout(func(ctx context.Context) error { return c.SetRotation(ctx, admin.RotationPaused) })
+}
+
+// ResumeRotation ends a pause.
+func (c *Cluster) ResumeRotation() {
+	c.t.Helper()
+	c.runWithTimeout(func(ctx context.Context) error { return c.SetRotation(ctx, admin.RotationOn) })
+}

@@ -1,0 +1,121 @@
+package testcluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"custody/internal/admin"
+	"custody/internal/protocol"
+	"custody/internal/testbed"
+)
+
+// WaitUntil repeats check until it returns nil. After Timeout it fails the test with condition and the last error.
+func WaitUntil(t testing.TB, condition string, check func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	if err := testbed.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
+		t.Fatalf("waiting until %s: %v", condition, err)
+	}
+}
+
+// WaitUntil is the function of the same name for the cluster's test.
+func (c *Cluster) WaitUntil(condition string, check func(context.Context) error) {
+	c.t.Helper()
+	WaitUntil(c.t, condition, check)
+}
+
+// WaitForGroup waits until a group answers with a majority, and returns its status with holders and transfers.
+func (c *Cluster) WaitForGroup(id protocol.GroupID) (group admin.Group, status *protocol.GroupStatus) {
+	c.t.Helper()
+	c.WaitUntil(fmt.Sprintf("group %d answers", id), func(ctx context.Context) (err error) {
+		group, status, err = c.Admin.GetGroupStatus(ctx, id, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
+		return err
+	})
+	return group, status
+}
+
+// WaitForSurvey waits until isSatisfied accepts a survey of all groups and peers, and returns that survey.
+func (c *Cluster) WaitForSurvey(condition string, isSatisfied func(*admin.Survey) bool) (survey *admin.Survey) {
+	c.t.Helper()
+	c.WaitUntil(condition, func(ctx context.Context) (err error) {
+		if survey, err = c.Admin.SurveyArchive(ctx); err == nil && !isSatisfied(survey) {
+			return fmt.Errorf("status is %+v", survey.Status)
+		}
+		return err
+	})
+	return survey
+}
+
+// WaitForFullStrength waits until every group has its configured number of reachable voters.
+func (c *Cluster) WaitForFullStrength() {
+	c.t.Helper()
+	c.WaitForSurvey("every group is at full strength", func(survey *admin.Survey) bool {
+		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.DegradedGroupCount == 0
+	})
+}
+
+// WaitForHandoffs waits until the epoch of each named document has grown by at least count.
+func (c *Cluster) WaitForHandoffs(count uint64, names ...string) {
+	c.t.Helper()
+	expectedEpochs := map[string]uint64{}
+	for _, name := range names {
+		expectedEpochs[name] = c.StatDocument(name).Epoch + count
+	}
+	for name, expected := range expectedEpochs {
+		c.WaitUntil(fmt.Sprintf("%s reaches epoch %d", name, expected), func(ctx context.Context) error {
+			record, err := c.Client.Stat(ctx, name)
+			if err == nil && record.Epoch < expected {
+				return fmt.Errorf("it has epoch %d on peer %s", record.Epoch, record.Holder)
+			}
+			return err
+		})
+	}
+}
+
+// WaitForSingleCopies pauses rotation, and waits until there are objectCount records, no transfer is pending,
+// and the files of all peers hold exactly the recorded copies. Peers in ignored, and their records, are not compared.
+func (c *Cluster) WaitForSingleCopies(objectCount int, ignored ...*Peer) {
+	c.t.Helper()
+	c.PauseRotation()
+	c.WaitUntil("the disks hold exactly the recorded copies", func(ctx context.Context) error {
+		transfers, _, err := c.Admin.ListTransfers(ctx)
+		if err != nil {
+			return err
+		}
+		if len(transfers) > 0 {
+			return fmt.Errorf("%d transfers are pending, such as %+v", len(transfers), transfers[0])
+		}
+		recorded, err := c.ListRecordedCopies(ctx, c.ListGroupIDs())
+		if err != nil {
+			return err
+		}
+		if len(recorded) != objectCount {
+			c.t.Fatalf("the witnesses record %d objects, expected %d", len(recorded), objectCount)
+		}
+		return compareWithDisks(recorded, c.GetPeers(), ignored)
+	})
+}
+
+func compareWithDisks(recorded testbed.CopySet, peers, ignored []*Peer) error {
+	isIgnored := map[protocol.PeerID]bool{}
+	for _, peer := range ignored {
+		isIgnored[peer.ID] = true
+	}
+	maps.DeleteFunc(recorded, func(element testbed.Copy, _ bool) bool { return isIgnored[element.Peer] })
+	stored, err := testbed.ScanDisks(slices.DeleteFunc(peers, func(peer *Peer) bool { return isIgnored[peer.ID] })...)
+	if err != nil {
+		return err
+	}
+	missing, spare := recorded.Subtract(stored), stored.Subtract(recorded)
+	for example := range missing {
+		return fmt.Errorf("%d copies are missing and %d are spare; missing is %s", len(missing), len(spare), example)
+	}
+	for example := range spare {
+		return fmt.Errorf("%d copies are spare, such as %s", len(spare), example)
+	}
+	return nil
+}
