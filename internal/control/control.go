@@ -23,6 +23,7 @@ type Report struct {
 	Status         protocol.PeerStatus
 	IsAlerted      bool // The administrator has put the peer in danger.
 	IsRevoked      bool
+	HasWitnessLog  bool
 	OtherPeerCount int // Eligible peers other than this one.
 	Damaged        []DamagedCopy
 	Observations   []Observation // Only with CheckReachability.

@@ -35,3 +35,18 @@ func TestReportCrossesASocketPathOfAnyLength(t *testing.T) {
 		}
 	}
 }
+
+func FuzzAnswerRequest(f *testing.F) {
+	f.Add(`{"Version":1,"Request":{"CheckReachability":true}}`)
+	f.Add(`{"Version":2}`)
+	f.Fuzz(func(t *testing.T, input string) {
+		isHandled := false
+		_, err := answerRequest(strings.NewReader(input), func(Request) (Report, error) {
+			isHandled = true
+			return Report{}, nil
+		})
+		if isHandled != (err == nil) || isHandled && !strings.Contains(input, "1") {
+			t.Errorf("handled is %t and error is %v", isHandled, err)
+		}
+	})
+}

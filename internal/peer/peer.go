@@ -1,0 +1,250 @@
+// Package peer is one peer process: it connects the deterministic node to real disks, sockets and clocks.
+//
+// The node runs inside the events of an eventloop.Host, which must never block. Each adapter
+// in this package does its I/O on another goroutine, and reports the result as a new event.
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/control"
+	"custody/internal/datadir"
+	"custody/internal/directory"
+	"custody/internal/eventloop"
+	"custody/internal/node"
+	"custody/internal/protocol"
+	"custody/internal/transport"
+	"custody/internal/version"
+)
+
+const (
+	// uploadBurstSize is two TLS records, so that a late wake-up loses no bandwidth.
+	uploadBurstSize  = 32 << 10
+	stopPollInterval = 20 * time.Millisecond
+)
+
+// Config holds the settings of a Peer.
+type Config struct {
+	Directory   *datadir.Directory
+	Settings    datadir.Config
+	StopTimeout time.Duration // How long Run hands off copies after its context ends.
+	Logger      *slog.Logger
+}
+
+// Peer is a running peer.
+type Peer struct {
+	config    Config
+	logger    *slog.Logger
+	startedAt protocol.Timestamp
+	disk      *disk
+	host      *eventloop.Host
+	limiter   *rate.Limiter
+	reads     readService
+
+	// lifetime ends when the peer must stop. Its cause is errLeft, a failure, or the cancellation by close.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	tasks    sync.WaitGroup // Background work. Only events and Start add to it.
+	closers  []func() error // Run in reverse order.
+
+	stateMutex sync.Mutex // Orders the reading of the recorded state with its announcement.
+
+	// The following fields may be accessed only inside host.Run.
+	table                  *directory.Table
+	node                   *node.Node
+	tableSaver             *tableSaver
+	tenure, overlap        protocol.Histogram
+	backgroundRequestCount int
+}
+
+// Start locks the data directory, binds the addresses and starts the peer. The caller must call Run.
+func Start(config Config) (*Peer, error) {
+	p := &Peer{config: config, logger: config.Logger, startedAt: protocol.NewTimestamp(time.Now())}
+	p.lifetime, p.stop = context.WithCancelCause(context.Background())
+	if err := p.startServices(); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	return p, nil
+}
+
+func (p *Peer) startServices() (err error) {
+	if err := errors.Join(p.config.Settings.Validate(), p.config.Directory.Identity.CheckExpiry()); err != nil {
+		return err
+	}
+	var contents *diskContents
+	if p.disk, contents, err = openDisk(p.config); err != nil {
+		return err
+	}
+	listener, err := transport.Listen(p.config.Settings.Listen)
+	if err != nil {
+		return err
+	}
+	if err := p.startNode(contents, listener); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	controlServer, err := control.Listen(p.disk.Path, p.answerControlRequest)
+	if err != nil {
+		return err
+	}
+	p.closers = append(p.closers, controlServer.Close)
+	// A command may have recorded a state while the control socket did not yet exist.
+	return errors.Join(p.applyRecordedState(), p.serveMetrics())
+}
+
+func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err error) {
+	p.table = contents.table
+	bound := listener.Addr().(*net.TCPAddr)
+	address := chooseAddress(p.config.Settings, bound, p.table, p.GetID())
+	host, _, _ := net.SplitHostPort(address)
+	self := protocol.PeerRecord{
+		ID: p.GetID(), Revision: contents.revision, Address: address, State: contents.state,
+		Domain: cmp.Or(p.disk.Invitation.Domain, host), SoftwareVersion: version.Get(),
+	}
+	if err := directory.ValidatePeer(self); err != nil {
+		return err
+	}
+	p.limiter = rate.NewLimiter(rate.Inf, uploadBurstSize)
+	p.host = eventloop.NewHost(eventloop.HostConfig{
+		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{UploadLimiter: p.limiter},
+	})
+	p.host.Run(func() {
+		p.tableSaver = p.startTableSaver()
+		if p.node, err = p.createNode(self, contents); err != nil {
+			return
+		}
+		p.registerHandlers()
+		p.host.Endpoint.Serve(listener, p.serveStream)
+		p.node.Holder.ObserveHandoffs(p.recordHandoff)
+		p.table.Observe(p.handleDirectoryChange)
+		p.updateUploadLimit()
+		p.scheduleDiskCheck()
+		if p.config.Settings.Advertise == "" && !bound.IP.IsLoopback() {
+			p.followAddress()
+		}
+	})
+	return err
+}
+
+func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*node.Node, error) {
+	config := node.Config{
+		Reactor: p.host.Reactor, Table: p.table, Self: self,
+		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords,
+		Store: copyStore{p}, Batches: contents.batches,
+		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload),
+	}
+	created, err := node.New(config)
+	if err == nil {
+		return created, nil
+	}
+	// No connection exists yet, so this event may block.
+	if err := p.disk.discardWitnessLog(p.logger, err); err != nil {
+		return nil, err
+	}
+	config.WitnessRecords = nil
+	return node.New(config)
+}
+
+// GetID returns the peer's ID.
+func (p *Peer) GetID() protocol.PeerID { return p.config.Directory.Identity.ID }
+
+// GetRecord returns the directory record that the peer announces.
+func (p *Peer) GetRecord() (record protocol.PeerRecord) {
+	p.host.Run(func() { record = p.node.Gossip.GetSelf() })
+	return record
+}
+
+// Run serves until ctx ends, the peer has left the archive, or its disk fails, and then releases everything.
+// After ctx ends it transfers leaderships and hands off copies for at most StopTimeout.
+func (p *Peer) Run(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		p.drainCopies()
+	case <-p.lifetime.Done():
+	}
+	failure := context.Cause(p.lifetime)
+	if errors.Is(failure, errLeft) {
+		p.logger.Info("this peer has left the archive")
+		failure = nil
+	}
+	return cmp.Or(failure, p.close())
+}
+
+func (p *Peer) drainCopies() {
+	ctx, cancel := context.WithTimeout(p.lifetime, p.config.StopTimeout)
+	defer cancel()
+	p.host.Run(p.node.BeginStop)
+	for isComplete := false; !isComplete && ctx.Err() == nil; {
+		time.Sleep(stopPollInterval)
+		p.host.Run(func() { isComplete = p.node.IsStopComplete() })
+	}
+	p.host.Run(func() { p.logger.Info("stopping", "remaining_copy_count", p.node.Holder.GetStatus().CopyCount) })
+}
+
+// close releases whatever Start acquired. The lock goes last, when nothing writes any more.
+func (p *Peer) close() (err error) {
+	for _, closeService := range slices.Backward(p.closers) {
+		err = errors.Join(err, closeService())
+	}
+	if p.host != nil {
+		p.host.Close()
+	}
+	p.stop(nil)
+	p.tasks.Wait()
+	if p.node != nil {
+		p.tableSaver.saveFinalTable()
+	}
+	if p.disk != nil {
+		err = errors.Join(err, p.disk.close())
+	}
+	return err
+}
+
+// runInBackground runs work on a new goroutine, and then done as an event. It must be called inside an event.
+func (p *Peer) runInBackground(work func() error, done func(error)) {
+	p.tasks.Go(func() {
+		err := work()
+		p.host.Run(func() { done(err) })
+	})
+}
+
+// awaitResult runs start as an event, and waits until that or a later event delivers a result.
+func awaitResult[Result any](p *Peer, start func(deliver func(Result, error))) (result Result, err error) {
+	delivered := make(chan error, 1)
+	var value Result
+	p.host.Run(func() {
+		start(func(outcome Result, err error) {
+			value = outcome
+			delivered <- err
+		})
+	})
+	select {
+	case err := <-delivered:
+		return value, err
+	case <-p.host.GetStopSignal():
+		return result, fmt.Errorf("peer %s: %w", p.GetID(), errStopping)
+	}
+}
+
+var errStopping = protocol.NewError(protocol.CodeUnreachable, "the process is stopping")
+
+func (p *Peer) serveStream(exchange *transport.Stream, request protocol.Message) {
+	switch request := request.(type) {
+	case *protocol.StreamHeader:
+		p.receiveTransfer(exchange, request)
+	case *protocol.ReadRequest:
+		p.serveRead(exchange, request)
+	default:
+		// The connection closes whatever the result.
+		_ = exchange.WriteMessage(protocol.NewError(protocol.CodeInvalid, "%s is not a data request", protocol.GetMessageName(request)))
+	}
+}

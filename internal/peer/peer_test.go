@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"encoding/binary"
+	"math"
+	"net"
+	"net/netip"
+	"testing"
+
+	"custody/internal/control"
+	"custody/internal/datadir"
+	"custody/internal/directory"
+	"custody/internal/protocol"
+)
+
+func TestChooseAddress(t *testing.T) {
+	table := directory.NewTable(directory.Archive{GroupCount: 1})
+	table.MergePeer(protocol.PeerRecord{ID: 1, Address: "peer.example:7100"})
+	for expected, settings := range map[string]datadir.Config{
+		"router.example:9":  {Listen: ":0", Advertise: "router.example:9"},
+		"192.0.2.1:7200":    {Listen: "192.0.2.1:0"},
+		"peer.example:7200": {Listen: "0.0.0.0:0"},
+	} {
+		host, _, _ := net.SplitHostPort(settings.Listen)
+		if actual := chooseAddress(settings, &net.TCPAddr{IP: net.ParseIP(host), Port: 7200}, table, 1); actual != expected {
+			t.Errorf("address for %+v is %s, expected %s", settings, actual, expected)
+		}
+	}
+}
+
+func TestElectHostNeedsAMajorityThatDialledBack(t *testing.T) {
+	current := []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+	moved, unchanged := control.Observation{Host: "192.0.2.2"}, control.Observation{Host: "192.0.2.1"}
+	firewalled := control.Observation{Host: "192.0.2.2", DialError: "refused"}
+	for name, testCase := range map[string]struct {
+		observations []control.Observation
+		isElected    bool
+	}{
+		"majority":           {[]control.Observation{moved, unchanged, moved}, true},
+		"one local observer": {[]control.Observation{unchanged, {Host: "10.0.0.5"}, unchanged}, false},
+		"tie":                {[]control.Observation{moved, unchanged}, false},
+		"no dial-back":       {[]control.Observation{firewalled, firewalled, moved}, false},
+		"loopback":           {[]control.Observation{{Host: "127.0.0.1"}}, false},
+	} {
+		if host, isElected := electHost(current, testCase.observations); isElected != testCase.isElected || isElected && host.String() != moved.Host {
+			t.Errorf("%s: host is %s and elected is %t", name, host, isElected)
+		}
+	}
+}
+
+func TestGroupStartIsTheFirstIDOfItsGroup(t *testing.T) {
+	for _, groupCount := range []int{3, 1000, 1024} {
+		for group := protocol.GroupID(1); int(group) < groupCount; group++ {
+			first := getGroupStart(group, groupCount).Object
+			previous := first
+			binary.BigEndian.PutUint32(previous[:], binary.BigEndian.Uint32(first[:])-1)
+			if first.GetGroup(groupCount) != group || previous.GetGroup(groupCount) != group-1 {
+				t.Fatalf("%s is not the first ID of group %d of %d", first, group, groupCount)
+			}
+		}
+	}
+}
+
+func TestClampRange(t *testing.T) {
+	for requested, expected := range map[[2]int64][2]int64{
+		{0, -1}: {0, 10}, {4, 3}: {4, 3}, {-5, 3}: {0, 3}, {4, math.MaxInt64}: {4, 6}, {math.MaxInt64, 1}: {10, 0},
+	} {
+		offset, length := clampRange(&protocol.ReadRequest{Offset: requested[0], Length: requested[1]}, 10)
+		if actual := [2]int64{offset, length}; actual != expected {
+			t.Errorf("range %v of 10 bytes is %v, expected %v", requested, actual, expected)
+		}
+	}
+}

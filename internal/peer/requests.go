@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"encoding/binary"
+	"io"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// maxBackgroundRequestCount bounds the control requests that wait for the disk or the network.
+const maxBackgroundRequestCount = 64
+
+func (p *Peer) registerHandlers() {
+	r := p.host.Reactor
+	reactor.Handle(r, p.handleGetPeerStatus)
+	reactor.Handle(r, p.handleObserveAddress)
+	reactor.Handle(r, func(request reactor.Request, query *protocol.ListCopies) {
+		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query) })
+	})
+	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
+		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
+	})
+	reactor.Handle(r, func(request reactor.Request, _ *protocol.GetCertificate) {
+		request.Reply(&protocol.PeerCertificate{Certificate: []byte(p.disk.Identity.GetCertificate())})
+	})
+	reactor.Handle(r, func(request reactor.Request, renewal *protocol.RenewCertificate) {
+		p.answerInBackground(request, func() (protocol.Message, error) {
+			return &protocol.Done{}, p.disk.RenewCertificate(string(renewal.Certificate))
+		})
+	})
+}
+
+// answerInBackground replies with the result of answer, which may block.
+func (p *Peer) answerInBackground(request reactor.Request, answer func() (protocol.Message, error)) {
+	if p.backgroundRequestCount == maxBackgroundRequestCount {
+		request.Reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d slow requests", p.GetID(), maxBackgroundRequestCount))
+		return
+	}
+	p.backgroundRequestCount++
+	var reply protocol.Message
+	p.runInBackground(func() (err error) {
+		reply, err = answer()
+		return err
+	}, func(err error) {
+		p.backgroundRequestCount--
+		if err != nil {
+			reply = protocol.ConvertError(err)
+		}
+		request.Reply(reply)
+	})
+}
+
+func (p *Peer) listCopies(query *protocol.ListCopies) (*protocol.CopyPage, error) {
+	groupCount := p.disk.Invitation.Archive.GroupCount
+	if int64(query.Start.Group) >= int64(groupCount) {
+		return nil, protocol.NewError(protocol.CodeInvalid, "group is %d, expected less than %d", query.Start.Group, groupCount)
+	}
+	after := query.Start.After
+	if after == (protocol.CopyRef{}) {
+		after = getGroupStart(query.Start.Group, groupCount)
+	}
+	listed, err := p.disk.store.ListCopies(after, protocol.MaxCopyRefCount)
+	if err != nil {
+		return nil, err
+	}
+	page := &protocol.CopyPage{HasMore: len(listed) == protocol.MaxCopyRefCount}
+	for _, found := range listed {
+		if query.IsSingleGroup && found.Group != query.Start.Group {
+			page.HasMore = false
+			break
+		}
+		page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: found.Damage == protocol.CodeOK})
+		page.Next = protocol.CopyCursor{Group: found.Group, After: found.Label.GetRef()}
+	}
+	return page, nil
+}
+
+// getGroupStart returns the reference that precedes every copy of a group, and follows those of earlier groups.
+func getGroupStart(group protocol.GroupID, groupCount int) (start protocol.CopyRef) {
+	firstPrefix := (uint64(group)<<32 + uint64(groupCount) - 1) / uint64(groupCount)
+	binary.BigEndian.PutUint32(start.Object[:], uint32(firstPrefix))
+	return start
+}
+
+func (p *Peer) findAbsentCopies(refs []protocol.CopyRef) (*protocol.AbsentCopies, error) {
+	if len(refs) > protocol.MaxCopyRefCount {
+		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d copies, expected at most %d", len(refs), protocol.MaxCopyRefCount)
+	}
+	absent := &protocol.AbsentCopies{}
+	for _, ref := range refs {
+		err := p.disk.store.CopyRange(io.Discard, p.getGroup(ref.Object), ref, 0, 1)
+		switch protocol.GetCode(err) {
+		case protocol.CodeOK:
+		case protocol.CodeSuperseded, protocol.CodeMissing, protocol.CodeCorrupt:
+			absent.Copies = append(absent.Copies, ref)
+		default:
+			return nil, err
+		}
+	}
+	return absent, nil
+}

@@ -1,0 +1,72 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"custody/internal/blobstore"
+	"custody/internal/holder"
+	"custody/internal/stream"
+)
+
+// streamer implements holder.Streamer.
+type streamer struct{ peer *Peer }
+
+// outgoingTransfer implements holder.SendHandle.
+type outgoingTransfer struct {
+	holder.OutgoingStream
+	cancel    context.CancelFunc
+	sentBytes atomic.Int64
+}
+
+func (t *outgoingTransfer) GetSentBytes() int64 { return t.sentBytes.Load() }
+
+func (t *outgoingTransfer) Cancel() { t.cancel() }
+
+func (s streamer) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)) holder.SendHandle {
+	ctx, cancel := context.WithCancel(s.peer.lifetime)
+	transfer := &outgoingTransfer{OutgoingStream: outgoing, cancel: cancel}
+	s.peer.tasks.Go(func() {
+		defer cancel()
+		result := s.peer.sendTransfer(ctx, transfer)
+		s.peer.host.Run(func() { done(result) })
+	})
+	return transfer
+}
+
+func (p *Peer) sendTransfer(ctx context.Context, transfer *outgoingTransfer) holder.SendResult {
+	exchange, err := p.host.Endpoint.OpenStream(ctx, transfer.Receiver)
+	if err != nil {
+		return holder.SendResult{Err: err}
+	}
+	reader := p.disk.store.NewReader(transfer.Header.Group, transfer.Sources)
+	defer reader.Close()
+	lastWriteTime := time.Now()
+	sent, err := stream.SendBatch(exchange, stream.Batch{
+		Header: &transfer.Header,
+		WriteObject: func(destination io.Writer, index int) error {
+			err := reader.CopyObject(destination, index)
+			if index == len(transfer.Sources)-1 {
+				lastWriteTime = time.Now()
+			}
+			return err
+		},
+		OnWrite: func(byteCount int) { transfer.sentBytes.Add(int64(byteCount)) },
+	})
+	result := holder.SendResult{Err: err, ReplyDelay: time.Since(lastWriteTime)}
+	for _, skipped := range sent.Skipped {
+		switch source := transfer.Sources[skipped.Index]; {
+		case errors.Is(skipped.Err, blobstore.ErrMissing):
+			result.Missing = append(result.Missing, source)
+		case errors.Is(skipped.Err, blobstore.ErrCorrupt):
+			result.Corrupt = append(result.Corrupt, source)
+		}
+	}
+	for _, index := range sent.Rejected {
+		result.Corrupt = append(result.Corrupt, transfer.Sources[index])
+	}
+	return result
+}

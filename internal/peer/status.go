@@ -1,0 +1,59 @@
+package peer
+
+import (
+	"custody/internal/holder"
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+func (p *Peer) recordHandoff(handoff holder.CompletedHandoff) {
+	p.tenure.Record(handoff.Tenure, handoff.Count)
+	p.overlap.Record(handoff.Overlap, handoff.Count)
+}
+
+func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetPeerStatus) {
+	status := p.collectStatus(query.IncludeHistograms)
+	p.answerInBackground(request, func() (protocol.Message, error) {
+		p.addProcessCounters(&status)
+		return &status, nil
+	})
+}
+
+// collectStatus returns the part of the status that is in memory. It must be called inside an event.
+func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
+	copies, seats := p.node.Holder.GetStatus(), p.node.Witness.GetStatus()
+	status := protocol.PeerStatus{
+		Record:            p.node.Gossip.GetSelf(),
+		IsFleeing:         p.node.IsFleeing(),
+		IsEmpty:           p.node.IsEmpty(),
+		StartedAt:         p.startedAt,
+		Time:              p.host.Reactor.Clock.GetWallTime(),
+		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
+		Witness: protocol.WitnessCounters{
+			SeatCount: seats.SeatCount, LeaderCount: seats.LeaderCount,
+			ElectionCount: seats.ElectionCount, ReplacementCount: seats.ReplacementCount, RetiredCount: seats.RetiredCount,
+		},
+		Holder: protocol.HolderCounters{
+			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),
+			UnconfirmedCount: copies.UnconfirmedCount, DamagedCount: len(copies.Damaged),
+			ActiveHandoffCount: copies.ActiveHandoffCount, BlockedGroupCount: copies.BlockedGroupCount,
+			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestTenure: copies.OldestTenure,
+			SentCount: copies.SentCount, ReceivedCount: copies.ReceivedCount, SentByteCount: copies.SentByteCount,
+			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount,
+			ReadCount: p.reads.servedCount.Load(), RefusedReadCount: p.reads.refusedCount.Load(),
+		},
+	}
+	if includeHistograms {
+		status.Tenure, status.Overlap = p.tenure.Clone(), p.overlap.Clone()
+	}
+	return status
+}
+
+// addProcessCounters completes a status. It reads files, so it must be called outside an event.
+func (p *Peer) addProcessCounters(status *protocol.PeerStatus) {
+	network := p.host.Endpoint.GetStatistics()
+	status.Process = getProcessUsage()
+	status.Process.ConnectionCount = network.InboundCount + network.OutboundCount
+	status.Process.NetworkSentByteCount = network.SentByteCount
+	status.Process.NetworkReceivedByteCount = network.ReceivedByteCount
+}

@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"time"
+
+	"custody/internal/directory"
+	"custody/internal/reactor"
+)
+
+const (
+	// urgentSaveDelay applies to orders, so that an alert or a revocation survives a restart, and to the peer's own address.
+	urgentSaveDelay = 50 * time.Millisecond
+	// Other changes are hints. Their delay grows with the table, which bounds the write rate at about 2 KB/s.
+	minSaveDelay     = 5 * time.Second
+	saveDelayPerPeer = 50 * time.Millisecond
+)
+
+// tableSaver writes the directory table to the disk after it changes.
+type tableSaver struct {
+	peer  *Peer
+	timer *reactor.Timer
+
+	ownAddress string
+	isDirty    bool // Whether the disk may lack a change.
+	isSaving   bool
+	hasFailed  bool
+}
+
+func (p *Peer) startTableSaver() *tableSaver {
+	self, _ := p.table.GetPeer(p.GetID())
+	s := &tableSaver{peer: p, ownAddress: self.Address}
+	s.timer = p.host.Reactor.NewTimer(s.saveTable)
+	p.table.Observe(s.handleChange)
+	return s
+}
+
+func (s *tableSaver) handleChange(change directory.Change) {
+	isUrgent := change.Kind == directory.ChangeOrder
+	if change.Kind == directory.ChangePeer && change.Peer == s.peer.GetID() {
+		self, _ := s.peer.table.GetPeer(change.Peer)
+		isUrgent, s.ownAddress = self.Address != s.ownAddress, self.Address
+	}
+	s.isDirty = true
+	if isUrgent {
+		s.timer.RunWithin(urgentSaveDelay)
+	} else if !s.timer.IsRunning() {
+		delay := max(minSaveDelay, time.Duration(s.peer.table.GetPeerCount())*saveDelayPerPeer)
+		s.timer.Reset(s.peer.host.Reactor.AddJitter(delay))
+	}
+}
+
+func (s *tableSaver) saveTable() {
+	if s.isSaving {
+		s.timer.Reset(urgentSaveDelay)
+		return
+	}
+	s.isDirty, s.isSaving = false, true
+	encoded := s.peer.table.Encode()
+	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveTable(encoded)) }, func(err error) {
+		if err != nil {
+			s.reportFailure(err)
+			s.isDirty = true
+			s.timer.RunWithin(minSaveDelay)
+		}
+		s.isSaving, s.hasFailed = false, err != nil
+	})
+}
+
+// saveFinalTable must be called after the event loop and its background work have stopped.
+func (s *tableSaver) saveFinalTable() {
+	if s.isDirty && s.peer.checkDisk() == nil {
+		if err := s.peer.disk.SaveTable(s.peer.table.Encode()); err != nil {
+			s.reportFailure(err)
+		}
+	}
+}
+
+func (s *tableSaver) reportFailure(err error) {
+	if !s.hasFailed {
+		s.peer.logger.Warn("saving the directory failed; a restart would begin from an older one", "error", err)
+	}
+}

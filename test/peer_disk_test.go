@@ -1,0 +1,197 @@
+package test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"custody/client"
+	"custody/internal/blobstore"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+// listPeerCopies returns the copies in a peer's files, in file order.
+func listPeerCopies(t *testing.T, peer *testcluster.Peer) []blobstore.ScannedCopy {
+	t.Helper()
+	copies, err := peer.ListCopies()
+	testcluster.ExpectNoError(t, err)
+	slices.SortFunc(copies, func(left, right blobstore.ScannedCopy) int { return cmp.Compare(left.Offset, right.Offset) })
+	return copies
+}
+
+// fillPeer stores documents one at a time until peer holds count copies. Rotation must be paused.
+func fillPeer(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer, count, size int) (all, held testcluster.Documents) {
+	t.Helper()
+	all, held = testcluster.Documents{}, testcluster.Documents{}
+	cluster.WaitUntil("the peer holds enough copies", func(context.Context) error {
+		for range 50 {
+			documents := testcluster.GenerateDocuments(fmt.Sprintf("b/%d", len(all)), 1, size)
+			cluster.PutDocuments(documents)
+			name := documents.ListNames()[0]
+			if all[name] = documents[name]; cluster.GetHolder(name) == peer {
+				held[name] = documents[name]
+			}
+			if len(held) == count {
+				return nil
+			}
+		}
+		return fmt.Errorf("it holds %d of %d", len(held), len(all))
+	})
+	return all, held
+}
+
+func TestPeerStopsWhenItsDirectoryVanishes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 9})
+	documents := testcluster.GenerateDocuments("b", 60, 100)
+	cluster.PutDocuments(documents)
+	for index, isReplaced := range []bool{false, true} {
+		peer := cluster.GetPeers()[index]
+		path, movedPath := peer.DataDirectory, peer.DataDirectory+"-moved"
+		testcluster.ExpectNoError(t, os.Rename(path, movedPath))
+		if isReplaced {
+			testcluster.ExpectNoError(t, os.Mkdir(path, 0o700))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+		defer cancel()
+		expectOutputText(t, fmt.Sprint(peer.Wait(ctx)), "exit status 1", "removed or replaced")
+		if entries, err := os.ReadDir(path); len(entries) > 0 || (err == nil) != isReplaced {
+			t.Errorf("the stopped peer left %v at its former path (error %v)", entries, err)
+		}
+		peer.DataDirectory = movedPath
+		cluster.StartPeer(peer)
+	}
+	cluster.ExpectDocuments(documents)
+	cluster.WaitForSingleCopies(len(documents))
+}
+
+func TestPeerDiscardsACorruptWitnessLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	documents := testcluster.GenerateDocuments("b", 40, 100)
+	cluster.PutDocuments(documents)
+	peer := cluster.GetLeader(0)
+	peer.Kill()
+	overwriteFileBytes(t, filepath.Join(peer.DataDirectory, "witness", "witness.log"), 0)
+	cluster.StartPeer(peer)
+	log, err := os.ReadFile(peer.LogPath)
+	testcluster.ExpectNoError(t, err)
+	expectOutputText(t, string(log), "discarding the witness log")
+	cluster.WaitForFullStrength()
+	cluster.ExpectDocuments(documents)
+}
+
+func overwriteFileBytes(t *testing.T, path string, offset int64) {
+	t.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	testcluster.ExpectNoError(t, err)
+	_, err = file.WriteAt([]byte("sixteen new bytes"), offset)
+	testcluster.ExpectNoError(t, errors.Join(err, file.Close()))
+}
+
+func TestDangerMovesIntactCopiesAndListsTheRest(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, PausesRotation: true})
+	peer := cluster.JoinPeer()
+	_, held := fillPeer(t, cluster, peer, 20, 9000)
+	copies := listPeerCopies(t, peer)
+	overwriteFileBytes(t, copies[3].Path, copies[3].Offset+100)
+	testcluster.ExpectNoError(t, os.Truncate(copies[18].Path, copies[18].Offset))
+	expected := map[protocol.ObjectID]string{
+		copies[3].Label.Object: "corrupt", copies[18].Label.Object: "missing", copies[19].Label.Object: "missing",
+	}
+
+	output := cluster.RunCommand("danger", "--data-dir", peer.DataDirectory, "--wait", "--json").ExpectExitCode(1)
+	actual := map[protocol.ObjectID]string{}
+	for _, damaged := range testcluster.ParseJSON[volunteerReport](output).Damaged {
+		actual[damaged.ObjectID] = damaged.Damage
+	}
+	if !maps.Equal(actual, expected) {
+		t.Errorf("danger listed %v, expected %v", actual, expected)
+	}
+	for name, contents := range held {
+		record := cluster.StatDocument(name)
+		received, err := testcluster.ReadDocument(t.Context(), cluster.Client, name, client.GetOptions{})
+		if damage, isDamaged := expected[record.ObjectID]; isDamaged != (record.Holder == peer.ID) {
+			t.Errorf("%s has damage %q and holder %s", name, damage, record.Holder)
+		} else if isDamaged && protocol.GetCode(err).String() != damage || !isDamaged && !slices.Equal(received, contents) {
+			t.Errorf("%s with damage %q read as %d bytes and error %v", name, damage, len(received), err)
+		}
+	}
+	if output := cluster.RunCommand("inspect", "--data-dir", peer.DataDirectory, "--json").ExpectExitCode(0); output.Stdout != "" {
+		t.Errorf("inspect lists readable copies:\n%s", output.Stdout)
+	}
+}
+
+func TestFullPeerStaysWithinItsQuota(t *testing.T) {
+	t.Parallel()
+	const quota, size = 1 << 20, 50_000
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, PausesRotation: true})
+	peer := cluster.JoinPeer("--max-storage", strconv.Itoa(quota))
+	documents, held := fillPeer(t, cluster, peer, 15, size)
+	for _, name := range held.ListNames()[:3] {
+		cluster.RunCommand("rm", name).ExpectExitCode(0)
+		delete(documents, name)
+	}
+	more := testcluster.GenerateDocuments("b/more", 300, size)
+	cluster.PutDocuments(more)
+	maps.Copy(documents, more)
+
+	cluster.ResumeRotation()
+	for range 3 {
+		cluster.WaitForHandoffs(1, documents.ListNames()...)
+		usage, err := exec.Command("du", "-s", "-B1", filepath.Join(peer.DataDirectory, "copies")).Output()
+		testcluster.ExpectNoError(t, err)
+		var usedBytes int
+		// du also counts the block of the directory itself.
+		if _, err := fmt.Sscan(string(usage), &usedBytes); err != nil || usedBytes > quota+4096 {
+			t.Fatalf("the copies occupy %q, expected at most %d bytes", usage, quota)
+		}
+	}
+	cluster.ExpectDocuments(documents)
+	cluster.WaitForSingleCopies(len(documents))
+}
+
+func TestPeerOnAFullFileSystemRestartsServesAndEvacuates(t *testing.T) {
+	t.Parallel()
+	mountPoint := t.TempDir()
+	size := fmt.Sprintf("size=%d", blobstore.DefaultReserveBytes+32<<20)
+	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", size, "tmpfs", mountPoint).CombinedOutput(); err != nil {
+		t.Skipf("mounting a tmpfs needs root: %v: %s", err, output)
+	}
+	t.Cleanup(func() { testcluster.ExpectNoError(t, exec.Command("umount", mountPoint).Run()) })
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {
+		path := filepath.Join(mountPoint, "peer")
+		testcluster.ExpectNoError(t, os.CopyFS(path, os.DirFS(peers[0].DataDirectory)))
+		peers[0].DataDirectory = path
+	}})
+	peer := cluster.GetPeers()[0]
+	documents, _ := fillPeer(t, cluster, peer, 10, 9000)
+	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
+	testcluster.ExpectNoError(t, err)
+	defer filler.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = filler.Write(block)
+	}
+
+	cluster.RestartPeer(peer)
+	more := testcluster.GenerateDocuments("b/more", 100, 9000)
+	cluster.PutDocuments(more)
+	maps.Copy(documents, more)
+	cluster.ExpectDocuments(documents)
+	if count := len(listPeerCopies(t, peer)); count > 10 {
+		t.Errorf("the full peer holds %d copies, expected it to refuse more than its 10", count)
+	}
+	cluster.RunCommand("danger", "--data-dir", peer.DataDirectory, "--wait").ExpectExitCode(0)
+	peer.Kill()
+	cluster.ExpectDocuments(documents)
+}

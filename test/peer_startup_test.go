@@ -1,0 +1,156 @@
+package test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/internal/datadir"
+	"custody/internal/identity"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+func expectOutputText(t *testing.T, output string, expected ...string) {
+	t.Helper()
+	for _, text := range expected {
+		if !strings.Contains(output, text) {
+			t.Errorf("output lacks %q:\n%s", text, output)
+		}
+	}
+}
+
+func TestPeerRefusesBadStartsAndKeepsRunning(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	documents := testcluster.GenerateDocuments("b", 10, 100)
+	cluster.PutDocuments(documents)
+	running := cluster.GetPeers()[0]
+	stopped, err := cluster.InvitePeer()
+	testcluster.ExpectNoError(t, err)
+	absent, empty := filepath.Join(t.TempDir(), "absent"), t.TempDir()
+	for _, testCase := range []struct {
+		arguments []string
+		exitCode  int
+		expected  string
+	}{
+		{[]string{"--data-dir", running.DataDirectory}, 1, "in use by another process"},
+		{[]string{"--data-dir", stopped.DataDirectory, "--listen", running.Host.Listen.String()}, 1, "already in use"},
+		{[]string{"--data-dir", stopped.DataDirectory, "--metrics", running.Host.Listen.String()}, 1, "--metrics"},
+		{[]string{"--data-dir", stopped.DataDirectory, "--listen", "7100"}, 2, "HOST:PORT"},
+		{[]string{"--data-dir", stopped.DataDirectory, "--max-upload", "20 Mb/s"}, 2, "ambiguous"},
+		{[]string{"--data-dir", absent}, 1, "does not exist"},
+		{[]string{"--data-dir", empty}, 1, "not a data directory"},
+	} {
+		output := cluster.RunCommand(append([]string{"peer"}, testCase.arguments...)...).ExpectExitCode(testCase.exitCode)
+		expectOutputText(t, output.Stderr, testCase.expected)
+	}
+	if entries, _ := os.ReadDir(empty); len(entries) > 0 || !errors.Is(os.Remove(absent), fs.ErrNotExist) {
+		t.Errorf("a refused start created files: %v, or %s", entries, absent)
+	}
+	cluster.RunCommand("doctor", "--data-dir", running.DataDirectory).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}
+
+func TestPeerSurvivesMalformedAndForeignConnections(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	documents := testcluster.GenerateDocuments("b", 10, 100)
+	cluster.PutDocuments(documents)
+	target := cluster.GetPeers()[0]
+	member, err := datadir.Open(cluster.GetPeers()[1].DataDirectory)
+	testcluster.ExpectNoError(t, err)
+	foreign := createForeignIdentity(t)
+
+	configs := []*tls.Config{nil}
+	for _, name := range []string{"custody-control/1", "custody-data/1"} {
+		foreignConfig := foreign.NewClientConfig(target.ID, name)
+		foreignConfig.VerifyConnection = nil
+		configs = append(configs, member.Identity.NewClientConfig(target.ID, name), foreignConfig)
+	}
+	for index, config := range configs {
+		conn, err := net.Dial("tcp", target.Host.Listen.String())
+		testcluster.ExpectNoError(t, err)
+		defer conn.Close()
+		testcluster.ExpectNoError(t, conn.SetDeadline(time.Now().Add(testcluster.Timeout)))
+		if config != nil {
+			secured := tls.Client(conn, config)
+			testcluster.ExpectNoError(t, secured.Handshake())
+			conn = secured
+		}
+		_, _ = io.WriteString(conn, strings.Repeat("\xffmalformed", 100)) // The peer may already have closed.
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("connection %d was not closed", index)
+		}
+	}
+	cluster.RunCommand("doctor", "--data-dir", target.DataDirectory).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}
+
+func createForeignIdentity(t *testing.T) *identity.Identity {
+	authority, err := identity.CreateAuthority()
+	testcluster.ExpectNoError(t, err)
+	credentials, err := authority.Issue(protocol.Caller{ID: 1, Role: protocol.RolePeer}, time.Now().Add(time.Hour))
+	testcluster.ExpectNoError(t, err)
+	foreign, err := identity.Load(credentials)
+	testcluster.ExpectNoError(t, err)
+	return foreign
+}
+
+func TestPeersFollowChangedAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := testcluster.GenerateDocuments("b", 40, 100)
+	cluster.PutDocuments(documents)
+	holder, witness := cluster.GetHolder("b/0"), cluster.GetLeader(cluster.StatDocument("b/0").Group)
+	vacated := holder.Host
+	for _, peer := range []*testcluster.Peer{holder, witness} {
+		peer.Kill()
+		host, err := cluster.AllocateHost()
+		testcluster.ExpectNoError(t, err)
+		peer.Arguments = []string{"--listen", host.Listen.String(), "--advertise", ""}
+	}
+	newcomer := cluster.JoinPeer("--listen", vacated.Listen.String(), "--advertise", vacated.Advertise.String())
+	cluster.StartPeer(holder)
+	cluster.StartPeer(witness)
+	cluster.ExpectDocuments(documents)
+	if actual := cluster.GetHolder("b/0"); actual != holder {
+		t.Errorf("the holder is %s, expected %s; the newcomer is %s", actual.ID, holder.ID, newcomer.ID)
+	}
+	cluster.ResumeRotation()
+	cluster.WaitForHandoffs(2, documents.ListNames()...)
+	cluster.WaitForSingleCopies(len(documents))
+}
+
+func TestMetricsIncludeEveryAlertRuleInput(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, ConfigurePeers: func(peers []*testcluster.Peer) {
+		peers[0].Arguments = append(peers[0].Arguments, "--metrics", "127.0.0.1:0")
+	}})
+	log, err := os.ReadFile(cluster.GetPeers()[0].LogPath)
+	testcluster.ExpectNoError(t, err)
+	address := regexp.MustCompile(`"serving metrics" address=(\S+)`).FindSubmatch(log)
+	if address == nil {
+		t.Fatalf("the log names no metrics address:\n%s", log)
+	}
+	response, err := http.Get("http://" + string(address[1]) + "/metrics")
+	testcluster.ExpectNoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	testcluster.ExpectNoError(t, err)
+	rules, err := os.ReadFile("../docs/alerts.yml")
+	testcluster.ExpectNoError(t, err)
+	expectOutputText(t, string(metrics), "\ncustody_two_copy_seconds_bucket{")
+	for _, name := range regexp.MustCompile(`custody_\w+`).FindAllString(string(rules), -1) {
+		expectOutputText(t, string(metrics), "\n"+name+" ")
+	}
+}

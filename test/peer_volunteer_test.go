@@ -1,0 +1,162 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+// volunteerReport is the JSON output of danger, leave and doctor.
+type volunteerReport struct {
+	State       string
+	Running     bool
+	Empty       bool
+	ObjectCount int `json:"object_count"`
+	Obstacle    string
+	Damaged     []struct {
+		ObjectID protocol.ObjectID `json:"object_id"`
+		Damage   string
+	}
+	Checks []struct{ Name, Verdict string }
+}
+
+func expectEmptyPeerDisk(t *testing.T, peer *testcluster.Peer) {
+	t.Helper()
+	logs, err := os.ReadDir(filepath.Join(peer.DataDirectory, "witness"))
+	if copies := listPeerCopies(t, peer); len(copies) > 0 || len(logs) > 0 || err != nil {
+		t.Errorf("the disk has %d copies and the witness files %v (error %v), expected none", len(copies), logs, err)
+	}
+}
+
+func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6})
+	documents := testcluster.GenerateDocuments("b", 100, 100)
+	cluster.PutDocuments(documents)
+	home := t.TempDir()
+	runAsVolunteer := func(arguments ...string) testcluster.Output {
+		command := testcluster.NewCommand(t, arguments...)
+		command.Env = append(command.Env, "HOME="+home)
+		return command.WaitForOutput()
+	}
+	invitation := filepath.Join(t.TempDir(), "invitation.toml")
+	invited := cluster.RunCommand("invite", "--role", "peer", "--out", invitation, "--json").ExpectExitCode(0)
+	host, err := cluster.AllocateHost()
+	testcluster.ExpectNoError(t, err)
+
+	expectOutputText(t, runAsVolunteer("join", "--invite", cluster.GetClientProfilePath()).ExpectExitCode(1).Stderr, "--role peer")
+	join := []string{"join", "--invite", invitation, "--listen", host.Listen.String(), "--max-storage", "1 GB", "--max-upload", "20Mbit/s"}
+	expectOutputText(t, runAsVolunteer(join...).ExpectExitCode(0).Stdout, "at most 5.0 MB", "20 Mbit/s up", "216 GB written a day")
+	expectOutputText(t, runAsVolunteer(join...).ExpectExitCode(1).Stderr, "not empty")
+	expectOutputText(t, runAsVolunteer("doctor").ExpectExitCode(1).Stdout, "not running")
+
+	peer, err := cluster.AddPeer(testcluster.ParseJSON[struct{ ID protocol.PeerID }](invited).ID, filepath.Join(home, ".custody"), host)
+	testcluster.ExpectNoError(t, err)
+	cluster.StartPeer(peer)
+	cluster.WaitUntil("the new peer is healthy and holds documents", func(context.Context) error {
+		output := runAsVolunteer("doctor", "--json")
+		if output.ExitCode != 0 || testcluster.ParseJSON[volunteerReport](output).ObjectCount == 0 {
+			return fmt.Errorf("doctor printed %s", output.Stdout)
+		}
+		return nil
+	})
+
+	expectOutputText(t, runAsVolunteer("leave").ExpectExitCode(0).Stdout, "SAFE", "has left")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	testcluster.ExpectNoError(t, peer.Wait(ctx))
+	expectEmptyPeerDisk(t, peer)
+	expectOutputText(t, runAsVolunteer("peer").ExpectExitCode(1).Stderr, "has left")
+	cluster.ExpectDocuments(documents)
+}
+
+func TestDoctorReportsAnUnreachablePort(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	peer, err := cluster.InvitePeer()
+	testcluster.ExpectNoError(t, err)
+	unused, err := cluster.AllocateHost()
+	testcluster.ExpectNoError(t, err)
+	// The peer's own host has no listener on the next port.
+	closed := netip.AddrPortFrom(unused.Listen.Addr(), unused.Listen.Port()+1)
+	peer.Arguments = []string{"--listen", unused.Listen.String(), "--advertise", closed.String()}
+	cluster.StartPeer(peer)
+	output := cluster.RunCommand("doctor", "--data-dir", peer.DataDirectory).ExpectExitCode(1)
+	expectOutputText(t, output.Stdout, fmt.Sprintf("forward TCP port %d", closed.Port()))
+}
+
+func TestDangerIsRecordedWhileStoppedAndLiftsTheUploadLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	peer := cluster.GetLeader(0)
+	documents, _ := fillPeer(t, cluster, peer, 5, 1<<20)
+	peer.Kill()
+	danger := []string{"danger", "--data-dir", peer.DataDirectory}
+	expectOutputText(t, cluster.RunCommand(danger...).ExpectExitCode(0).Stdout, "Danger is recorded", "5 documents", "NOT RUNNING")
+	expectOutputText(t, cluster.RunCommand(append(danger, "--wait")...).ExpectExitCode(4).Stderr, "custody peer --data-dir")
+
+	// At this limit the copies would need 11 minutes, which exceeds the command's timeout.
+	peer.Arguments = append(peer.Arguments, "--max-upload", "64kbit/s")
+	cluster.StartPeer(peer)
+	expectOutputText(t, cluster.RunCommand(append(danger, "--wait")...).ExpectExitCode(0).Stdout, "SAFE")
+	peer.Kill()
+	expectEmptyPeerDisk(t, peer)
+	cluster.ExpectDocuments(documents)
+
+	cluster.RunCommand(append(danger, "--clear")...).ExpectExitCode(0)
+	peer.Arguments = nil
+	cluster.StartPeer(peer)
+	cluster.ResumeRotation()
+	cluster.WaitUntil("the cleared peer holds a copy", func(context.Context) error {
+		if len(listPeerCopies(t, peer)) == 0 {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+}
+
+func TestDangerReportsWhenNoReceiverIsEligible(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("b", 1, 100)
+	cluster.PutDocuments(documents)
+	holder, witnesses := cluster.GetHolder("b/0"), cluster.GetWitnesses(0)
+	index := slices.IndexFunc(cluster.GetPeers(), func(peer *testcluster.Peer) bool { return peer != holder && !slices.Contains(witnesses, peer) })
+	receiver := cluster.GetPeers()[index]
+	receiver.Kill()
+	cluster.WaitUntil("danger names the obstacle", func(context.Context) error {
+		output := cluster.RunCommand("danger", "--data-dir", holder.DataDirectory, "--wait", "--timeout", "500ms", "--json").ExpectExitCode(4)
+		if report := testcluster.ParseJSON[volunteerReport](output); report.Obstacle != "no_receiver" || report.ObjectCount != 1 {
+			return fmt.Errorf("the report is %+v", report)
+		}
+		return nil
+	})
+	cluster.StartPeer(receiver)
+	cluster.RunCommand("danger", "--data-dir", holder.DataDirectory, "--wait").ExpectExitCode(0)
+	holder.Kill()
+	cluster.ExpectDocuments(documents)
+}
+
+func TestSIGTERMHandsOffAndRecordsNoState(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {
+		peers[0].Arguments = append(peers[0].Arguments, "--stop-timeout", testcluster.Timeout.String())
+	}})
+	peer := cluster.GetPeers()[0]
+	documents, _ := fillPeer(t, cluster, peer, 5, 100)
+	cluster.StopPeer(peer)
+	cluster.ExpectDocuments(documents)
+	cluster.StartPeer(peer)
+	output := cluster.RunCommand("doctor", "--data-dir", peer.DataDirectory, "--json").ExpectExitCode(0)
+	if report := testcluster.ParseJSON[volunteerReport](output); report.State != "active" || report.ObjectCount != 0 {
+		t.Errorf("the restarted peer reports %+v, expected it to be active and without copies", report)
+	}
+}
