@@ -32,8 +32,7 @@ type Client struct {
 	groupCount  int
 	holders     *holderCache
 	writeQueues []writeQueue // One per group.
-
-	failedReceivers failedReceivers
+	suspects    suspectList
 
 	lifetime    context.Context // Ends at Close.
 	endLifetime context.CancelFunc

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -34,6 +35,9 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 		return s.openCopyAt(ctx, viaPeer)
 	}
 	peer := s.client.holders.getHolder(s.request.Object)
+	if slices.Contains(s.client.suspects.getPeers(), peer) {
+		peer = 0
+	}
 	for {
 		var err error
 		if peer == 0 {
@@ -130,6 +134,7 @@ func (s *copySearch) handleFailure(ctx context.Context, peer PeerID, cause error
 	if err != nil {
 		return 0, err
 	}
+	s.client.suspects.recordError(peer, cause)
 	if holder != peer {
 		return s.followRedirect(ctx, holder)
 	}

@@ -33,7 +33,7 @@ func (c *Client) newStoreRequest(writes []*write, round int) *storeRequest {
 		client: c, group: first.object.group, writes: writes, items: make([]protocol.StoreItem, len(writes)),
 		token:     protocol.WriteToken{Request: newRequestID(first.key, first.object.id, round)},
 		createdAt: uint64(time.Now().UnixNano()),
-		avoid:     c.failedReceivers.getPeers(),
+		avoid:     c.suspects.getPeers(),
 	}
 	for index, w := range writes {
 		request.items[index] = w.object.item
@@ -70,18 +70,25 @@ func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
 			return nil, newStreamError(streamErr)
 		}
 		if outcome, streamErr = r.sendObjects(ctx, prepared, retrier); streamErr == nil {
+			r.cacheHolder(prepared.Receiver, outcome)
 			return outcome, nil
 		}
 		r.recordStreamFailure(prepared.Receiver, streamErr)
 	}
 }
 
+func (r *storeRequest) cacheHolder(receiver PeerID, outcome *protocol.Outcome) {
+	for index, code := range outcome.Codes {
+		if code == CodeOK {
+			r.client.holders.setHolder(r.items[index].Object, receiver)
+		}
+	}
+}
+
 func (r *storeRequest) recordStreamFailure(receiver PeerID, cause error) {
 	r.recordFailure(newStreamError(cause))
 	r.failureCount, r.avoid = r.failureCount+1, appendBounded(r.avoid, receiver)
-	if GetCode(cause) == CodeUnreachable {
-		r.client.failedReceivers.recordFailure(receiver)
-	}
+	r.client.suspects.recordError(receiver, cause)
 }
 
 // handlePrepareError returns nil if the request should prepare again.
@@ -94,10 +101,6 @@ func (r *storeRequest) handlePrepareError(ctx context.Context, retrier *retrier,
 		// The token's position was too old, and nothing has been sent under it.
 		err = protocol.NewError(CodeOverloaded, "group %d discards outcomes faster than the store can start", r.group)
 	case CodeNoReceiver:
-		if len(r.avoid) > 0 {
-			r.avoid = nil
-			return nil
-		}
 		if streamErr != nil {
 			err = newStreamError(streamErr)
 		}
