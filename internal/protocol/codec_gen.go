@@ -7131,8 +7131,8 @@ func (z ReplicaID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -7150,6 +7150,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Watermarks[za0001].Replica))
 		o = msgp.AppendUint64(o, z.Watermarks[za0001].Sequence)
 	}
+	o = msgp.AppendUint64(o, z.Term)
 	return
 }
 
@@ -7269,6 +7270,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7283,7 +7292,7 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

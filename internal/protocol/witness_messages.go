@@ -100,6 +100,7 @@ type ReplicaState struct {
 	IsRetired  bool
 	Leader     PeerID // Zero if unknown.
 	Watermarks []Watermark
+	Term       uint64 // The replica's current Raft term.
 }
 
 // ProbeSeat asks whether a peer would become a witness of a group. The reply is SeatCount or a refusal.

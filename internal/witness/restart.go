@@ -15,6 +15,7 @@ import (
 //  2. A watermark above its own retires it. The leader then replaces it.
 //  3. While its log is behind the freshest reported, it does not campaign, votes
 //     only for logs that fresh, and polls again.
+//  4. It resumes in the highest reported term, and casts no new vote in that term.
 //
 // The same poll tells a replica without a leader that it was removed.
 
@@ -29,6 +30,7 @@ type poll struct {
 	newest       protocol.Route
 	asked        []protocol.PeerID
 	answers      map[protocol.ReplicaID]*protocol.ReplicaState
+	highestTerm  uint64
 	pendingCount int
 }
 
@@ -50,7 +52,8 @@ func (r *replica) startPoll() {
 	r.poll = round
 	r.askMembers(round, r.getRoute())
 	r.askMembers(round, r.service.table.GetRoute(r.group))
-	if r.isCheckingRestart() {
+	// Only such a poll can admit the replica or lower its floor, so it must find any evidence of a rollback.
+	if r.isCheckingRestart() || r.getTail().isBehind(r.floor) {
 		for _, monitor := range r.service.table.GetMonitors(r.group, polledMonitorCount) {
 			r.askPeer(round, monitor)
 		}
@@ -84,6 +87,9 @@ func (r *replica) askPeer(round *poll, peer protocol.PeerID) {
 		if err == nil && answer.Route.Group == r.group {
 			if !answer.IsRetired {
 				round.answers[answer.Replica] = answer
+			}
+			if answer.Route.Position.GetGeneration() == r.getRoute().Position.GetGeneration() {
+				round.highestTerm = max(round.highestTerm, answer.Term)
 			}
 			if answer.Route.Position > round.newest.Position {
 				r.service.table.MergeRoute(answer.Route)
@@ -130,6 +136,7 @@ func (r *replica) evaluatePoll(round *poll) {
 	switch {
 	case r.isCheckingRestart() && isSufficient:
 		r.floor = freshest
+		r.forfeitVote(round.highestTerm)
 		r.startRaft()
 		if !hasLeader {
 			r.scheduleCampaign()
@@ -138,6 +145,15 @@ func (r *replica) evaluatePoll(round *poll) {
 		r.schedulePoll(pollInterval)
 	case isSufficient && r.getTail().isBehind(r.floor):
 		r.floor = freshest
+	}
+}
+
+// forfeitVote makes the replica act as if it had voted in term. A vote that it cast before a
+// rollback may still be in flight, in which case no peer has a watermark that reveals it.
+// Nothing is written: the next restart polls again, and a write would catch up with such a watermark.
+func (r *replica) forfeitVote(term uint64) {
+	if term > r.term || term == r.term && r.vote == 0 {
+		r.term, r.vote = term, r.id
 	}
 }
 
@@ -165,7 +181,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollReplic
 	tail := seat.getTail()
 	request.Reply(&protocol.ReplicaState{
 		Replica: seat.id, Route: seat.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks),
+		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks), Term: seat.term,
 	})
 	member, isMember := seat.getRoute().FindPeer(request.Caller.ID)
 	if isMember && seat.leadership != nil {

@@ -120,7 +120,8 @@ func (l *leadership) remindHolders() {
 		holder := record.GetHolder()
 		switch {
 		case record.Damage == protocol.CodeUnrecovered:
-		case state.changedHolders[holder]:
+		// A tenure that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
+		case state.changedHolders[holder], scansOverdue && record.Damage == protocol.CodeOK && record.HeldSince.Sub(now) > overdueScanInterval:
 			changed[holder] = append(changed[holder], record.Label.GetRef())
 		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > settings.Epoch+overdueScanInterval:
 			overdue[holder] = append(overdue[holder], record.Label.GetRef())
