@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -83,10 +82,17 @@ func (p *pusher) flushQueue() {
 		p.overlay.synchronizeNeighbors()
 		return
 	}
+	digests := make([]digest, len(p.queue))
+	for index, key := range p.queue {
+		digests[index] = p.table.getEntryDigest(key)
+	}
 	for _, peer := range p.overlay.listLinks() {
-		keys := slices.DeleteFunc(slices.Clone(p.queue), func(key entryKey) bool {
-			return p.known[knownEntry{peer, p.table.getEntryDigest(key)}]
-		})
+		var keys []entryKey
+		for index, key := range p.queue {
+			if !p.known[knownEntry{peer, digests[index]}] {
+				keys = append(keys, key)
+			}
+		}
 		for len(keys) > 0 {
 			var entries *protocol.DirectoryEntries
 			entries, keys = p.table.collectPage(keys)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"custody/internal/directory"
+	"custody/internal/placement"
 	"custody/internal/protocol"
 	"custody/internal/routing"
 	"custody/internal/simulator/simnet"
@@ -14,6 +15,7 @@ const (
 	retryDelay       = 200 * time.Millisecond
 	// directoryMaxAge is the age at which a client refreshes its directory before a retry.
 	directoryMaxAge = 3 * time.Second
+	pullCount       = 3
 	firstClientID   = 0xc0000
 )
 
@@ -44,12 +46,15 @@ func (c *cluster) startClient(role protocol.Role) *client {
 	}
 }
 
-// refreshDirectory pulls from a random peer in the background, unless it did so recently.
+// refreshDirectory pulls in the background from a few peers, unless it did so recently.
 func (cl *client) refreshDirectory() {
 	if now := cl.cluster.GetNow(); now >= cl.nextRefreshAt {
 		cl.nextRefreshAt = now + directoryMaxAge
-		peer := cl.table.GetPeerAt(cl.cluster.Random.IntN(cl.table.GetPeerCount()))
-		directory.Synchronize(cl.process.Reactor, cl.table, peer.ID, func(error) {})
+		peers := placement.ChoosePeers(cl.process.Reactor, cl.table, protocol.Route{}, pullCount,
+			func(protocol.PeerID) bool { return true }, func(protocol.PeerRecord) int { return 0 })
+		for _, peer := range peers {
+			directory.Synchronize(cl.process.Reactor, cl.table, peer, func(error) {})
+		}
 	}
 }
 

@@ -90,6 +90,7 @@ func (r *readCall) finishRead(label protocol.Label, outcome result) {
 func (cl *client) requestCopy(peer protocol.PeerID, object protocol.ObjectID, callback func(readReply)) {
 	c, self := cl.cluster, cl.process.Caller.ID
 	timer := cl.process.Reactor.RunAfter(holderTimeout, func() {
+		cl.process.Reactor.MarkSuspect(peer)
 		callback(readReply{err: protocol.NewError(protocol.CodeUnreachable, "holder %s did not reply", peer)})
 	})
 	isLinkUp := func() bool { return !c.IsCut(self, peer) && !c.IsCut(peer, self) }

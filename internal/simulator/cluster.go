@@ -27,6 +27,9 @@ type shape struct {
 	peerCount, groupCount, witnessCount int
 	objectCount, clientCount            int
 	epoch                               time.Duration
+	// unusedGroupCount groups have neither witnesses nor objects. They cost nothing, and they raise
+	// the leaders' estimate of the archive's size, so that a few objects travel in batches.
+	unusedGroupCount int
 }
 
 // step is a point in the protocol at which a fault can be injected.
@@ -80,7 +83,7 @@ func newCluster(world *simnet.World, size shape) *cluster {
 	c := &cluster{
 		World: world, shape: size,
 		archive: directory.Archive{
-			GroupCount: size.groupCount, WitnessCount: size.witnessCount, Epoch: size.epoch, OrderKey: orderKey.Public().(ed25519.PublicKey),
+			GroupCount: size.groupCount + size.unusedGroupCount, WitnessCount: size.witnessCount, Epoch: size.epoch, OrderKey: orderKey.Public().(ed25519.PublicKey),
 		},
 		hostsByID: map[protocol.PeerID]*host{}, history: &history{}, observeStep: func(step, *host) {}, counts: map[string]int{},
 	}
@@ -97,7 +100,7 @@ func newCluster(world *simnet.World, size shape) *cluster {
 	}
 	for index := range size.objectCount {
 		var id protocol.ObjectID
-		groupWidth := (1<<32 + uint64(size.groupCount) - 1) / uint64(size.groupCount)
+		groupWidth := 1<<32/uint64(c.archive.GroupCount) + 1
 		binary.BigEndian.PutUint32(id[:], uint32(uint64(index%size.groupCount)*groupWidth))
 		binary.BigEndian.PutUint32(id[12:], uint32(index))
 		c.objects = append(c.objects, id)
@@ -130,7 +133,7 @@ func (c *cluster) startProcess(caller protocol.Caller, address string, table *di
 }
 
 func (c *cluster) getGroup(object protocol.ObjectID) protocol.GroupID {
-	return object.GetGroup(c.groupCount)
+	return object.GetGroup(c.archive.GroupCount)
 }
 
 func (c *cluster) isLinkCut(from, to protocol.PeerID) bool {

@@ -22,6 +22,9 @@ func (c *cluster) checkConvergence() {
 	c.setRotationPaused(true)
 	c.waitUntil(quiescenceTimeout, c.checkQuiescence)
 	c.checkFinalReads()
+	for _, h := range c.listRunningHosts() {
+		h.checkRetirements()
+	}
 	c.assertNoError(c.history.checkLinearizable(c.objects))
 }
 
@@ -53,7 +56,7 @@ func (c *cluster) checkGroups() error {
 		for _, member := range route.Members {
 			h := c.hostsByID[member.Peer]
 			applied := h.node.Witness.GetLedger(route.Group)
-			if !h.isRunning() || applied == nil || applied.GetApplied() != state.position && applied.GetRoute().Position != route.Position {
+			if !h.isRunning() || applied == nil || applied.GetRoute().Position != route.Position {
 				return fmt.Errorf("member %s of route %+v has not caught up", h, route)
 			}
 			seatCounts[member.Peer]++

@@ -49,6 +49,7 @@ type disk struct {
 	host         *host
 	maxWriteTime time.Duration
 	isFailing    bool
+	wasRestored  bool         // It was rolled back or emptied at some time.
 	writes       []*diskWrite // In progress.
 }
 
@@ -94,10 +95,10 @@ func (d *disk) interruptWrites() {
 
 // Append implements witness.Log. A record has a checksum, so a torn one is absent.
 func (d *disk) Append(record []byte, done func(error)) {
-	previous := d.records
-	d.writeLog(func() { d.records = append(previous, record) }, func(err error) {
+	previousCount := len(d.records)
+	d.writeLog(func() { d.records = append(d.records, record) }, func(err error) {
 		if err != nil {
-			d.records = previous // The log truncates a failed append, so that it can be repeated.
+			d.records = d.records[:previousCount] // The log truncates a failed append, so that it can be repeated.
 		}
 		done(err)
 	})
@@ -169,6 +170,7 @@ func (d *disk) takeImage() diskImage {
 // restoreImage replaces the contents of a stopped peer's disk, and tells the oracle which copies that loses.
 func (d *disk) restoreImage(image diskImage) {
 	previous := d.copies
+	d.wasRestored = true
 	d.diskImage = diskImage{records: slices.Clone(image.records), copies: map[copyKey]storedCopy{}}
 	maps.Copy(d.copies, image.copies)
 	for key := range previous {

@@ -48,7 +48,7 @@ type operation struct {
 	isConditional bool
 	expected      value
 
-	result               result // Empty while the call is in progress.
+	result               result // resultUnknown while the call is in progress.
 	callTick, returnTick int64
 }
 
@@ -61,7 +61,7 @@ type history struct {
 
 func (h *history) beginOperation(begun operation) *operation {
 	h.lastTick++
-	begun.callTick = h.lastTick
+	begun.callTick, begun.result = h.lastTick, resultUnknown
 	if begun.kind == kindStore {
 		h.lastValue++
 		begun.value = h.lastValue
@@ -98,7 +98,7 @@ var objectModel = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) { return applyOperation(state.(value), input.(*operation)) },
 }
 
-// checkLinearizable checks that the results of each object's finished operations have a sequential explanation.
+// checkLinearizable checks that the results of each object's operations have a sequential explanation.
 func (h *history) checkLinearizable(objects []protocol.ObjectID) error {
 	byObject := map[protocol.ObjectID][]porcupine.Operation{}
 	for _, op := range h.operations {
@@ -106,7 +106,7 @@ func (h *history) checkLinearizable(objects []protocol.ObjectID) error {
 		if op.result == resultUnknown {
 			checked.Return = math.MaxInt64
 		}
-		if op.result != resultRefused {
+		if op.result != resultRefused && (op.kind != kindRead || op.result != resultUnknown) {
 			byObject[op.object] = append(byObject[op.object], checked)
 		}
 	}

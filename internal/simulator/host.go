@@ -103,12 +103,22 @@ func (h *host) crashPeer(closesConnections bool) {
 		return
 	}
 	h.cluster.recordEvent("crash", "peer", h)
+	h.checkRetirements()
 	// The directory is saved lazily, so the file may be from an earlier run.
 	if h.cluster.DrawChance(0.7) {
 		h.tableFile = h.table.Encode()
 	}
 	h.process.Crash(closesConnections)
 	h.disk.interruptWrites()
+}
+
+// checkRetirements fails the run if the current process has taken an intact disk for a rolled-back one.
+func (h *host) checkRetirements() {
+	retiredCount := int(h.node.Witness.GetStatus().RetiredCount)
+	if retiredCount > 0 && !h.disk.wasRestored {
+		h.cluster.failRun("peer %s retired %d replicas although its disk is intact", h, retiredCount)
+	}
+	h.cluster.counts["retired replica"] += retiredCount
 }
 
 // destroyHost removes the machine for good, with its copies.
@@ -149,8 +159,8 @@ func (h *host) mergeOrder(order protocol.SignedOrder) {
 
 func (h *host) setState(state protocol.PeerState) {
 	h.record.State = state
-	started := h.node
-	h.process.Run(func() { started.SetState(state) })
+	// A paused peer runs this later, and must then announce the newest state.
+	h.process.Run(func() { h.node.SetState(h.record.State) })
 }
 
 func (h *host) stepClock(offset time.Duration) {

@@ -151,6 +151,9 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 // checkCommit checks a new current copy against the disks and against its predecessor.
 func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	c, previous, label, h := o.cluster, object.record.Label, record.Label, o.cluster.hostsByID[record.GetHolder()]
+	if record.Damage == protocol.CodeUnrecovered {
+		return // A recovering group does not vouch for the record.
+	}
 	key := getCopyKey(label.GetRef())
 	if stored := h.disk.copies[key]; stored.label != label && (!o.lostCopies[key] || o.durableCopies[key] != h) {
 		c.failRun("I1: copy %+v is current, but holder %s has not made it durable", label.GetRef(), h)
@@ -201,18 +204,27 @@ func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
 		o.cluster.failRun("I2: peer %s wipes the current copy %+v", h, ref)
 	}
 	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {
-		if index := slices.Index(pending.Objects, ref.Object); pending.ID == ref.Transfer && index >= 0 && pending.Codes[index] == protocol.CodeOK {
+		if pending.ID == ref.Transfer && includesObject(pending, ref.Object) {
 			o.cluster.failRun("I2: peer %s wipes the pending copy %+v", h, ref)
 		}
 	}
+}
+
+// includesObject allows for a transfer that names an object twice, by an obsolete and by the current copy.
+func includesObject(transfer *protocol.PendingTransfer, object protocol.ObjectID) bool {
+	for index, id := range transfer.Objects {
+		if id == object && transfer.Codes[index] == protocol.CodeOK {
+			return true
+		}
+	}
+	return false
 }
 
 // checkStream checks that a committed entry permits every object of a handoff stream to leave.
 func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
 	prepared := o.groups[outgoing.Header.Group].prepared[outgoing.Header.Transfer]
 	for _, source := range outgoing.Sources {
-		index := slices.Index(prepared.Objects, source.Object)
-		if index < 0 || prepared.Codes[index] != protocol.CodeOK || prepared.Sender != h.record.ID || prepared.Receiver != outgoing.Receiver {
+		if !includesObject(&prepared, source.Object) || prepared.Sender != h.record.ID || prepared.Receiver != outgoing.Receiver {
 			o.cluster.failRun("I4: peer %s streams %+v to %s, which transfer %d does not permit", h, source, outgoing.Receiver, outgoing.Header.Transfer)
 		}
 	}

@@ -39,6 +39,7 @@ func drawShape(world *simnet.World) shape {
 		// The minimum is witnessCount + 2, and one peer may stay in danger.
 		peerCount: witnessCount + 3 + world.Random.IntN(4), witnessCount: witnessCount, groupCount: 1 + world.Random.IntN(2),
 		objectCount: 2 + world.Random.IntN(7), clientCount: 2 + world.Random.IntN(2), epoch: world.DrawDuration(4*time.Second, 16*time.Second),
+		unusedGroupCount: []int{0, 100, 300}[world.Random.IntN(3)],
 	}
 }
 

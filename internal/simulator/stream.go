@@ -179,6 +179,7 @@ func (s *stream) Finish(reply protocol.Message) {
 	s.isFinished = true
 	switch {
 	case !s.isLinkUp():
+		s.closeSender(streamStallTimeout, nil, "stalled before its reply")
 	case s.cluster.DrawChance(s.cluster.Conditions.LossProbability):
 		s.closeSender(s.getLatency(), nil, "broke before its reply")
 	default:

@@ -1,0 +1,210 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+func TestHandoffInterruptedAtEachStepEndsWithOneHolder(t *testing.T) {
+	faults := map[string]func(*cluster, *host){
+		"kill":    func(_ *cluster, h *host) { h.crashPeer(false) },
+		"pause":   func(_ *cluster, h *host) { h.process.Pause() },
+		"isolate": func(c *cluster, h *host) { c.isolateHosts(h) },
+	}
+	size := minimalShape
+	size.objectCount, size.unusedGroupCount = 3, 1000
+	for _, point := range []step{stepStreamOpened, stepBytesReceived, stepKeysWriting, stepCommitSent, stepWiping} {
+		for _, party := range []string{"sender", "receiver", "leader"} {
+			for name, injectFault := range faults {
+				t.Run(fmt.Sprintf("%s %s at %s", name, party, point), func(t *testing.T) {
+					runScript(t, size, func(c *cluster) {
+						c.loadObjects(smallObjectSize)
+						leader, _ := c.getRoles()
+						sender := c.getHolder(c.objects[0])
+						receiver := c.listHosts(func(h *host) bool { return h != sender && !c.isWitness(h, 0) })[0]
+						c.waitForStep(point)
+						injectFault(c, map[string]*host{"sender": sender, "receiver": receiver, "leader": leader}[party])
+						c.RunFor(20 * time.Second)
+						c.endFaults()
+						c.checkConvergence()
+					})
+				})
+			}
+		}
+	}
+}
+
+// startHandoff makes the holder of the first object flee, and returns when its receiver has sent a Commit that is withheld.
+func (c *cluster) startHandoff() (sender, receiver *host, deliverCommit func()) {
+	sender = c.getHolder(c.objects[0])
+	deliverCommit = c.holdMessages(isGroupRequest[*protocol.Commit])
+	sender.setState(protocol.PeerDanger)
+	return sender, c.waitForStep(stepCommitSent), deliverCommit
+}
+
+func TestRepeatedStreamDoesNotReplaceFinishedCopy(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, receiver, deliverCommit := c.startHandoff()
+		label := receiver.disk.copies[receiver.disk.listCopyKeys()[0]].label
+		header := protocol.StreamHeader{Transfer: label.Transfer, Labels: []protocol.Label{label}}
+		var refusal error
+		c.openStream(sender.process, receiver.record.ID, header, func(int) bool { return true }, func(reply protocol.Message, err error) {
+			_, refusal = protocol.CastReply[*protocol.Outcome](reply, err)
+		})
+		c.RunFor(time.Second)
+		c.assertTrue(protocol.GetCode(refusal) == protocol.CodeSuperseded, "the second stream ended with %v, expected a refusal", refusal)
+		c.passMessages()
+		deliverCommit()
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestReceiverKeepsCopyWhoseCommitLandsWhileItIsCutOff(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, receiver, deliverCommit := c.startHandoff()
+		c.isolateHosts(receiver)
+		receiver.restartPeer()
+		c.passMessages()
+		deliverCommit()
+		c.RunFor(10 * time.Minute)
+		c.assertTrue(len(sender.disk.copies) == 0 && len(receiver.disk.copies) == 1,
+			"sender has %d copies and receiver %d, expected 0 and 1", len(sender.disk.copies), len(receiver.disk.copies))
+	})
+}
+
+func TestHandoffDoesNotResurrectDeletedObject(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		_, _, deliverCommit := c.startHandoff()
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.passMessages()
+		deliverCommit()
+		c.RunFor(time.Second)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestHandoffDoesNotUndoOverwrite(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		_, _, deliverCommit := c.startHandoff()
+		c.passMessages()
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		deliverCommit()
+		c.RunFor(time.Second)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestDelayedDuplicateDeleteDoesNotRemoveLaterStore(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		deliverDelete := c.holdMessages(isGroupRequest[*protocol.Delete])
+		c.Schedule(time.Second, c.passMessages)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		deliverDelete()
+		c.RunFor(time.Second)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestStoreWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.observeStep = func(reached step, receiver *host) {
+			if reached == stepCommitSent {
+				c.addCut(func(from, to protocol.PeerID) bool { return from == receiver.record.ID && c.hostsByID[to] == nil })
+			}
+		}
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.observeStep = func(step, *host) {}
+		c.assertTrue(c.counts["store committed"] == 2, "%d stores committed, expected 2", c.counts["store committed"])
+	})
+}
+
+func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
+	size := spareShape
+	size.objectCount, size.unusedGroupCount = 20, 1000
+	runPausedScript(t, size, func(c *cluster) {
+		fleeing := c.getHolder(c.objects[0])
+		keys := fleeing.disk.listCopyKeys()
+		fleeing.disk.corruptCopy(keys[0])
+		image := fleeing.disk.takeImage()
+		delete(image.copies, keys[7])
+		delete(image.copies, keys[19])
+		fleeing.disk.restoreImage(image)
+		fleeing.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "17 copies have moved and 3 are listed as damaged", func() bool {
+			return c.counts["handoff committed"] == 17 && len(fleeing.node.Holder.GetStatus().Damaged) == 3 && len(fleeing.disk.copies) == 1
+		})
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestStaleHolderNeverServesAndWipesOnReturn(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		stale := c.getHolder(c.objects[0])
+		c.assertFirstObjectIs(1)
+		stale.process.Pause()
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		c.Schedule(time.Second, stale.process.Resume)
+		c.assertFirstObjectIs(stored.value)
+		c.waitForCondition(5*time.Second, "the stale copy is wiped", func() bool { return len(stale.disk.copies) == 0 })
+	})
+}
+
+func TestDeposedLeaderDoesNotConfirmReads(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		stale := c.getHolder(c.objects[0])
+		c.assertFirstObjectIs(1)
+		leader.process.Pause()
+		c.isolateHosts(leader, stale)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		leader.process.Resume()
+		var reply readReply
+		stale.process.Run(func() { stale.serveRead(c.objects[0], func(actual readReply) { reply = actual }) })
+		c.RunFor(10 * time.Second)
+		c.assertTrue(protocol.GetCode(reply.err) == protocol.CodeNoMajority, "the stale holder replied %+v, expected no majority", reply)
+	})
+}
+
+func TestHolderWipesDeletedCopyWithoutNotification(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		former := c.getHolder(c.objects[0])
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isNotice := message.(*protocol.Recheck)
+			return isNotice
+		})
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.waitForCondition(4*time.Minute, "the deleted copy is wiped", func() bool { return len(former.disk.copies) == 0 })
+	})
+}
+
+func TestLeaderAbortsTransferOfVanishedParties(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, receiver, _ := c.startHandoff()
+		sender.crashPeer(false)
+		receiver.crashPeer(false)
+		c.waitForCondition(20*time.Second, "no transfer is pending", func() bool {
+			status, err := requestGroup[*protocol.GroupStatus](c, c.clients[0], &protocol.GetGroupStatus{})
+			return err == nil && status.PendingTransferCount == 0
+		})
+	})
+}
+
+func TestLostCopyIsListedWhenLeaderClockIsBehind(t *testing.T) {
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		emptied := c.getHolder(c.objects[0])
+		for _, h := range c.listWitnesses() {
+			h.stepClock(-time.Hour)
+		}
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isReminder := message.(*protocol.Remind)
+			return isReminder && c.GetNow() < 10*time.Second
+		})
+		emptied.restartOnImage(diskImage{})
+		c.waitUntil(time.Minute, c.checkDamageReports)
+	})
+}

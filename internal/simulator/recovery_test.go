@@ -1,0 +1,102 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/reactor"
+)
+
+// recoverGroup starts the next generation of group 0 on a peer, and returns the administrator once the group answers.
+func (c *cluster) recoverGroup(founder *host) *client {
+	administrator := c.startClient(protocol.RoleAdministrator)
+	administrator.process.Run(func() {
+		request := &protocol.RecoverGroup{Generation: c.oracle.groups[0].position.GetGeneration() + 1}
+		reactor.Call(administrator.process.Reactor, founder.record.ID, request, time.Second, func(route *protocol.Route, err error) {
+			c.assertNoError(err)
+			administrator.table.MergeRoute(*route)
+		})
+	})
+	_, err := requestGroup[*protocol.GroupStatus](c, administrator, &protocol.GetGroupStatus{})
+	c.assertNoError(err)
+	return administrator
+}
+
+// adoptCopies offers the copies of every running peer to the recovering group.
+func (c *cluster) adoptCopies(administrator *client) {
+	for _, h := range c.listRunningHosts() {
+		for _, batch := range h.disk.listBatches() {
+			_, err := requestGroup[*protocol.Outcome](c, administrator, &protocol.Adopt{Holder: h.record.ID, Labels: batch.Labels})
+			c.assertNoError(err)
+		}
+	}
+}
+
+func (c *cluster) finishRecovery(administrator *client) {
+	c.adoptCopies(administrator)
+	_, err := requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{})
+	c.assertNoError(err)
+}
+
+func getRecoveryShape() shape {
+	size := spareShape
+	size.peerCount = 14
+	return size
+}
+
+func TestRecoveryFromStaleSurvivorKeepsLastCopy(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		leader, followers := c.getRoles()
+		removeCut := c.isolateHosts(followers[2], followers[3])
+		sender := c.getHolder(c.objects[0])
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+		receiver := c.getHolder(c.objects[0])
+		for _, h := range []*host{leader, followers[0], followers[1]} {
+			h.destroyHost()
+		}
+		removeCut()
+		administrator := c.recoverGroup(followers[2])
+		receiver.restartPeer()
+		c.RunFor(5 * time.Minute)
+		c.assertTrue(len(receiver.disk.copies) == 1, "the last copy was wiped before its adoption")
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		stale := c.getHolder(c.objects[0])
+		stale.crashPeer(false)
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		current := c.getHolder(c.objects[0])
+		current.crashPeer(false)
+		for _, h := range c.listWitnesses() {
+			h.destroyHost()
+		}
+		administrator := c.recoverGroup(c.listRunningHosts()[0])
+		c.adoptCopies(administrator)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.endFaults()
+		c.RunFor(5 * time.Second)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, h := range []*host{leader, followers[0], followers[1]} {
+			h.crashPeer(false)
+		}
+		c.finishRecovery(c.recoverGroup(followers[2]))
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		c.endFaults()
+		c.waitUntil(time.Minute, c.checkGroups)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
