@@ -83,6 +83,7 @@ func (s *socket) takeOutput() *buffer {
 
 // writeAll blocks until the kernel has accepted all bytes, or none for stallTimeout.
 func (s *socket) writeAll(bytes []byte) error {
+	bytes = bytes[s.writeAvailable(bytes):]
 	for len(bytes) > 0 {
 		if s.stallTimeout > 0 {
 			_ = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the write fails too.

@@ -27,9 +27,9 @@ func (s *socket) receiveBytes() (*buffer, error) {
 
 func readAvailable(descriptor int) (*buffer, error) {
 	input := bulkBuffers.borrowBuffer()
-	count, err := syscall.Read(descriptor, input.bytes[:bulkCapacity])
+	count, err := readDescriptor(descriptor, input.bytes[:bulkCapacity])
 	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(descriptor, input.bytes[:bulkCapacity])
+		count, err = readDescriptor(descriptor, input.bytes[:bulkCapacity])
 	}
 	if count > 0 {
 		input.bytes = input.bytes[:count]
@@ -50,7 +50,7 @@ func readAvailable(descriptor int) (*buffer, error) {
 // It leaves the detection of errors to the writeAll that follows a partial write.
 func (s *socket) writeAvailable(bytes []byte) (count int) {
 	_ = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), bytes)
+		count, _ = writeDescriptor(int(descriptor), bytes)
 		return true
 	})
 	count = max(count, 0)
