@@ -37,7 +37,7 @@ func openPage(t *testing.T, chromiumPath, url string) *browserPage {
 	t.Helper()
 	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(chromiumPath), chromedp.Flag("no-sandbox", os.Geteuid() == 0)}
 	for _, name := range []string{
-		"headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking", "disable-component-update", "disable-sync",
+		"headless", "hide-scrollbars", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking", "disable-component-update", "disable-sync",
 	} {
 		options = append(options, chromedp.Flag(name, true))
 	}
@@ -117,7 +117,7 @@ func TestDashboardFollowsALiveArchive(t *testing.T) {
 	cluster.StartPeer(holder)
 	cluster.RunCommand("danger", "--data-dir", holder.DataDirectory).ExpectExitCode(0)
 	page.waitForText("#evacuations tbody", holder.ID.String())
-	page.waitForExpression(`document.querySelector("#evacuations progress").value === 1`)
+	page.waitForText("#evacuations tbody", "disk empty")
 	page.waitForText("#stranded", "Every holder is reachable")
 	page.saveScreenshot()
 }

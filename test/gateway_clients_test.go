@@ -43,7 +43,7 @@ func expectPresignedDownload(t *testing.T, gateway *s3Gateway, url, expected str
 	if !strings.HasPrefix(url, gateway.Endpoint+"/") {
 		t.Fatalf("presigned URL is %q, expected one below %s", url, gateway.Endpoint)
 	}
-	readResponse(http.Get(strings.TrimSpace(url))).expectBody(t, expected) //nolint:bodyclose // readResponse closes it.
+	readResponse(http.Get(strings.TrimSpace(url))).expectBody(t, expected)
 }
 
 func TestGatewayWithRclone(t *testing.T) {

@@ -186,5 +186,5 @@ func (g *s3Gateway) sendRequest(method, path, body string, headers ...string) s3
 	if err != nil {
 		return readResponse(nil, err)
 	}
-	return readResponse(http.DefaultClient.Do(request)) //nolint:bodyclose // readResponse closes it.
+	return readResponse(http.DefaultClient.Do(request))
 }

@@ -175,7 +175,7 @@ func TestGatewayWithReaderProfileCannotWrite(t *testing.T) {
 	}
 	gateway.sendRequest(http.MethodHead, "/bucket", "").expectResult(t, http.StatusOK, "")
 	gateway.sendRequest(http.MethodGet, "/bucket/key", "").expectBody(t, "hello")
-	readResponse(http.Get(gateway.Endpoint+"/bucket/key")).expectResult(t, http.StatusForbidden, "AccessDenied") //nolint:bodyclose // readResponse closes it.
+	readResponse(http.Get(gateway.Endpoint+"/bucket/key")).expectResult(t, http.StatusForbidden, "AccessDenied")
 }
 
 func TestHTTPServersRequireTLSOutsideLoopback(t *testing.T) {

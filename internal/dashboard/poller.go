@@ -72,8 +72,10 @@ func (p *poller) pollArchive() time.Duration {
 	defer cancel()
 	var latest *snapshot
 	interval := minPollInterval
+	startedAt := time.Now()
 	survey, err := p.surveyor.SurveyArchive(ctx)
 	if err == nil {
+		survey.Status.Time = startedAt // Most groups answer at once, while one silent peer delays the end by seconds.
 		latest = newSnapshot(survey, p.surveyor.GetArchive().WitnessCount, &p.trends)
 		interval = max(interval, time.Duration(len(survey.Peers))*pollIntervalPerPeer)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -100,7 +101,7 @@ type bodyReader struct{ call *call }
 
 func (r bodyReader) Read(buffer []byte) (int, error) {
 	count, err := r.call.body.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = r.call.convertError(err)
 	}
 	return count, err

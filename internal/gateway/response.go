@@ -7,15 +7,10 @@ import (
 	"maps"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/rclone/gofakes3"
 )
-
-const copyBufferSize = 64 << 10
-
-var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
 // responseWriter corrects the responses of gofakes3 with what the call has recorded.
 // Write errors are not reported: they mean that the S3 client has disconnected.
@@ -72,13 +67,6 @@ func (w *responseWriter) sendBytes(data []byte) (int, error) {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(data)
-}
-
-// ReadFrom keeps io.Copy from allocating a buffer for each object.
-func (w *responseWriter) ReadFrom(source io.Reader) (int64, error) {
-	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
-	defer copyBuffers.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{w}, source, buffer[:])
 }
 
 // finishResponse sends what is still pending after the call has been served.

@@ -16,7 +16,8 @@ function createGroupState(group) {
 }
 
 function createEvacuationProgress(peer) {
-  return createElement("progress", { value: peer.progress, title: `${Math.floor(peer.progress * 100)}%` });
+  if (peer.progress === 1) return createBadge("disk empty", "healthy");
+  return createElement("progress", { className: "warning", value: peer.progress, title: `${Math.floor(peer.progress * 100)}%` });
 }
 
 // Each key is both the ID of a panel and the name of a table in the API.
