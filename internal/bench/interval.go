@@ -73,6 +73,8 @@ type Levels struct {
 	MaxResidentByteCount int64 `json:"max_resident_byte_count,omitzero"`
 	ConnectionCount      int64 `json:"connection_count,omitzero"`
 	MaxConnectionCount   int64 `json:"max_connection_count,omitzero"`
+	// OldestRunningTenure is OldestTenure without the objects of peers that are down.
+	OldestRunningTenure time.Duration `json:"oldest_running_tenure_ns,omitzero"`
 	// MaxHolderConnectionCount covers only peers without a witness seat.
 	MaxHolderConnectionCount int64 `json:"max_holder_connection_count,omitzero"`
 }
@@ -83,6 +85,7 @@ func (l *Levels) add(other *Levels) {
 	l.PendingTransferCount += other.PendingTransferCount
 	l.GroupsWithoutMajority += other.GroupsWithoutMajority
 	l.OldestTenure = max(l.OldestTenure, other.OldestTenure)
+	l.OldestRunningTenure = max(l.OldestRunningTenure, other.OldestRunningTenure)
 	l.ReachablePeerCount += other.ReachablePeerCount
 	l.UnreachablePeerCount += other.UnreachablePeerCount
 	l.ActivePeerCount += other.ActivePeerCount

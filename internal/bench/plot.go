@@ -32,7 +32,7 @@ type series struct {
 
 var plottedSeries = []series{
 	{"Handoffs per second", func(s *Summary) float64 { return s.RawHandoffRate }},
-	{"Longest tenure (s)", func(s *Summary) float64 { return s.LongestTenure }},
+	{"Longest tenure on a running peer (s)", func(s *Summary) float64 { return s.LongestRunningTenure }},
 	{"Overdue objects", func(s *Summary) float64 { return float64(s.MaxOverdueCount) }},
 	{"Pending transfers", func(s *Summary) float64 { return float64(s.MaxPendingTransferCount) }},
 	{"Groups without a majority", func(s *Summary) float64 { return float64(s.MaxGroupsWithoutMajority) }},
@@ -86,7 +86,7 @@ func WritePlot(output io.Writer, result *Result) error {
 	}
 	summaries := make([]Summary, len(result.Intervals))
 	for index := range summaries {
-		summaries[index] = summarizeIntervals("", result.Intervals[index:index+1])
+		summaries[index] = summarizeIntervals("", result.Intervals[index:index+1], result.ExpectsFaults)
 	}
 	for index, plotted := range plottedSeries {
 		view.Panels = append(view.Panels, newPanelView(plotMargin+index*panelSpacing, plotted, summaries, getLeft))

@@ -125,7 +125,7 @@ func getPeerLevels(status *protocol.PeerStatus) *Levels {
 	resident, connectionCount := status.Process.ResidentByteCount, int64(status.Process.ConnectionCount)
 	levels := &Levels{
 		ReachablePeerCount: 1, ResidentByteCount: resident, MaxResidentByteCount: resident,
-		ConnectionCount: connectionCount, MaxConnectionCount: connectionCount,
+		ConnectionCount: connectionCount, MaxConnectionCount: connectionCount, OldestRunningTenure: status.Holder.OldestTenure,
 	}
 	if status.Witness.SeatCount == 0 {
 		levels.MaxHolderConnectionCount = connectionCount

@@ -19,12 +19,13 @@ type Summary struct {
 	CPUPerHandoff    float64 `json:"cpu_microseconds_per_handoff"`
 	CPUPerRawHandoff float64 `json:"cpu_microseconds_per_raw_handoff"`
 	// The payload is the sealed bytes of all committed handoffs. The cost includes reads and writes.
-	NetworkPerPayload  float64 `json:"network_bytes_per_payload_byte"`
-	DiskPerPayload     float64 `json:"disk_bytes_per_payload_byte"`
-	FailedHandoffCount uint64  `json:"failed_handoff_count"`
-	LongestTenure      float64 `json:"longest_tenure_seconds"`
-	TwoCopyWindowP99   float64 `json:"two_copy_window_p99_milliseconds"`
-	FullestOverMean    float64 `json:"fullest_peer_over_mean"`
+	NetworkPerPayload    float64 `json:"network_bytes_per_payload_byte"`
+	DiskPerPayload       float64 `json:"disk_bytes_per_payload_byte"`
+	FailedHandoffCount   uint64  `json:"failed_handoff_count"`
+	LongestTenure        float64 `json:"longest_tenure_seconds"`
+	LongestRunningTenure float64 `json:"longest_running_tenure_seconds"` // Without peers that are down.
+	TwoCopyWindowP99     float64 `json:"two_copy_window_p99_milliseconds"`
+	FullestOverMean      float64 `json:"fullest_peer_over_mean"`
 
 	Reads  OperationSummary `json:"reads"`
 	Writes OperationSummary `json:"writes"`
@@ -53,7 +54,8 @@ type OperationSummary struct {
 	Counts          map[Verdict]uint64 `json:"counts"`
 	AnsweredRate    float64            `json:"answered_per_second"`
 	AnsweredPercent float64            `json:"answered_percent"`
-	// AnsweredWhereUpPercent disregards refusals for an unreachable holder or a missing majority.
+	// AnsweredWhereUpPercent disregards refusals for an unreachable holder or a missing majority,
+	// but only in a run that expects faults: overload causes the same refusals.
 	AnsweredWhereUpPercent float64 `json:"answered_where_up_percent"`
 	P50                    float64 `json:"p50_milliseconds"`
 	P99                    float64 `json:"p99_milliseconds"`
@@ -62,7 +64,7 @@ type OperationSummary struct {
 }
 
 // summarizeIntervals computes the figures of intervals, which must not be empty.
-func summarizeIntervals(name string, intervals []Interval) Summary {
+func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) Summary {
 	summary := Summary{Name: name, Start: intervals[0].Start}
 	var flows Flows
 	var levelSum Levels
@@ -74,7 +76,10 @@ func summarizeIntervals(name string, intervals []Interval) Summary {
 		summary.recordMaxima(interval)
 	}
 	summary.recordFlows(&flows)
+	summary.Reads = summarizeOperations(&flows.Reads, summary.Seconds, expectsFaults)
+	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds, expectsFaults)
 	summary.LongestTenure = max(levelSum.OldestTenure, flows.Tenure.GetQuantile(1)).Seconds()
+	summary.LongestRunningTenure = max(levelSum.OldestRunningTenure, flows.Tenure.GetQuantile(1)).Seconds()
 	summary.PeerCount = divide(levelSum.ReachablePeerCount, len(intervals))
 	summary.PeerCorePercent = 100 * divide(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
 	summary.PeerResidentMegabytes = divide(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
@@ -109,19 +114,20 @@ func (s *Summary) recordFlows(flows *Flows) {
 	s.DiskPerPayload = divide(flows.DiskByteCount, flows.HandoffByteCount)
 	s.FailedHandoffCount = flows.FailedHandoffCount
 	s.TwoCopyWindowP99 = getMilliseconds(&flows.Overlap, 0.99)
-	s.Reads = summarizeOperations(&flows.Reads, s.Seconds)
-	s.Writes = summarizeOperations(&flows.Writes, s.Seconds)
 	s.ElectionCount, s.ReplacementCount, s.PeerRestartCount = flows.ElectionCount, flows.ReplacementCount, flows.PeerRestartCount
 }
 
-func summarizeOperations(operations *Operations, seconds float64) OperationSummary {
+func summarizeOperations(operations *Operations, seconds float64, expectsFaults bool) OperationSummary {
 	counts, total := operations.Counts, operations.getTotal()
-	answered := counts[VerdictAnswered]
+	answered, answerable := counts[VerdictAnswered], total
+	if expectsFaults {
+		answerable -= counts[VerdictHolderUnreachable] + counts[VerdictNoMajority]
+	}
 	return OperationSummary{
 		Counts:                 counts,
 		AnsweredRate:           divide(answered, seconds),
 		AnsweredPercent:        100 * divide(answered, total),
-		AnsweredWhereUpPercent: 100 * divide(answered, total-counts[VerdictHolderUnreachable]-counts[VerdictNoMajority]),
+		AnsweredWhereUpPercent: 100 * divide(answered, answerable),
 		P50:                    getMilliseconds(&operations.Latency, 0.5),
 		P99:                    getMilliseconds(&operations.Latency, 0.99),
 		P999:                   getMilliseconds(&operations.Latency, 0.999),

@@ -23,6 +23,7 @@ import (
 	"custody/internal/eventloop"
 	"custody/internal/node"
 	"custody/internal/protocol"
+	"custody/internal/reactor"
 	"custody/internal/transport"
 	"custody/internal/version"
 )
@@ -31,6 +32,8 @@ const (
 	// uploadBurstSize is two TLS records, so that a late wake-up loses no bandwidth.
 	uploadBurstSize  = 32 << 10
 	stopPollInterval = 20 * time.Millisecond
+	// maintenanceInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
+	maintenanceInterval = 5 * time.Second
 )
 
 // Config holds the settings of a Peer.
@@ -65,10 +68,14 @@ type Peer struct {
 	tableSaver             *tableSaver
 	tenure, overlap        protocol.Histogram
 	backgroundRequestCount int
+	isEvacuationLogged     bool
+	evacuationTimer        *reactor.Timer
 }
 
 // Start locks the data directory, binds the addresses and starts the peer. The caller must call Run.
+// The peer tunes the Go runtime, so it should be alone in its process.
 func Start(config Config) (*Peer, error) {
+	limitProcessors()
 	p := &Peer{config: config, logger: config.Logger, startedAt: protocol.NewTimestamp(time.Now())}
 	p.lifetime, p.stop = context.WithCancelCause(context.Background())
 	if err := p.startServices(); err != nil {
@@ -127,7 +134,8 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.node.Holder.ObserveHandoffs(p.recordHandoff)
 		p.table.Observe(p.handleDirectoryChange)
 		p.updateUploadLimit()
-		p.scheduleDiskCheck()
+		p.logEvacuation()
+		p.scheduleMaintenance(&heapTuner{})
 		if p.config.Settings.Advertise == "" && !bound.IP.IsLoopback() {
 			p.followAddress()
 		}
@@ -152,6 +160,21 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 	}
 	config.WitnessRecords = nil
 	return node.New(config)
+}
+
+// scheduleMaintenance repeats all periodic work of the process with one timer. It must be called inside an event.
+func (p *Peer) scheduleMaintenance(heap *heapTuner) {
+	p.host.Reactor.RunAfter(maintenanceInterval, func() {
+		p.runInBackground(func() error {
+			heap.adjustGCPercent()
+			return p.applyRecordedState()
+		}, func(err error) {
+			if err != nil && p.lifetime.Err() == nil {
+				p.logger.Error("checking the data directory failed", "error", err)
+			}
+			p.scheduleMaintenance(heap)
+		})
+	})
 }
 
 // GetID returns the peer's ID.

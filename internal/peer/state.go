@@ -11,8 +11,11 @@ import (
 	"custody/internal/protocol"
 )
 
-// departureDelay lets gossip carry the state "left" to other peers before the process ends.
-const departureDelay = 2 * time.Second
+const (
+	// departureDelay lets gossip carry the state "left" to other peers before the process ends.
+	departureDelay         = 2 * time.Second
+	evacuationPollInterval = 250 * time.Millisecond
+)
 
 var errLeft = errors.New("the peer has left the archive")
 
@@ -56,7 +59,28 @@ func (p *Peer) announceState(state protocol.PeerState) {
 func (p *Peer) handleDirectoryChange(change directory.Change) {
 	if change.Kind == directory.ChangeOrder || change.Kind == directory.ChangePeer && change.Peer == p.GetID() {
 		p.updateUploadLimit()
+		p.logEvacuation()
 	}
+}
+
+// logEvacuation logs when an evacuation starts and when the disk is empty, so that a script can switch the peer off.
+func (p *Peer) logEvacuation() {
+	if p.isEvacuationLogged == p.node.IsFleeing() {
+		return
+	}
+	if p.isEvacuationLogged = !p.isEvacuationLogged; !p.isEvacuationLogged {
+		p.logger.Info("evacuation withdrawn")
+		p.evacuationTimer.Stop()
+		return
+	}
+	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "seat_count", p.node.Witness.GetStatus().SeatCount)
+	p.evacuationTimer = p.host.Reactor.RunAfter(0, func() {
+		if p.node.IsEmpty() {
+			p.logger.Info("evacuation complete: the disk has no copy and no custody log")
+		} else {
+			p.evacuationTimer.Reset(evacuationPollInterval)
+		}
+	})
 }
 
 // updateUploadLimit applies the volunteer's limit, except in danger.
