@@ -195,3 +195,25 @@ func TestPeerOnAFullFileSystemRestartsServesAndEvacuates(t *testing.T) {
 	peer.Kill()
 	cluster.ExpectDocuments(documents)
 }
+
+func TestDangerListsCopiesThatAnEmptiedDiskLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, PausesRotation: true})
+	peer := cluster.JoinPeer()
+	_, held := fillPeer(t, cluster, peer, 3, 100)
+	cluster.EmptyDisk(peer)
+	cluster.StartPeer(peer)
+	// The disk has no trace of the copies, so the peer learns of them only from a witness or a reader.
+	for name := range held {
+		cluster.WaitUntil("the read of "+name+" is refused as missing", func(ctx context.Context) error {
+			if _, err := testcluster.ReadDocument(ctx, cluster.Client, name, client.GetOptions{}); protocol.GetCode(err) != protocol.CodeMissing {
+				return fmt.Errorf("its error is %w", err)
+			}
+			return nil
+		})
+	}
+	output := cluster.RunCommand("danger", "--data-dir", peer.DataDirectory, "--wait").ExpectExitCode(1)
+	for name := range held {
+		expectOutputText(t, output.Stdout, cluster.StatDocument(name).ObjectID.String()+"  missing")
+	}
+}

@@ -16,9 +16,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// diskCheckInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
-const diskCheckInterval = 5 * time.Second
-
 // disk is the open data directory.
 type disk struct {
 	*datadir.Locked
@@ -122,18 +119,6 @@ func (p *Peer) stopIfVanished(err error) error {
 
 func (p *Peer) checkDisk() error {
 	return p.stopIfVanished(cmp.Or(p.disk.CheckPresent(), p.disk.store.CheckFiles()))
-}
-
-// scheduleDiskCheck repeats checkDisk and applyRecordedState. It must be called inside an event.
-func (p *Peer) scheduleDiskCheck() {
-	p.host.Reactor.RunAfter(diskCheckInterval, func() {
-		p.runInBackground(p.applyRecordedState, func(err error) {
-			if err != nil && p.lifetime.Err() == nil {
-				p.logger.Error("checking the data directory failed", "error", err)
-			}
-			p.scheduleDiskCheck()
-		})
-	})
 }
 
 // copyStore implements holder.Store.
