@@ -23,9 +23,10 @@ func (cl *client) storeObjects(objects []protocol.ObjectID, size int64, isCondit
 	call.request.Token = cl.createToken(objects[0])
 	for _, object := range objects {
 		op, precondition := cl.beginWrite(kindStore, object, isConditional)
+		name := protocol.SealedName{}.AppendSegment(append(make([]byte, cl.cluster.namePadding), object[:]...))
 		call.operations = append(call.operations, op)
 		call.request.Items = append(call.request.Items, protocol.StoreItem{
-			Object: object, Name: protocol.SealedName{}.AppendSegment(object[:]), Size: size, Digest: op.value.getDigest(), Precondition: precondition,
+			Object: object, Name: name, Size: size, Digest: op.value.getDigest(), Precondition: precondition,
 		})
 	}
 	call.prepareAttempt()

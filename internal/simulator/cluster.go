@@ -30,6 +30,8 @@ type shape struct {
 	// unusedGroupCount groups have neither witnesses nor objects. They cost nothing, and they raise
 	// the leaders' estimate of the archive's size, so that a few objects travel in batches.
 	unusedGroupCount int
+	// namePadding lengthens every name, so that a few stores make logs compact and snapshots span several chunks.
+	namePadding int
 }
 
 // step is a point in the protocol at which a fault can be injected.

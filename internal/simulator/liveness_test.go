@@ -149,7 +149,7 @@ func TestSeatsStayWhenFairShareIsBelowOne(t *testing.T) {
 
 func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 	size := spareShape
-	size.clientCount = 9
+	size.peerCount, size.clientCount = 80, 17
 	runScript(t, size, func(c *cluster) {
 		c.Conditions.MaxLatency = 150 * time.Millisecond
 		c.loadObjects(smallObjectSize)
@@ -159,7 +159,7 @@ func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 			writer.process.Run(overwrite)
 		}
 		start := c.GetNow()
-		for range 10 {
+		for range 5 {
 			c.assertResult(c.readFirstObject(), resultOK)
 		}
 		storeRate := float64(c.counts["store committed"]) / (c.GetNow() - start).Seconds()

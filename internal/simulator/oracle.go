@@ -196,7 +196,7 @@ func (o *oracle) recordDurableCopy(h *host, key copyKey) { o.durableCopies[key] 
 
 // checkWipe checks that a copy is neither current nor pending, and can never become either.
 func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
-	if _, exists := h.disk.copies[getCopyKey(ref)]; !exists && len(h.disk.writes) == 0 || o.lostCopies[getCopyKey(ref)] {
+	if _, exists := h.disk.copies[getCopyKey(ref)]; !exists && (len(h.disk.writes) == 0 || o.lostCopies[getCopyKey(ref)]) {
 		return
 	}
 	object := o.objects[ref.Object]

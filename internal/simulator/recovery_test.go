@@ -87,6 +87,33 @@ func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
 	})
 }
 
+func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
+	size := getRecoveryShape()
+	size.objectCount, size.unusedGroupCount, size.epoch = 6, 60, 2*time.Second
+	for survivorCount := range 3 {
+		for _, staleTime := range []time.Duration{0, time.Second, 5 * time.Second} {
+			runScript(t, size, func(c *cluster) {
+				c.loadObjects(smallObjectSize)
+				witnesses := c.listWitnesses()
+				removeCut := c.isolateHosts(witnesses[:survivorCount]...)
+				c.RunFor(staleTime)
+				c.waitForStep([]step{stepKeysWriting, stepCommitSent, stepEntryApplied, stepWiping}[c.Random.IntN(4)])
+				for _, h := range witnesses[survivorCount:] {
+					h.destroyHost()
+				}
+				removeCut()
+				c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
+				founder := c.listRunningHosts()[0]
+				if survivorCount > 0 {
+					founder = witnesses[0]
+				}
+				c.finishRecovery(c.recoverGroup(founder))
+				c.checkConvergence()
+			})
+		}
+	}
+}
+
 func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		leader, followers := c.getRoles()

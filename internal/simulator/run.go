@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"custody/internal/protocol"
 	"custody/internal/simulator/simnet"
 )
 
@@ -35,12 +36,16 @@ func Run(seed uint64, trace io.Writer) Result {
 func drawShape(world *simnet.World) shape {
 	world.Conditions.MaxLatency = 160 * time.Millisecond >> world.Random.IntN(6)
 	witnessCount := []int{3, 3, 5, 5, 5}[world.Random.IntN(5)]
-	return shape{
+	size := shape{
 		// The minimum is witnessCount + 2, and one peer may stay in danger.
 		peerCount: witnessCount + 3 + world.Random.IntN(4), witnessCount: witnessCount, groupCount: 1 + world.Random.IntN(2),
 		objectCount: 2 + world.Random.IntN(7), clientCount: 2 + world.Random.IntN(2), epoch: world.DrawDuration(4*time.Second, 16*time.Second),
 		unusedGroupCount: []int{0, 100, 300}[world.Random.IntN(3)],
 	}
+	if world.DrawChance(0.05) {
+		size.groupCount, size.objectCount, size.namePadding = 1, 24, protocol.MaxSealedNameSize-32
+	}
+	return size
 }
 
 func runScenario(seed uint64, trace io.Writer, getShape func(*simnet.World) shape, script func(*cluster)) (result Result) {

@@ -30,16 +30,14 @@ func runSeed(t *testing.T, seed uint64) Result {
 }
 
 func TestSeeds(t *testing.T) {
-	const maxFailureCount = 20
-	count, failureCount := *seedCount, 0
+	count := *seedCount
 	if testing.Short() {
 		count = max(1, count/20)
 	}
 	totals, simulatedTime := map[string]int{}, time.Duration(0)
-	for seed := *firstSeed; seed < *firstSeed+count && failureCount < maxFailureCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && !t.Failed(); seed++ {
 		result := runSeed(t, seed)
 		if result.Err != nil {
-			failureCount++
 			t.Errorf("seed %d: %v\nreproduce with: go test ./internal/simulator -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Err, seed)
 		}
 		for name, occurrenceCount := range result.Counts {

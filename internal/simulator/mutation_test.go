@@ -1,0 +1,163 @@
+package simulator
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var runsMutations = flag.Bool("mutations", false, "run TestPlantedBugsAreCaught, which compiles the simulator once per bug")
+
+// mutation is a bug that a build overlay plants in one production file.
+type mutation struct {
+	name, file, original, replacement string
+	// tests selects the tests that must catch the bug. Empty means the random seeds.
+	tests string
+}
+
+var mutations = []mutation{
+	{
+		name: "commit before fsync", file: "holder/receive.go",
+		original:    "r.stream.WriteKeys(func(err error) {",
+		replacement: "r.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
+	},
+	{
+		name: "receiver wipes on commit timeout", file: "holder/receive.go",
+		original:    "b.isCommitting = false",
+		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(r.group, append([]*heldCopy{}, b.copies...)) }",
+	},
+	{
+		name: "sender wipes without a verdict", file: "holder/handoff.go",
+		original:    "h.finishHandoff(o, stateUnconfirmed, true)",
+		replacement: "h.wipeCopies(o.group.id, o.copies)\nh.finishHandoff(o, stateUnconfirmed, true)",
+	},
+	{
+		name: "wipe on unknown", file: "holder/reconcile.go",
+		original: "case protocol.VerdictObsolete:", replacement: "case protocol.VerdictObsolete, protocol.VerdictUnknown:",
+	},
+	{
+		name: "wipe of a pending copy", file: "ledger/queries.go",
+		original: "return protocol.VerdictPending", replacement: "return protocol.VerdictObsolete",
+	},
+	{
+		name: "second stream replaces a finished copy", file: "holder/receive.go",
+		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
+	},
+	{
+		name: "read without ReadIndex", file: "witness/reads.go",
+		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { reply(evaluate()); return }\nif false {",
+	},
+	{
+		name: "delete does not cancel a handoff", file: "ledger/writes.go",
+		original: "l.releaseCopy(target)\n\t\t\tl.cancelOlderStores(target)", replacement: "l.cancelOlderStores(target)",
+	},
+	{
+		name: "store does not cancel a handoff", file: "ledger/ledger.go",
+		original: "l.cancelHandoff(target)", replacement: "",
+	},
+	{
+		name: "former holder may prepare", file: "ledger/ledger.go",
+		original: " || found.Label.Transfer != ref.Transfer || found.GetHolder() != holder", replacement: "",
+	},
+	{
+		name: "no deduplication of writes", file: "ledger/outcomes.go",
+		original: "recorded != nil {", replacement: "recorded != nil && false {",
+	},
+	{
+		name: "precondition not checked at commit", file: "ledger/writes.go",
+		original: "target, item.Precondition); code != protocol.CodeOK {", replacement: "target, item.Precondition); code == protocol.CodeInternal {",
+	},
+	{
+		name: "acknowledgement before fsync", file: "witness/replica.go",
+		original: "r.submitWrite(write, message.GetResponses())", replacement: "r.submitWrite(write, nil)\nr.deliverResponses(message.GetResponses())",
+	},
+	{
+		name: "no reconciliation after restart", file: "holder/holder.go",
+		original: "h.requestCheck(restored, 0)", replacement: "",
+	},
+	{
+		name: "no restart check", file: "witness/restart.go", tests: "RolledBack",
+		original: "r.schedulePoll(0)", replacement: "r.startRaft()",
+	},
+	{
+		name: "watermarks ignored", file: "witness/watermarks.go", tests: "RolledBack|AcrossRollback",
+		original: "mark.Sequence > r.durableSequence", replacement: "false",
+	},
+	{
+		name: "vote not forfeited after restart", file: "witness/restart.go", tests: "VoteInFlight",
+		original: "r.forfeitVote(round.highestTerm)", replacement: "",
+	},
+	{
+		name: "floor never lowered", file: "witness/restart.go", tests: "UncommittedEntry",
+		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
+	},
+	{
+		name: "removed witness deletes its replica at once", file: "witness/replica.go", tests: "RemovedWitness",
+		original:    "r.node.ApplyConfChange(applied.change)",
+		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.service.reactor.Defer(func() { r.service.deleteReplica(r) }) }",
+	},
+	{
+		name: "recovery treats unknown copies as obsolete", file: "ledger/queries.go", tests: "Recovery",
+		original: "if l.isAdoptable(ref, current) {", replacement: "if false {",
+	},
+	{
+		name: "stores never delayed for a reader", file: "witness/requests.go", tests: "HotKey",
+		original: "if request.DelayStores {", replacement: "if false {",
+	},
+	{
+		name: "slow receiver never abandoned", file: "holder/uplink.go", tests: "SlowReceiver",
+		original: "m.handle.Cancel()", replacement: "",
+	},
+}
+
+// writeOverlay returns the path of a go build overlay that applies the mutation.
+func (m mutation) writeOverlay(t *testing.T) string {
+	sourcePath, err := filepath.Abs(filepath.Join("..", m.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(sourcePath)
+	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1: update the mutation (read error: %v)", m.file, count, m.original, err)
+	}
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, contents := range map[string]string{mutatedPath: strings.Replace(string(source), m.original, m.replacement, 1), overlayPath: string(overlay)} {
+		if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("needs the flag -mutations")
+	}
+	failurePattern := regexp.MustCompile(`seed \d+: (at |panic).*`)
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			tests := m.tests
+			if tests == "" {
+				tests = "TestSeeds"
+			}
+			output, err := exec.CommandContext(t.Context(),
+				"go", "test", "-overlay", m.writeOverlay(t), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
+			failure := failurePattern.Find(output)
+			if err == nil || failure == nil {
+				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
+			}
+			t.Logf("%s: %.160s", tests, failure)
+		})
+	}
+}
