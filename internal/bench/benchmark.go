@@ -10,6 +10,7 @@ import (
 	"custody/client"
 	"custody/internal/admin"
 	"custody/internal/profile"
+	"custody/internal/session"
 	"custody/internal/testbed"
 )
 
@@ -31,24 +32,24 @@ type benchmark struct {
 
 // RunOnExistingArchive runs a valid configuration without a Scenario on the archive of a profile.
 // After an error, the Result is nil or holds what was measured until then.
-func RunOnExistingArchive(ctx context.Context, operator *profile.Profile, config Config) (*Result, error) {
+func RunOnExistingArchive(ctx context.Context, profilePath string, config Config) (*Result, error) {
+	operator, err := profile.Load(profilePath)
+	if err != nil {
+		return nil, err
+	}
 	connection, err := admin.Open(ctx, operator, admin.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	archiveClient, err := client.NewFromSession(connection.GetSession(), operator.SealingKey, client.Options{Timeout: operationTimeout})
-	if err != nil {
-		return nil, err
-	}
-	return (&benchmark{Config: config, client: archiveClient, admin: connection}).runPhases(ctx)
+	return (&benchmark{Config: config, admin: connection}).runPhases(ctx, profilePath, "")
 }
 
 // RunOnLocalArchive creates an archive, runs a valid configuration on it, and kills its peers.
 // After an error, the Result is nil or holds what was measured until then.
 func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config Config) (result *Result, err error) {
 	archiveConfig.UsesProxy = scenarios[config.Scenario].usesProxy
-	config.ExpectsFaults = config.ExpectsFaults || scenarios[config.Scenario].strandsObjects
+	config.ExpectsFaults = config.ExpectsFaults || scenarios[config.Scenario].expectsFaults
 	config.ReportProgress("starting %d peers in %s", archiveConfig.PeerCount, archiveConfig.Directory)
 	archive, err := testbed.Create(ctx, archiveConfig)
 	if err != nil {
@@ -60,14 +61,23 @@ func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config
 	if err := archive.Start(startContext); err != nil {
 		return nil, fmt.Errorf("start the local archive: %w", err)
 	}
-	archiveClient, err := archive.NewClient(client.Options{Timeout: operationTimeout})
+	return (&benchmark{Config: config, admin: archive.Admin, local: archive}).runPhases(ctx, archive.GetClientProfilePath(), archive.GetCacheDirectory())
+}
+
+// runPhases gives the workload its own session, so that its backlog does not delay the measurements.
+func (b *benchmark) runPhases(ctx context.Context, profilePath, cacheDirectory string) (*Result, error) {
+	user, err := profile.Load(profilePath)
 	if err != nil {
 		return nil, err
 	}
-	return (&benchmark{Config: config, client: archiveClient, admin: archive.Admin, local: archive}).runPhases(ctx)
-}
-
-func (b *benchmark) runPhases(ctx context.Context) (result *Result, err error) {
+	connection, err := session.OpenWithOptions(ctx, &user.Membership, session.Options{CacheDirectory: cacheDirectory})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if b.client, err = client.NewFromSession(connection, user.SealingKey, client.Options{Timeout: operationTimeout}); err != nil {
+		return nil, err
+	}
 	defer b.client.Close()
 	b.objectCount, b.oracle = b.Shard.countShare(b.Dataset.ObjectCount), newOracle()
 	b.result = Result{Dataset: b.Dataset, ExpectsFaults: b.ExpectsFaults}

@@ -64,7 +64,7 @@ func summarizeMatching(result *Result, name string, matches func(*Interval) bool
 	if len(intervals) == 0 {
 		return nil
 	}
-	return new(summarizeIntervals(name, intervals))
+	return new(summarizeIntervals(name, intervals, result.ExpectsFaults))
 }
 
 // findViolations considers every phase, including the warm-up. Where faults are

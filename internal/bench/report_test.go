@@ -54,6 +54,10 @@ func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	if percent := NewReport(merged).Run.Reads.AnsweredWhereUpPercent; percent != 90 {
+		t.Errorf("without faults, %g%% are answered where all is up, expected 90%%", percent)
+	}
+	merged.ExpectsFaults = true
 	report := NewReport(merged)
 	for name, values := range map[string][2]float64{
 		"seconds":           {report.Run.Seconds, 15},

@@ -32,18 +32,18 @@ const (
 const recoveryTimeout = 5 * time.Minute
 
 type scenarioDefinition struct {
-	run            func(*scenario, context.Context) error
-	usesProxy      bool
-	strandsObjects bool // Whether objects may rightly become overdue.
+	run           func(*scenario, context.Context) error
+	usesProxy     bool
+	expectsFaults bool
 }
 
 var scenarios = map[ScenarioName]scenarioDefinition{
 	ScenarioStorm:       {run: (*scenario).runStorm},
-	ScenarioEvacuation:  {run: (*scenario).runEvacuation, usesProxy: true, strandsObjects: true},
-	ScenarioChurn:       {run: (*scenario).runChurn, strandsObjects: true},
-	ScenarioLeaderKill:  {run: (*scenario).runLeaderKill},
-	ScenarioSplit:       {run: (*scenario).runSplit, usesProxy: true, strandsObjects: true},
-	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, usesProxy: true, strandsObjects: true},
+	ScenarioEvacuation:  {run: (*scenario).runEvacuation, usesProxy: true, expectsFaults: true},
+	ScenarioChurn:       {run: (*scenario).runChurn, expectsFaults: true},
+	ScenarioLeaderKill:  {run: (*scenario).runLeaderKill, expectsFaults: true},
+	ScenarioSplit:       {run: (*scenario).runSplit, usesProxy: true, expectsFaults: true},
+	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, usesProxy: true, expectsFaults: true},
 }
 
 // ListScenarios returns the names in sorted order.
@@ -97,7 +97,7 @@ func (s *scenario) measureStage(name string, stage func() error) error {
 		return err
 	}
 	s.addFigure(name+"_seconds", end.Sub(start).Seconds())
-	if reads := summarizeOperations(s.windowReads.takeOperations(), end.Sub(start).Seconds()); len(reads.Counts) > 0 {
+	if reads := summarizeOperations(s.windowReads.takeOperations(), end.Sub(start).Seconds(), s.ExpectsFaults); len(reads.Counts) > 0 {
 		s.addFigure(name+"_read_p99_milliseconds", reads.P99)
 		s.addFigure(name+"_reads_answered_percent", reads.AnsweredPercent)
 	}

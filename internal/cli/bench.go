@@ -15,7 +15,6 @@ import (
 
 	"custody/internal/bench"
 	"custody/internal/fsutil"
-	"custody/internal/profile"
 	"custody/internal/testbed"
 	"custody/internal/units"
 )
@@ -151,11 +150,7 @@ func runBench(ctx context.Context, app *application, options *benchOptions) erro
 
 func (o *benchOptions) runOnArchive(ctx context.Context, profilePath string) (result *bench.Result, err error) {
 	if profilePath != "" {
-		operator, err := profile.Load(profilePath)
-		if err != nil {
-			return nil, err
-		}
-		return bench.RunOnExistingArchive(ctx, operator, o.config)
+		return bench.RunOnExistingArchive(ctx, profilePath, o.config)
 	}
 	if o.archive.Binary, err = os.Executable(); err != nil {
 		return nil, err

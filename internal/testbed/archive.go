@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"custody/client"
 	"custody/internal/admin"
 	"custody/internal/datadir"
 	"custody/internal/faultproxy"
@@ -104,7 +103,7 @@ func (a *Archive) Start(ctx context.Context) (err error) {
 		return err
 	}
 	if a.Admin == nil {
-		if a.Admin, err = admin.Open(ctx, a.operator, admin.Options{CacheDirectory: filepath.Join(string(a.Layout), "cache")}); err != nil {
+		if a.Admin, err = admin.Open(ctx, a.operator, admin.Options{CacheDirectory: a.GetCacheDirectory()}); err != nil {
 			return err
 		}
 	}
@@ -130,10 +129,8 @@ func (a *Archive) Close() error {
 	return errors.Join(err, a.addresses.reservation.Close())
 }
 
-// NewClient returns a client that shares the connections of Admin.
-func (a *Archive) NewClient(options client.Options) (*client.Client, error) {
-	return client.NewFromSession(a.Admin.GetSession(), a.operator.SealingKey, options)
-}
+// GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
+func (a *Archive) GetCacheDirectory() string { return filepath.Join(string(a.Layout), "cache") }
 
 // GetPeers returns the founders in order, and then the peers that joined.
 func (a *Archive) GetPeers() []*Peer {

@@ -2,10 +2,10 @@
 
 package testbed
 
-import (
-	"os"
-	"syscall"
-)
+import "syscall"
 
-// PauseSignal and ResumeSignal cannot be sent on this system, so sending them returns an error.
-var PauseSignal, ResumeSignal os.Signal = syscall.Signal(-1), syscall.Signal(-1)
+// This system cannot freeze a process, so sending these signals returns an error.
+const (
+	PauseSignal  = syscall.Signal(-1)
+	ResumeSignal = syscall.Signal(-1)
+)

@@ -2,10 +2,10 @@
 
 package testbed
 
-import (
-	"os"
-	"syscall"
-)
+import "syscall"
 
-// PauseSignal freezes a process, and ResumeSignal lets it continue.
-var PauseSignal, ResumeSignal os.Signal = syscall.SIGSTOP, syscall.SIGCONT
+// The signals that freeze a process and let it continue.
+const (
+	PauseSignal  = syscall.SIGSTOP
+	ResumeSignal = syscall.SIGCONT
+)
