@@ -166,12 +166,12 @@ func TestRevocationClosesAndDenies(t *testing.T) {
 	peer.revokedIDs.Store(protocol.PeerID(2), true)
 	peer.CloseRevoked(peer.isRevoked)
 	requireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
-	requireCode(t, receiveValue(t, peer.disconnects), protocol.CodeDenied)
+	requireCode(t, receiveValue(t, peer.disconnects), protocol.CodeUnreachable)
 	requireCode(t, client.callEcho(1), protocol.CodeDenied)
 	requireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
 	requireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
-	requireCode(t, peer.callEcho(2), protocol.CodeDenied)
-	requireCode(t, peer.exchangeEcho(t, 2, 10), protocol.CodeDenied)
+	requireCode(t, peer.callEcho(2), protocol.CodeUnreachable)
+	requireCode(t, peer.exchangeEcho(t, 2, 10), protocol.CodeUnreachable)
 }
 
 func TestForeignArchiveIsDenied(t *testing.T) {

@@ -11,8 +11,10 @@ import (
 
 var errClosed = protocol.NewError(protocol.CodeUnreachable, "the connection was closed locally")
 
+// newRevokedError describes a revoked remote side. It has CodeUnreachable because the local caller is not at fault:
+// a group whose witnesses are revoked has no majority, and an object on a revoked holder is stranded.
 func newRevokedError(id protocol.PeerID) error {
-	return protocol.NewError(protocol.CodeDenied, "the certificate of %s is revoked", id)
+	return protocol.NewError(protocol.CodeUnreachable, "the certificate of %s is revoked", id)
 }
 
 // classifyError returns an error with a protocol code for the failure of a connection.
