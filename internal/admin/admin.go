@@ -120,15 +120,20 @@ func (a *Admin) listGroupIDs() []protocol.GroupID {
 	return ids
 }
 
-// callPeer sends an idempotent request. It repeats it once within the reply timeout, because a pooled connection may be stale.
+// callPeer sends an idempotent request. Within the reply timeout it repeats the request while
+// the peer is overloaded, and once after a failed connection, because a pooled one may be stale.
 func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
 	defer cancel()
-	reply, err := session.Call[Reply](ctx, a.session, peer, request)
-	if protocol.GetCode(err) == protocol.CodeUnreachable && ctx.Err() == nil {
-		return session.Call[Reply](ctx, a.session, peer, request)
+	for hasReconnected := false; ; {
+		reply, err := session.Call[Reply](ctx, a.session, peer, request)
+		switch code := protocol.GetCode(err); {
+		case code == protocol.CodeUnreachable && !hasReconnected && ctx.Err() == nil:
+			hasReconnected = true
+		case code != protocol.CodeOverloaded || sleepFor(ctx, minPollInterval) != nil:
+			return reply, err
+		}
 	}
-	return reply, err
 }
 
 func callGroup[Reply protocol.Message](ctx context.Context, a *Admin, group protocol.GroupID, body protocol.Message) (Reply, error) {

@@ -32,8 +32,8 @@ const devInstructions = `%d peers are running, with logs in %s. Try, in another 
   custody status
 
 Administrator  --profile %s
-S3 gateway     %s (settings: custody s3-config)
-Dashboard      %s
+S3 gateway     %[5]s (settings: custody s3-config --endpoint %[5]s)
+Dashboard      %[6]s
 
 ready: Ctrl-C stops everything`
 
@@ -104,7 +104,7 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 		defer connection.closeSession()
 		servers, serverContext := errgroup.WithContext(ctx)
 		servers.Go(func() error { return connection.serveGateway(serverContext, gatewayListener) })
-		//DASHBOARD
+		servers.Go(func() error { return connection.serveDashboard(serverContext, dashboardListener, "") })
 		servers.Go(func() error {
 			return app.printLine(devInstructions, len(indexes), layout.GetLogDirectory(), layout.GetClientProfilePath(),
 				layout.GetAdminProfilePath(), gatewayListener.GetURL(), dashboardListener.GetURL())

@@ -1,0 +1,149 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/admin"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+// expectFindings expects that a report has exactly one finding per name, all of one kind and on one peer.
+func expectFindings(t *testing.T, report admin.AuditReport, kind admin.FindingKind, peer *testcluster.Peer, names []string) {
+	t.Helper()
+	var actualNames []string
+	for _, finding := range report.Findings {
+		if finding.Kind != kind || finding.Peer != peer.ID {
+			t.Fatalf("the audit found %+v, expected only kind %s on peer %s", finding, kind, peer.ID)
+		}
+		actualNames = append(actualNames, finding.Name)
+	}
+	if len(names) == 0 || !slices.Equal(actualNames, names) {
+		t.Fatalf("the audit listed %q, expected %q, which must not be empty", actualNames, names)
+	}
+}
+
+func TestAuditIsExactDuringRotation(t *testing.T) {
+	t.Parallel()
+	const documentCount = 3000
+	cluster := testcluster.Start(t, testcluster.Options{Epoch: time.Second, Weight: 24})
+	documents := storeGeneratedDocuments(cluster, documentCount)
+	cluster.WaitForHandoffs(1, "papers/0")
+	firstCount := runReportCommand[admin.Status](t, cluster, 0, "status").HandoffCount
+	for handoffCount := firstCount; handoffCount < firstCount+5*documentCount; {
+		report, err := cluster.Admin.AuditArchive(t.Context(), admin.AuditOptions{RecheckPeriod: testcluster.Timeout})
+		testcluster.ExpectNoError(t, err)
+		if report.CheckedCount != documentCount || len(report.Findings) > 0 || !report.IsComplete() {
+			t.Fatalf("the audit of %d healthy documents reported %+v", documentCount, report)
+		}
+		handoffCount = cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true }).Status.HandoffCount
+	}
+	cluster.WaitForSingleCopies(len(documents))
+	var recordCount, copyCount int64
+	for index := range 3 {
+		report := runReportCommand[admin.AuditReport](t, cluster, 0, "audit", "--shard", fmt.Sprintf("%d/3", index))
+		recordCount, copyCount = recordCount+report.CheckedCount, copyCount+report.CheckedCopyCount
+	}
+	if recordCount != documentCount || copyCount != documentCount {
+		t.Errorf("three shards checked %d records and %d copies, expected %d of each", recordCount, copyCount, documentCount)
+	}
+	cluster.RunCommand("audit", "--shard", "3/3").ExpectExitCode(2)
+	cluster.RunCommand("audit", "--profile", cluster.GetClientProfilePath()).ExpectExitCode(1)
+}
+
+func TestAuditSeparatesStrandedFromMissingCopies(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 60)
+	holder := cluster.GetHolder("papers/0")
+	names := listNamesOnPeer(cluster, documents, holder)
+
+	holder.Kill()
+	cluster.WaitForSurvey("every group has a leader", func(survey *admin.Survey) bool { return survey.Status.GroupsWithoutMajority == 0 })
+	report := runReportCommand[admin.AuditReport](t, cluster, 4, "audit")
+	expectFindings(t, report, admin.FindingStranded, holder, names)
+	status := runReportCommand[admin.Status](t, cluster, 0, "status")
+	if report.UnreachablePeerCount != 1 || status.StrandedCount != int64(len(names)) || status.ObjectCount != 60 {
+		t.Errorf("audit is %+v and status is %+v, expected 1 unreachable peer and %d of 60 objects stranded", report, status, len(names))
+	}
+
+	testcluster.ExpectNoError(t, os.RemoveAll(filepath.Join(holder.DataDirectory, "copies")))
+	cluster.StartPeer(holder)
+	report = runReportCommand[admin.AuditReport](t, cluster, 1, "audit")
+	expectFindings(t, report, admin.FindingMissing, holder, names)
+	if report.MissingCount != int64(len(names)) {
+		t.Errorf("missing_count is %d, expected %d", report.MissingCount, len(names))
+	}
+}
+
+func TestAuditFindsObsoleteCopyThatIsNotWiped(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})
+	storeGeneratedDocuments(cluster, 5)
+	record := cluster.StatDocument("papers/0")
+	cluster.Partition(cluster.GetPeer(record.Holder))
+	testcluster.ExpectNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
+	report := runReportCommand[admin.AuditReport](t, cluster, 1, "audit", "--recheck", "1s")
+	expected := admin.Finding{Kind: admin.FindingDuplicate, Object: record.ObjectID, Peer: record.Holder, Transfer: record.TransferID}
+	if report.DuplicateCount != 1 || !slices.Equal(report.Findings, []admin.Finding{expected}) {
+		t.Fatalf("the audit reported %+v, expected only %+v", report, expected)
+	}
+	cluster.Heal()
+	cluster.RunCommand("audit", "--recheck", testcluster.Timeout.String()).ExpectExitCode(0)
+}
+
+func TestAuditFindsCloneOfCurrentCopy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 5)
+	holder := cluster.GetHolder("papers/0")
+	other, err := cluster.InvitePeer()
+	testcluster.ExpectNoError(t, err)
+	testcluster.ExpectNoError(t, os.CopyFS(filepath.Join(other.DataDirectory, "copies"), os.DirFS(filepath.Join(holder.DataDirectory, "copies"))))
+	cluster.StartPeer(other)
+	output := waitForExitCode(t, cluster, 1, "audit", "--recheck", "1s", "--json")
+	expectFindings(t, testcluster.ParseJSON[admin.AuditReport](output), admin.FindingDuplicate, other, listNamesOnPeer(cluster, documents, holder))
+}
+
+func TestReportsNameGroupWithoutMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 5)
+	for _, witness := range cluster.GetWitnesses(0)[1:] {
+		witness.Kill()
+	}
+	if status := runReportCommand[admin.Status](t, cluster, 0, "status"); status.GroupsWithoutMajority != 1 || status.UnreachablePeerCount != 2 {
+		t.Errorf("status is %+v, expected 1 group without a majority and 2 unreachable peers", status)
+	}
+	if group := runReportCommand[admin.Group](t, cluster, 0, "groups"); group.HasMajority || len(group.Witnesses) != 3 {
+		t.Errorf("group is %+v, expected 3 witnesses and no majority", group)
+	}
+	if report := runReportCommand[admin.AuditReport](t, cluster, 4, "audit"); !slices.Equal(report.IncompleteGroups, []protocol.GroupID{0}) {
+		t.Errorf("audit is %+v, expected group 0 to be incomplete", report)
+	}
+	cluster.RunCommand("transfers").ExpectExitCode(4)
+}
+
+func TestEventsReportConsecutiveEpochs(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Epoch: time.Second})
+	storeGeneratedDocuments(cluster, 1)
+	record := cluster.StatDocument("papers/0")
+	var previous admin.Event
+	for previous.Epoch == 0 {
+		for _, event := range testcluster.ParseJSONLines[admin.Event](cluster.RunCommand("events", "--json").ExpectExitCode(0)) {
+			isSuccessor := previous.Epoch == 0 || event.Epoch == previous.Epoch+1 && event.Holder != previous.Holder
+			if !event.IsGap && (event.Object != record.ObjectID || !isSuccessor) {
+				t.Fatalf("event %+v follows %+v, expected the next epoch of object %s", event, previous, record.ObjectID)
+			}
+			previous = event
+		}
+	}
+	cluster.RunCommand("events", "--group", "4").ExpectExitCode(2)
+}

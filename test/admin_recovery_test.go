@@ -1,0 +1,124 @@
+package test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"custody/client"
+	"custody/internal/admin"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+// startRecoveryCluster has one group, so that its witnesses hold no objects, and enough peers to replace all of them.
+func startRecoveryCluster(t *testing.T) (*testcluster.Cluster, testcluster.Documents) {
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 10, GroupCount: 1})
+	documents := storeGeneratedDocuments(cluster, 300)
+	cluster.WaitForHandoffs(1, "papers/0")
+	cluster.WaitForSingleCopies(len(documents))
+	return cluster, documents
+}
+
+// destroyPeers kills all peers before it revokes any, so that no repair completes in between.
+func destroyPeers(cluster *testcluster.Cluster, peers ...*testcluster.Peer) {
+	for _, peer := range peers {
+		peer.Kill()
+	}
+	for _, peer := range peers {
+		cluster.RunCommand("revoke", peer.ID.String(), "--force").ExpectExitCode(0)
+	}
+}
+
+// expectWorkingArchive expects exactly the documents, readable, listed by name, and moving.
+func expectWorkingArchive(t *testing.T, cluster *testcluster.Cluster, documents testcluster.Documents, destroyed ...*testcluster.Peer) {
+	t.Helper()
+	cluster.ExpectDocuments(documents)
+	var names []string
+	for record, err := range cluster.Client.List(t.Context(), client.ListOptions{}) {
+		testcluster.ExpectNoError(t, err)
+		names = append(names, record.Name)
+	}
+	if slices.Sort(names); !slices.Equal(names, documents.ListNames()) {
+		t.Fatalf("the listing has %d names, expected the %d stored ones", len(names), len(documents))
+	}
+	cluster.RunCommand("stat", "papers/absent").ExpectExitCode(3)
+	cluster.ResumeRotation()
+	cluster.WaitForHandoffs(1, documents.ListNames()...)
+	cluster.WaitForSingleCopies(len(documents), destroyed...)
+	cluster.RunCommand("audit").ExpectExitCode(0)
+}
+
+func TestRecoverGroupFromSurvivorThatLacksCommits(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	if code := cluster.RunCommand("recover-group", "0", "--json").ExpectExitCode(1).GetErrorCode(); code != "group_is_alive" {
+		t.Fatalf("error.code for a healthy group is %q, expected group_is_alive", code)
+	}
+	witnesses := cluster.GetWitnesses(0)
+	survivor, destroyed := witnesses[0], witnesses[1:]
+	survivor.Kill()
+	changes := testcluster.Documents{"papers/0": []byte("second version"), "papers/late": []byte("unknown to the survivor")}
+	cluster.PutDocuments(changes)
+	maps.Copy(documents, changes)
+	cluster.ResumeRotation()
+	cluster.WaitForHandoffs(1, "papers/1")
+	cluster.WaitForSingleCopies(len(documents))
+	destroyPeers(cluster, destroyed...)
+	cluster.StartPeer(survivor)
+
+	plan := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--dry-run")
+	if !slices.Equal(plan.Survivors, []protocol.PeerID{survivor.ID}) || plan.FoundObjectCount != len(documents) || plan.Generation != 1 {
+		t.Fatalf("the dry run reported %+v, expected survivor %s, %d objects and generation 1", plan, survivor.ID, len(documents))
+	}
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+	if report.IsResumed || report.AdoptedCount != len(documents) || report.UnrecoveredCount != 0 {
+		t.Fatalf("the recovery reported %+v, expected a new generation that adopted %d objects", report, len(documents))
+	}
+	expectWorkingArchive(t, cluster, documents, destroyed...)
+}
+
+func TestRecoverGroupWithoutSurvivors(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	witnesses := cluster.GetWitnesses(0)
+	destroyPeers(cluster, witnesses...)
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+	if len(report.Survivors) != 0 || report.AdoptedCount != len(documents) || report.NamelessCount != 0 {
+		t.Fatalf("the recovery reported %+v, expected no survivor and %d named objects", report, len(documents))
+	}
+	expectWorkingArchive(t, cluster, documents, witnesses...)
+}
+
+func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
+	t.Parallel()
+	for name, survivorCount := range map[string]int{"one survivor": 1, "no survivor": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, documents := startRecoveryCluster(t)
+			holder, destroyed := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)[survivorCount:]
+			absentCount := len(listNamesOnPeer(cluster, documents, holder))
+			holder.Kill()
+			destroyPeers(cluster, destroyed...)
+
+			report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+			if report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
+				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
+			}
+			cluster.StartPeer(holder)
+			for _, name := range []string{"papers/0", "papers/absent"} {
+				if _, err := cluster.Client.Stat(t.Context(), name); !errors.Is(err, client.ErrRefused) {
+					t.Fatalf("Stat(%s) before the recovery has finished = %v, expected a refusal", name, err)
+				}
+			}
+			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
+
+			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount {
+				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects", report, absentCount)
+			}
+			expectWorkingArchive(t, cluster, documents, destroyed...)
+		})
+	}
+}
