@@ -15,7 +15,7 @@ import (
 )
 
 // operationTimeout is how long a read or write retries before it counts as refused.
-const operationTimeout = 10 * time.Second
+const operationTimeout = 6 * time.Second
 
 // benchmark is the state of one invocation.
 type benchmark struct {

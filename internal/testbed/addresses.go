@@ -19,6 +19,12 @@ const (
 	proxySubnet = 2
 )
 
+const (
+	// hostsPerBlock avoids the last bytes 0 and 255, which some systems reserve.
+	hostsPerBlock = 254
+	maxHostCount  = 256 * hostsPerBlock
+)
+
 // addressPlan gives every peer of one archive the same port on its own loopback address.
 // A listener on that port of 127.0.0.1 keeps other archives from choosing it, even while all peers are stopped.
 type addressPlan struct {
@@ -36,9 +42,7 @@ func reservePort() (plan addressPlan, err error) {
 	return plan, fmt.Errorf("no port from %d to %d is free: %w", firstPort, firstPort+portCount-1, err)
 }
 
-// getAddress skips the last bytes 0 and 255, which some systems reserve.
 func (p addressPlan) getAddress(subnet byte, index int) netip.AddrPort {
-	const hostsPerBlock = 250
 	host := netip.AddrFrom4([4]byte{127, subnet, byte(index / hostsPerBlock), byte(1 + index%hostsPerBlock)})
 	return netip.AddrPortFrom(host, p.port)
 }

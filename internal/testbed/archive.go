@@ -77,12 +77,14 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 
 func (a *Archive) createFounders(ctx context.Context, config Config) (err error) {
 	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
-	hosts := make([]Host, config.PeerCount)
-	for index := range hosts {
-		if hosts[index], err = a.AllocateHost(); err != nil {
+	var hosts []Host
+	for range config.PeerCount {
+		host, err := a.AllocateHost()
+		if err != nil {
 			return err
 		}
-		spec.Founders = append(spec.Founders, roster.Founder{Address: hosts[index].Advertise.String(), Domain: hosts[index].Listen.Addr().String()})
+		hosts = append(hosts, host)
+		spec.Founders = append(spec.Founders, roster.Founder{Address: host.Advertise.String(), Domain: host.Listen.Addr().String()})
 	}
 	ids, err := admin.CreateArchive(ctx, a.Layout, spec)
 	if err != nil {
@@ -160,6 +162,9 @@ func (a *Archive) AllocateHost() (Host, error) {
 	index := a.hostCount
 	a.hostCount++
 	a.mutex.Unlock()
+	if index >= maxHostCount {
+		return Host{}, fmt.Errorf("a local archive has at most %d peers", maxHostCount)
+	}
 	listen := a.addresses.getAddress(peerSubnet, index)
 	if a.network == nil {
 		return Host{Listen: listen, Advertise: listen}, nil

@@ -1,0 +1,128 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/bench"
+	"custody/test/testcluster"
+)
+
+var smallBenchArguments = []string{"bench", "--json", "--seed", "7", "--objects", "600", "--reads", "100", "--writes", "10", "--interval", "1s", "--warmup", "0s"}
+
+func newBenchCommand(c *testcluster.Cluster, arguments ...string) *testcluster.Command {
+	return c.NewCommand(slices.Concat(smallBenchArguments, []string{"--profile", c.GetAdminProfilePath()}, arguments)...)
+}
+
+func TestBenchShardsAndPhasesMergeIntoOneReport(t *testing.T) {
+	t.Parallel()
+	const shardCount = 2
+	c := testcluster.Start(t, testcluster.Options{Weight: 24})
+	directory := t.TempDir()
+	mergeArguments := []string{"bench", "merge", "--json", "--range", "first=0s..2s", "--plot", filepath.Join(directory, "plot.svg")}
+	for _, phases := range []string{"load", "run", "verify,audit"} {
+		var commands []*testcluster.Command
+		start := strconv.FormatInt(time.Now().Add(2*time.Second).Unix(), 10)
+		for shard := range shardCount {
+			path := filepath.Join(directory, strconv.Itoa(shard))
+			commands = append(commands, newBenchCommand(c, "--shard", fmt.Sprintf("%d/%d", shard, shardCount), "--phases", phases,
+				"--fragment", "0.2", "--start", start, "--duration", "10s", "--state", path, "--out", path+phases))
+			testcluster.ExpectNoError(t, commands[shard].Start())
+			mergeArguments = append(mergeArguments, path+phases)
+		}
+		for _, command := range commands {
+			command.WaitForOutput().ExpectExitCode(0)
+		}
+	}
+
+	report := testcluster.ParseJSON[bench.Report](c.RunCommand(mergeArguments...).ExpectExitCode(0))
+	if report.Load.ObjectCount != 600 || report.ReadBack[bench.VerdictAnswered] != 600 {
+		t.Errorf("loaded %d objects and read back %v, expected 600", report.Load.ObjectCount, report.ReadBack)
+	}
+	// The audit does not count the objects that fragmentation deleted.
+	if count := report.Audit.CheckedCount; count < 500 || count >= 600 {
+		t.Errorf("the audit checked %d objects, expected about 540", count)
+	}
+	if run := report.Run; run.HandoffRate == 0 || run.CPUPerHandoff == 0 || run.Reads.AnsweredRate == 0 || run.Writes.AnsweredRate == 0 || len(report.Ranges) != 1 {
+		t.Errorf("the run has figures %+v and %d ranges, expected handoffs, reads, writes and one range", run, len(report.Ranges))
+	}
+	if plot, err := os.ReadFile(filepath.Join(directory, "plot.svg")); !strings.HasPrefix(string(plot), "<svg") {
+		t.Errorf("the plot begins with %.20q, error %v", plot, err)
+	}
+}
+
+func TestBenchFailsOnWrongAnswersAndLostCopies(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	statePath := filepath.Join(t.TempDir(), "state")
+	newBenchCommand(c, "--phases", "load", "--load", "put", "--state", statePath).WaitForOutput().ExpectExitCode(0)
+	testcluster.ExpectNoError(t, c.Client.Delete(t.Context(), "bench-7/1", client.DeleteOptions{}))
+	c.PutDocuments(testcluster.Documents{"bench-7/2": []byte("other contents")})
+
+	report := testcluster.ParseJSON[bench.Report](newBenchCommand(c, "--phases", "verify", "--state", statePath).WaitForOutput().ExpectExitCode(1))
+	if report.ReadBack[bench.VerdictWrong] != 2 {
+		t.Errorf("the read-back is %v, expected 2 wrong answers", report.ReadBack)
+	}
+
+	holder := c.GetHolder("bench-7/0")
+	c.EmptyDisk(holder)
+	c.StartPeer(holder)
+	c.WaitForFullStrength()
+	report = testcluster.ParseJSON[bench.Report](newBenchCommand(c, "--phases", "verify,audit", "--state", statePath).WaitForOutput().ExpectExitCode(1))
+	if report.ReadBack[bench.VerdictLost] == 0 || report.Audit.MissingCount == 0 {
+		t.Errorf("the read-back is %v and the audit is %+v, expected lost objects in both", report.ReadBack, report.Audit)
+	}
+}
+
+func TestBenchScenariosReportTheirFigures(t *testing.T) {
+	t.Parallel()
+	for scenario, expectedFigure := range map[bench.ScenarioName]string{
+		bench.ScenarioStorm:       "storm_seconds",
+		bench.ScenarioEvacuation:  "evacuation_seconds",
+		bench.ScenarioChurn:       "churn_repair_p99_seconds",
+		bench.ScenarioLeaderKill:  "silent_leader_outage_max_seconds",
+		bench.ScenarioSplit:       "heal_seconds",
+		bench.ScenarioStaleHolder: "heal_seconds",
+	} {
+		t.Run(string(scenario), func(t *testing.T) {
+			t.Parallel()
+			testcluster.ReservePeers(t, 16)
+			arguments := []string{"--scenario", string(scenario), "--peers", "12", "--groups", "16", "--epoch", "5s", "--duration", "8s"}
+			output := testcluster.NewCommand(t, slices.Concat(smallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(0)
+			report := testcluster.ParseJSON[bench.Report](output)
+			if !slices.ContainsFunc(report.Figures, func(figure bench.Figure) bool { return figure.Name == expectedFigure && figure.Value > 0 }) {
+				t.Errorf("the figures are %v, expected a positive %s", report.Figures, expectedFigure)
+			}
+		})
+	}
+}
+
+func TestBenchRefusesContradictoryFlags(t *testing.T) {
+	t.Parallel()
+	for expected, arguments := range map[string][]string{
+		"need a --seed":          {"--profile", "absent", "--shard", "0/2"},
+		"cannot be combined":     {"--profile", "absent", "--scenario", "storm"},
+		"need the state file":    {"--profile", "absent", "--phases", "run"},
+		"need the --profile":     {"--seed", "1", "--shard", "0/2"},
+		"invalid scenario":       {"--scenario", "flood"},
+		"invalid phase":          {"--phases", "load,rest"},
+		"invalid size profile":   {"--sizes", "8k"},
+		"invalid object count":   {"--objects", "0"},
+		"read and write rates":   {"--reads", "NaN"},
+		"invalid time":           {"--start", "noon"},
+		"fragment and verify":    {"--fragment", "20"},
+		"too few for groups of ": {"--peers", "-1"},
+	} {
+		output := testcluster.NewCommand(t, append([]string{"bench"}, arguments...)...).WaitForOutput().ExpectExitCode(2)
+		if !strings.Contains(output.Stderr, expected) {
+			t.Errorf("bench %q printed %q, expected it to contain %q", arguments, output.Stderr, expected)
+		}
+	}
+}
