@@ -130,12 +130,27 @@ func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {
 	h.store.Wipe(id, getRefs(copies), func(err error) {
 		if err != nil {
 			h.reactor.Logger.Error("wipe failed", "group", id, "copy_count", len(copies), "error", err)
-			h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })
+			h.reopenCopies(copies)
 			return
 		}
 		h.recordWipes(copies)
 		h.removeCopies(copies)
 	})
+}
+
+// reopenCopies asks again about copies whose wipe failed. A verdict is final only within its
+// generation, and a recovery may adopt any copy that is still on the disk.
+func (h *Holder) reopenCopies(copies []*heldCopy) {
+	for _, held := range copies {
+		if held.damage == protocol.CodeOK {
+			held.setState(stateUnconfirmed)
+		} else {
+			held.setState(stateDamaged)
+		}
+	}
+	for _, b := range getBatches(copies) {
+		h.requestCheck(b, wipeRetryDelay)
+	}
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {

@@ -48,7 +48,8 @@ type disk struct {
 	diskImage
 	host         *host
 	maxWriteTime time.Duration
-	isFailing    bool
+	isFailing    bool         // Writes fail after some of their effects.
+	isReadOnly   bool         // Writes fail without effect.
 	wasRestored  bool         // It was rolled back or emptied at some time.
 	writes       []*diskWrite // In progress.
 }
@@ -60,21 +61,24 @@ func newDisk(h *host) *disk {
 	return &disk{diskImage: diskImage{copies: map[copyKey]storedCopy{}}, host: h, maxWriteTime: defaultWriteTime}
 }
 
-// startWrite applies the effects after the time of an fsync. A failing disk applies some of them.
+// startWrite applies the effects after the time of an fsync.
 func (d *disk) startWrite(effects []func(), done func(error)) {
 	write := &diskWrite{effects}
 	d.writes = append(d.writes, write)
 	d.host.process.Post(d.host.cluster.DrawDuration(d.maxWriteTime/8, d.maxWriteTime), func() {
 		d.writes = slices.DeleteFunc(d.writes, func(other *diskWrite) bool { return other == write })
-		if d.isFailing {
+		switch {
+		case d.isReadOnly:
+			done(errWriteFailed)
+		case d.isFailing:
 			d.applySomeEffects(write)
 			done(errWriteFailed)
-			return
+		default:
+			for _, applyEffect := range effects {
+				applyEffect()
+			}
+			done(nil)
 		}
-		for _, applyEffect := range effects {
-			applyEffect()
-		}
-		done(nil)
 	})
 }
 

@@ -106,6 +106,10 @@ var mutations = []mutation{
 		original: "if l.isAdoptable(ref, current) {", replacement: "if false {",
 	},
 	{
+		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
+		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
+	},
+	{
 		name: "stores never delayed for a reader", file: "witness/requests.go", tests: "HotKey",
 		original: "if request.DelayStores {", replacement: "if false {",
 	},

@@ -114,6 +114,27 @@ func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
 	}
 }
 
+func TestFailedWipeIsNotRepeatedOnAdoptedCopy(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		sender.disk.isReadOnly = true
+		sender.setState(protocol.PeerDanger)
+		c.waitForStep(stepWiping)
+		receiver := c.getHolder(c.objects[0])
+		receiver.crashPeer(false)
+		for _, h := range c.listWitnesses() {
+			h.destroyHost()
+		}
+		administrator := c.recoverGroup(c.listHosts(func(h *host) bool { return h.isRunning() && h != sender })[0])
+		c.adoptCopies(administrator)
+		sender.disk.isReadOnly = false
+		receiver.startPeer()
+		c.RunFor(10 * time.Second)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(1)
+	})
+}
+
 func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		leader, followers := c.getRoles()
