@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -158,6 +159,7 @@ func (r *replica) processReadies() {
 			}
 		}
 		if r.leadership != nil {
+			r.applyCommittedCommands()
 			r.leadership.finishReads(ready.ReadStates)
 		}
 	}
@@ -241,8 +243,23 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	r.service.markDirty(r)
 }
 
+// applyCommittedCommands applies the entries that a majority of followers made durable before this replica did.
+// Raft releases them only after the local fsync, which would put the leader's disk on the path of every read and command.
+// It stops at a configuration change, whose application Raft must track.
+func (r *replica) applyCommittedCommands() {
+	entries := r.getEntries(r.getAppliedIndex()+1, r.commit)
+	if index := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }); index >= 0 {
+		entries = entries[:index]
+	}
+	r.applyEntries(entries)
+}
+
+// applyEntries skips the entries that are already applied.
 func (r *replica) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
+		if entry.GetIndex() <= r.getAppliedIndex() {
+			continue
+		}
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
 		r.uncompactedSize += len(entry.GetData())
@@ -267,7 +284,7 @@ func (r *replica) compactLog() {
 		return
 	}
 	r.uncompactedSize = 0
-	applied := r.getAppliedIndex()
+	applied := r.node.BasicStatus().Applied // The ledger may be ahead of it.
 	needed := applied
 	if r.leadership != nil {
 		needed = r.leadership.getLowestMatch()
