@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"time"
-
 	"custody/internal/protocol"
 )
 
@@ -38,15 +36,15 @@ type OutgoingStream struct {
 	Receiver protocol.PeerID
 	Header   protocol.StreamHeader
 	Sources  []protocol.CopyRef // The local copy for each label of Header.
+	// OnLastByte runs as its own event when the last byte is sent, unless the stream has ended.
+	OnLastByte func()
 }
 
 // SendResult reports how a stream ended. It says nothing about custody.
 type SendResult struct {
-	Err error
-	// ReplyDelay is the time from the last byte sent until the receiver's reply.
-	ReplyDelay time.Duration
-	Missing    []protocol.CopyRef // Sources whose bytes are absent from the disk.
-	Corrupt    []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
+	Err     error
+	Missing []protocol.CopyRef // Sources whose bytes are absent from the disk.
+	Corrupt []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
 }
 
 // SendHandle controls a running Send.

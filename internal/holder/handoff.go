@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"custody/internal/protocol"
 	"custody/internal/reactor"
@@ -16,6 +17,8 @@ type handoff struct {
 	size     int64
 	deadline reactor.Instant
 	receiver protocol.PeerID
+
+	isAwaitingVerdicts bool
 }
 
 // startHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
@@ -67,6 +70,7 @@ func (h *Holder) streamHandoff(o *handoff, prepared *protocol.Prepared) {
 		Header: protocol.StreamHeader{
 			Group: o.group.id, Transfer: prepared.Transfer, Purpose: o.purpose, Labels: make([]protocol.Label, 0, len(o.copies)),
 		},
+		OnLastByte: func() { h.awaitVerdicts(o, prepared.Transfer) },
 	}
 	for index, held := range o.copies {
 		if prepared.Codes[index] == protocol.CodeOK {
@@ -86,14 +90,26 @@ func (h *Holder) streamHandoff(o *handoff, prepared *protocol.Prepared) {
 			h.abortTransfer(o.group.id, prepared.Transfer, func() { h.finishHandoff(o, stateUnconfirmed, false) })
 			return
 		}
-		sentAt := h.reactor.GetNow() - result.ReplyDelay
-		for _, held := range o.copies {
-			held.sentAt = sentAt
-		}
 		// The receiver's reply is only a hint. The group's verdict decides each copy.
 		h.finishHandoff(o, stateUnconfirmed, true)
 	})
 	monitor = h.monitorStream(o, handle)
+}
+
+// awaitVerdicts asks the group to answer when the transfer ends. Asking only after the
+// receiver's reply would leave two readable copies for one and a half round trips longer.
+func (h *Holder) awaitVerdicts(o *handoff, transfer protocol.TransferID) {
+	now := h.reactor.GetNow()
+	for _, held := range o.copies {
+		held.sentAt = now
+	}
+	o.isAwaitingVerdicts = true
+	check := &protocol.CheckCopies{Copies: getRefs(o.copies), AwaitedTransfer: transfer}
+	h.requestVerdicts(o.group, check, o.copies, func(verdicts []protocol.Verdict) {
+		if o.isAwaitingVerdicts = false; verdicts != nil {
+			h.applyVerdicts(o.group, o.copies, verdicts)
+		}
+	})
 }
 
 // finishHandoff frees the slot and moves the copies that are still being sent to the next state.
@@ -108,12 +124,16 @@ func (h *Holder) finishHandoff(o *handoff, next copyState, isSuccess bool) {
 			held.setState(next)
 		}
 	}
+	var checkDelay time.Duration
+	if isSuccess && o.isAwaitingVerdicts {
+		checkDelay = recheckInterval
+	}
 	for _, b := range getBatches(o.copies) {
 		if !isSuccess {
 			h.delayRetry(b)
 		}
 		if next == stateUnconfirmed {
-			h.requestCheck(b, 0)
+			h.requestCheck(b, checkDelay)
 		}
 	}
 	h.requestScheduling()

@@ -30,7 +30,7 @@ type heldCopy struct {
 	isReported bool // The group has recorded the damage.
 	isAbsent   bool // The group lists the copy on this peer, but the disk has no label for it.
 
-	sentAt reactor.Instant // When the last byte of a successful stream left, or zero.
+	sentAt reactor.Instant // When the last byte of the latest stream left, or zero.
 }
 
 // batch is the copies that arrived in one transfer.

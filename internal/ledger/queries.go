@@ -47,6 +47,9 @@ func (l *Ledger) IterateTransfers() iter.Seq[*protocol.PendingTransfer] {
 	}
 }
 
+// IsPending reports whether a transfer is pending.
+func (l *Ledger) IsPending(id protocol.TransferID) bool { return l.findTransfer(id) != nil }
+
 // IsPendingStore reports whether a transfer is a pending store that includes an object.
 func (l *Ledger) IsPendingStore(id protocol.TransferID, object protocol.ObjectID) bool {
 	pending := l.findTransfer(id)

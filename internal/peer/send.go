@@ -3,9 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
-	"time"
 
 	"custody/internal/blobstore"
 	"custody/internal/holder"
@@ -44,19 +42,13 @@ func (p *Peer) sendTransfer(ctx context.Context, transfer *outgoingTransfer) hol
 	}
 	reader := p.disk.store.NewReader(transfer.Header.Group, transfer.Sources)
 	defer reader.Close()
-	lastWriteTime := time.Now()
 	sent, err := stream.SendBatch(exchange, stream.Batch{
-		Header: &transfer.Header,
-		WriteObject: func(destination io.Writer, index int) error {
-			err := reader.CopyObject(destination, index)
-			if index == len(transfer.Sources)-1 {
-				lastWriteTime = time.Now()
-			}
-			return err
-		},
-		OnWrite: func(byteCount int) { transfer.sentBytes.Add(int64(byteCount)) },
+		Header:      &transfer.Header,
+		WriteObject: reader.CopyObject,
+		OnLastByte:  func() { p.host.Run(transfer.OnLastByte) },
+		OnWrite:     func(byteCount int) { transfer.sentBytes.Add(int64(byteCount)) },
 	})
-	result := holder.SendResult{Err: err, ReplyDelay: time.Since(lastWriteTime)}
+	result := holder.SendResult{Err: err}
 	for _, skipped := range sent.Skipped {
 		switch source := transfer.Sources[skipped.Index]; {
 		case errors.Is(skipped.Err, blobstore.ErrMissing):

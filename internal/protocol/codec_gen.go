@@ -357,8 +357,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 3
@@ -367,6 +367,7 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
 		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
 	}
+	o = msgp.AppendUint64(o, uint64(z.AwaitedTransfer))
 	return
 }
 
@@ -442,6 +443,18 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedTransfer")
+				return
+			}
+			z.AwaitedTransfer = TransferID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -456,7 +469,7 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CheckCopies) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

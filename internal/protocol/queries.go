@@ -65,6 +65,8 @@ type RecordPage struct {
 // CheckCopies asks for the Verdicts on copies that the caller has.
 type CheckCopies struct {
 	Copies []CopyRef
+	// AwaitedTransfer, if not zero, delays the reply while that transfer is pending, for at most 1 s.
+	AwaitedTransfer TransferID
 }
 
 // Verdict is the status of one copy in a committed state of the ledger.

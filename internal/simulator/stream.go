@@ -27,6 +27,7 @@ type stream struct {
 	readSource func(index int) bool
 	// reportResult is the sender's callback. It is nil once the sender has closed the connection.
 	reportResult func(reply protocol.Message, err error)
+	onLastByte   func() // Nil for a store.
 
 	sentBytes    int64
 	deadline     time.Duration // When the sender stops waiting.
@@ -51,10 +52,12 @@ func (h *host) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)
 		}
 		return code == protocol.CodeOK && h.disk.copies[getCopyKey(source)].label.Digest == outgoing.Header.Labels[index].Digest
 	}
-	return h.cluster.openStream(h.process, outgoing.Receiver, outgoing.Header, readSource, func(reply protocol.Message, err error) {
+	opened := h.cluster.openStream(h.process, outgoing.Receiver, outgoing.Header, readSource, func(reply protocol.Message, err error) {
 		_, result.Err = protocol.CastReply[*protocol.Outcome](reply, err)
 		done(result)
 	})
+	opened.onLastByte = outgoing.OnLastByte
+	return opened
 }
 
 func (c *cluster) openStream(
@@ -156,10 +159,17 @@ func (s *stream) moveBytes(remainingBytes int64, lastProgressAt time.Duration, d
 					s.verified = append(s.verified, label)
 				}
 			}
+			s.sender.Post(0, s.reportLastByte)
 			c.observeStep(stepBytesReceived, s.receiver)
 			done(s.verified, nil)
 		}
 	})
+}
+
+func (s *stream) reportLastByte() {
+	if s.reportResult != nil && s.onLastByte != nil {
+		s.onLastByte()
+	}
 }
 
 // WriteKeys implements holder.IncomingStream.

@@ -13,6 +13,7 @@ type Batch struct {
 	// order. If it fails, even midway, the object is skipped and the batch continues.
 	WriteObject func(destination io.Writer, index int) error
 	OnWrite     func(byteCount int) // Optional. Runs whenever the connection has accepted object bytes.
+	OnLastByte  func()              // Optional. Runs after the last object is written, before the wait for the reply.
 }
 
 // SkippedObject is an object of a Batch whose source failed.
@@ -41,6 +42,9 @@ func SendBatch(exchange Exchange, batch Batch) (result BatchResult, err error) {
 		if err := writer.writeBody(batch.Header.Labels[index].Size, source); err != nil {
 			result.Skipped = append(result.Skipped, SkippedObject{Index: index, Err: err})
 		}
+	}
+	if writer.err == nil && batch.OnLastByte != nil {
+		batch.OnLastByte()
 	}
 	// A write fails when the receiver refuses and closes, so its reply is read even then.
 	result.Outcome, result.Rejected, err = readBatchReply(exchange, len(batch.Header.Labels))

@@ -25,6 +25,7 @@ type leadership struct {
 	proposals    map[uint64]replyFunc
 	lastProposal uint64
 	reads        readQueue
+	checks       []waitingCheck
 	storeDelays  map[protocol.ObjectID]*storeDelay
 	collector    collector
 	events       *eventBuffer
@@ -50,6 +51,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 func (l *leadership) isCurrent() bool { return l.leadership == l }
 
 func (l *leadership) tickLeadership() {
+	l.finishChecks()
 	l.reportWatermarks()
 	l.repairGroup()
 	l.superviseHolders()
@@ -61,6 +63,9 @@ func (l *leadership) failRequests() {
 	err := protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
 	for _, id := range slices.Sorted(maps.Keys(l.proposals)) {
 		l.proposals[id](err)
+	}
+	for _, check := range l.checks {
+		check.reply(err)
 	}
 	l.reads.failReads(err)
 	l.ledger.ObserveCommits(nil)
@@ -133,5 +138,6 @@ func (l *leadership) handleApplied(applied appliedEntry) {
 	if applied.change != nil {
 		l.handleConfigurationChange()
 	}
+	l.finishChecks()
 	l.scheduleWipeNotices()
 }

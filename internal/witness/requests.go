@@ -73,11 +73,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case protocol.Command:
 		l.executeCommand(caller, request, reply)
 	case *protocol.CheckCopies:
-		if len(request.Copies) > protocol.MaxCopyRefCount {
-			reply(protocol.NewError(protocol.CodeInvalid, "check names %d copies, expected at most %d", len(request.Copies), protocol.MaxCopyRefCount))
-			return
-		}
-		reply(l.ledger.CheckCopies(request.Copies))
+		l.checkCopies(request, reply)
 	case *protocol.GetHandoffAdvice:
 		reply(l.getAdvice())
 	case *protocol.GetEvents:
