@@ -47,6 +47,9 @@ type replica struct {
 	campaignTimer  *reactor.Timer
 	snapshot       incomingSnapshot
 
+	forwards      map[uint64]replyFunc // The requests that wait for the leader.
+	lastForwardID uint64
+
 	restartedAt reactor.Instant
 	// floor is the freshest log that the last restart poll found. A replica behind it may have been rolled back.
 	floor     logTail
@@ -57,7 +60,7 @@ type replica struct {
 func newReplica(service *Service, state *replicaState) *replica {
 	r := &replica{
 		replicaState: state, service: service, durableSequence: state.sequence, durableRoute: state.getRoute(),
-		lastLeaderTime: service.reactor.GetNow(),
+		lastLeaderTime: service.reactor.GetNow(), forwards: map[uint64]replyFunc{},
 	}
 	r.campaignTimer = service.reactor.NewTimer(r.campaignIfLeaderless)
 	r.pollTimer = service.reactor.NewTimer(r.startPoll)
@@ -167,7 +170,10 @@ func (r *replica) processReadies() {
 
 func (r *replica) updateLeadership() {
 	status := r.node.BasicStatus()
-	r.leader = protocol.ReplicaID(status.Lead)
+	if leader := protocol.ReplicaID(status.Lead); leader != r.leader {
+		r.leader = leader
+		r.failForwards()
+	}
 	isLeader := status.RaftState == raft.StateLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != status.GetTerm()) {
 		r.endLeadership()

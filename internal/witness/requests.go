@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -50,17 +52,37 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	case s.forwardCount == maxForwardCount:
 		reply(protocol.NewError(protocol.CodeOverloaded, "witness %s is forwarding %d requests", s.reactor.Self, s.forwardCount))
 	default:
-		s.forwardCount++
-		forwarded := &protocol.GroupRequest{Group: message.Group, Origin: caller, Body: message.Body}
-		reactor.Call(s.reactor, leader, forwarded, forwardTimeout, func(response *protocol.GroupResponse, err error) {
-			s.forwardCount--
-			if err != nil || response.Body.Message == nil {
-				reply(protocol.NewError(protocol.CodeNoMajority, "witness %s cannot reach leader %s", s.reactor.Self, leader))
-			} else {
-				request.Reply(response)
-			}
-		})
+		seat.forwardRequest(leader, &protocol.GroupRequest{Group: message.Group, Origin: caller, Body: message.Body}, request, reply)
 	}
+}
+
+// forwardRequest relays the leader's response to request, or else passes an error to fail.
+func (r *replica) forwardRequest(leader protocol.PeerID, forwarded *protocol.GroupRequest, request reactor.Request, fail replyFunc) {
+	s := r.service
+	s.forwardCount++
+	r.lastForwardID++
+	id := r.lastForwardID
+	r.forwards[id] = fail
+	reactor.Call(s.reactor, leader, forwarded, forwardTimeout, func(response *protocol.GroupResponse, err error) {
+		s.forwardCount--
+		_, isOpen := r.forwards[id]
+		delete(r.forwards, id)
+		switch {
+		case !isOpen:
+		case err != nil || response.Body.Message == nil:
+			fail(protocol.NewError(protocol.CodeNoMajority, "witness %s cannot reach leader %s", s.reactor.Self, leader))
+		default:
+			request.Reply(response)
+		}
+	})
+}
+
+// failForwards releases the callers that wait for a former leader, which may never answer.
+func (r *replica) failForwards() {
+	for _, id := range slices.Sorted(maps.Keys(r.forwards)) {
+		r.forwards[id](protocol.NewError(protocol.CodeNoMajority, "witness %s has lost its leader", r.service.reactor.Self))
+	}
+	clear(r.forwards)
 }
 
 // executeRequest runs an authorized request on the leader.
