@@ -37,7 +37,7 @@ Scenarios inject faults into a local archive after the warm-up:
   stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe`
 
 // localBenchFlags apply only to an archive that bench starts.
-var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "dir", "scenario"}
+var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "round-trip", "all-uplinks", "dir", "scenario"}
 
 type benchOptions struct {
 	config   bench.Config
@@ -77,6 +77,8 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.archive.GroupCount, "groups", 64, "witness groups of the local archive")
 	flags.IntVar(&o.archive.WitnessCount, "witnesses", 5, "witnesses per group of the local archive")
 	flags.DurationVar(&o.archive.Epoch, "epoch", 10*time.Second, "epoch of the local archive")
+	flags.DurationVar(&o.archive.RoundTrip, "round-trip", 0, "added to every connection of the local archive, the client's too")
+	flags.Var((*units.Rate)(&o.archive.UplinkRate), "all-uplinks", "link limit of every peer of the local archive")
 	flags.StringVar(&o.archive.Directory, "dir", "", "empty `directory` in which to keep the local archive (default a temporary one)")
 
 	flags.IntVar(&config.Dataset.ObjectCount, "objects", 100_000, "objects over all shards")

@@ -1,5 +1,5 @@
 // Package faultproxy relays TCP connections between hosts on one machine, and
-// cuts or limits them on request. It needs no privileges.
+// cuts, limits or delays them on request. It needs no privileges.
 //
 // A host is identified by an IP address: the source address of the connections
 // that it opens, and the target address of the listener that forwards to it.
@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -32,6 +33,7 @@ type Network struct {
 	tasks   sync.WaitGroup
 	rule    atomic.Pointer[activeRule]
 	failure atomic.Pointer[error]
+	delay   atomic.Int64 // One way, as a time.Duration.
 
 	mutex   sync.Mutex
 	uplinks map[netip.Addr]*rate.Limiter
@@ -85,6 +87,10 @@ func (n *Network) LimitUplink(host netip.Addr, bytesPerSecond int64) {
 	}
 	n.getUplink(host).SetLimit(limit)
 }
+
+// SetRoundTrip delays the bytes of connections that open from now on by half of roundTrip in each direction.
+// Opening a connection takes one more round trip, as the TCP handshake does.
+func (n *Network) SetRoundTrip(roundTrip time.Duration) { n.delay.Store(int64(roundTrip / 2)) }
 
 // Close ends all listeners and connections. It returns the first failure of a
 // listener, such as a lack of file descriptors, which invalidates an experiment.

@@ -141,3 +141,15 @@ func TestLimitUplinkDelaysOnlyWhatTheHostSends(t *testing.T) {
 	f.send(callee, "reply")
 	f.expectText(caller, "reply")
 }
+
+func TestDelayedConnectionDeliversBytesInOrderAndThenItsEnd(t *testing.T) {
+	f := newFixture(t)
+	f.SetRoundTrip(20 * time.Millisecond)
+	caller, callee := f.connectFrom(callerHost)
+	f.send(caller, "first, ")
+	f.send(caller, "second")
+	caller.Close()
+	if received, err := io.ReadAll(callee); err != nil || string(received) != "first, second" {
+		t.Fatalf("received %q and error %v, expected both writes and the end of the connection", received, err)
+	}
+}

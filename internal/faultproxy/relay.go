@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -46,14 +47,22 @@ func (n *Network) relayConnection(accepted *net.TCPConn, target netip.AddrPort) 
 	context.AfterFunc(ctx, func() { dialed.Close() })
 	callee := endpoint{target.Addr(), dialed}
 	var directions sync.WaitGroup
-	directions.Go(func() { n.relayBytes(ctx, caller, callee) })
-	n.relayBytes(ctx, callee, caller)
+	delay := time.Duration(n.delay.Load())
+	time.Sleep(2 * delay)
+	directions.Go(func() { n.relayBytes(ctx, caller, callee, delay) })
+	n.relayBytes(ctx, callee, caller, delay)
 	directions.Wait()
 }
 
 // relayBytes forwards one direction of a connection, and then its end.
-func (n *Network) relayBytes(ctx context.Context, source, destination endpoint) {
+func (n *Network) relayBytes(ctx context.Context, source, destination endpoint, delay time.Duration) {
 	_ = source.connection.SetReadBuffer(receiveBufferSize)
+	var output halfCloser = destination.connection
+	if delay > 0 {
+		line := startDelayLine(destination.connection, delay)
+		defer line.drain()
+		output = line
+	}
 	uplink := n.getUplink(source.host)
 	buffer := make([]byte, chunkSize)
 	for {
@@ -65,10 +74,10 @@ func (n *Network) relayBytes(ctx context.Context, source, destination endpoint) 
 			return
 		}
 		if readErr != nil {
-			_ = destination.connection.CloseWrite()
+			_ = output.CloseWrite()
 			return
 		}
-		if _, err := destination.connection.Write(buffer[:length]); err != nil {
+		if _, err := output.Write(buffer[:length]); err != nil {
 			source.connection.Close()
 			return
 		}

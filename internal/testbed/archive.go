@@ -36,7 +36,10 @@ type Config struct {
 	WitnessCount int
 	Epoch        time.Duration
 	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
-	UsesProxy   bool
+	UsesProxy bool
+	// RoundTrip delays every connection, and UplinkRate caps the bytes per second that each peer sends. Either implies UsesProxy.
+	RoundTrip   time.Duration
+	UplinkRate  int64
 	Environment []string // KEY=VALUE pairs for every peer.
 }
 
@@ -46,10 +49,11 @@ type Archive struct {
 	// Admin is open from Start until Close.
 	Admin *admin.Admin
 
-	operator  *profile.Profile
-	addresses addressPlan
-	launcher  *localarchive.Launcher
-	network   *faultproxy.Network // Nil without Config.UsesProxy.
+	operator   *profile.Profile
+	addresses  addressPlan
+	launcher   *localarchive.Launcher
+	network    *faultproxy.Network // Nil without Config.UsesProxy.
+	uplinkRate int64
 
 	mutex     sync.Mutex
 	peers     []*Peer
@@ -63,11 +67,12 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 		return nil, err
 	}
 	archive := &Archive{
-		Layout: admin.Layout(config.Directory), addresses: addresses,
+		Layout: admin.Layout(config.Directory), addresses: addresses, uplinkRate: config.UplinkRate,
 		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: config.Environment}),
 	}
-	if config.UsesProxy {
+	if config.UsesProxy || config.RoundTrip > 0 || config.UplinkRate > 0 {
 		archive.network = faultproxy.New()
+		archive.network.SetRoundTrip(config.RoundTrip)
 	}
 	if err := archive.createFounders(ctx, config); err != nil {
 		return nil, errors.Join(err, archive.Close())
@@ -169,6 +174,7 @@ func (a *Archive) AllocateHost() (Host, error) {
 	if a.network == nil {
 		return Host{Listen: listen, Advertise: listen}, nil
 	}
+	a.network.LimitUplink(listen.Addr(), a.uplinkRate)
 	advertise, err := a.network.Forward(a.addresses.getAddress(proxySubnet, index), listen)
 	return Host{Listen: listen, Advertise: advertise}, err
 }
