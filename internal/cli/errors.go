@@ -39,6 +39,7 @@ const (
 	errorInterrupted errorCode = "interrupted"
 	errorIncomplete  errorCode = "incomplete"
 	errorViolation   errorCode = "violation"
+	errorCheckFailed errorCode = "check_failed"
 )
 
 // exitError is a failure whose exit code and error.code the command chose. Its message includes the next step.

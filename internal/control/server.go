@@ -19,7 +19,7 @@ const (
 	acceptRetryDelay   = 100 * time.Millisecond
 )
 
-// Handler answers one Request. It is called concurrently.
+// Handler answers one Request. It is called concurrently, and returns ErrNotRunning if the peer is shutting down.
 type Handler func(Request) (Report, error)
 
 // Server answers the requests of local commands.
@@ -72,6 +72,9 @@ func (s *Server) acceptConnections(handle Handler) {
 			defer func() { conn.Close(); <-slots }()
 			_ = conn.SetReadDeadline(time.Now().Add(ioTimeout))
 			report, err := answerRequest(conn, handle)
+			if errors.Is(err, ErrNotRunning) {
+				return
+			}
 			response := responseFrame{Report: report}
 			if err != nil {
 				response.Error = err.Error()

@@ -93,6 +93,16 @@ func (p *Peer) updateUploadLimit() {
 }
 
 func (p *Peer) answerControlRequest(request control.Request) (control.Report, error) {
+	report, err := p.collectReport(request)
+	select {
+	case <-p.host.GetStopSignal():
+		return control.Report{}, control.ErrNotRunning
+	default:
+		return report, err
+	}
+}
+
+func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 	if err := p.applyRecordedState(); err != nil {
 		return control.Report{}, err
 	}

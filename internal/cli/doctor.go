@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/protocol"
+	"custody/internal/volunteer"
+)
+
+const defaultDoctorTimeout = 15 * time.Second
+
+type doctorReport struct {
+	ID      protocol.PeerID `json:"id"`
+	Address string          `json:"address,omitempty"`
+	diskReport
+	Checks []volunteer.Check `json:"checks"`
+}
+
+func newDoctorCommand(app *application) *cobra.Command {
+	var directory dataDirectoryFlag
+	command := &cobra.Command{
+		Use:   "doctor",
+		Short: "Check that others can dial in, the disk, the clock and the certificate",
+		Long:  "Check that others can dial in, the disk, the clock and the certificate, and show what the peer holds.\nExits 1 if a check fails.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runDoctor(command.Context(), app, &directory) },
+	}
+	directory.addFlag(command)
+	return command
+}
+
+func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) error {
+	directory, err := flag.openDirectory()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := app.applyTimeout(ctx, defaultDoctorTimeout)
+	defer cancel()
+	diagnosis, err := volunteer.Diagnose(ctx, directory)
+	if err != nil {
+		return err
+	}
+	report := doctorReport{directory.Identity.ID, diagnosis.Address, newDiskReport(diagnosis.Progress), diagnosis.Checks}
+	if err := app.printResult(report, "Peer %s holds %s.\n", report.ID, describeContents(diagnosis.Progress)); err != nil {
+		return err
+	}
+	if !app.isJSON {
+		if err := printList(app, diagnosis.Checks); err != nil {
+			return err
+		}
+	}
+	for _, check := range diagnosis.Checks {
+		if check.Verdict == volunteer.VerdictFailed {
+			return newExitError(exitFailure, errorCheckFailed, "the %s check failed", check.Name)
+		}
+	}
+	return nil
+}

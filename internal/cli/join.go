@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/datadir"
+	"custody/internal/protocol"
+	"custody/internal/units"
+)
+
+// referenceLoad is the amount for which join states the cost of a peer that has no limits.
+const referenceLoad units.Size = 1e9
+
+type joinOptions struct {
+	directory      dataDirectoryFlag
+	invitationPath string
+	settings       datadir.Config
+}
+
+// joinReport states the cost of holding HeldBytes.
+type joinReport struct {
+	ID                   protocol.PeerID `json:"id"`
+	DataDirectory        string          `json:"data_dir"`
+	Listen               string          `json:"listen"`
+	EpochSeconds         float64         `json:"epoch_seconds"`
+	HeldBytes            int64           `json:"held_bytes"`
+	IsLimit              bool            `json:"is_limit"` // Whether HeldBytes is the most that the peer can hold.
+	BytesPerSecond       int64           `json:"traffic_bytes_per_second"`
+	DiskWriteBytesPerDay int64           `json:"disk_write_bytes_per_day"`
+}
+
+func newJoinCommand(app *application) *cobra.Command {
+	options := joinOptions{settings: datadir.Config{Listen: datadir.DefaultListenAddress}}
+	command := &cobra.Command{
+		Use:   "join --invite FILE",
+		Short: "Create a peer's data directory from an invitation",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return runJoin(app, &options) },
+	}
+	options.directory.addFlag(command)
+	command.Flags().StringVar(&options.invitationPath, "invite", "", "the invitation `file` from the administrator")
+	cobra.CheckErr(command.MarkFlagRequired("invite"))
+	addSettingFlags(command.Flags(), &options.settings)
+	return command
+}
+
+func runJoin(app *application, options *joinOptions) error {
+	if err := options.settings.Validate(); err != nil {
+		return newUsageError("%w", err)
+	}
+	path, pathErr := options.directory.getPath()
+	invitation, subject, err := datadir.ReadInvitation(options.invitationPath)
+	if err := errors.Join(pathErr, err); err != nil {
+		return err
+	}
+	if err := subject.CheckExpiry(); err != nil {
+		return err
+	}
+	if _, err := datadir.Create(path, datadir.Spec{Invitation: invitation, Config: options.settings}); err != nil {
+		return err
+	}
+	epoch := invitation.GetArchive().Epoch
+	report := estimateCost(options.settings, epoch)
+	report.ID, report.DataDirectory = subject.ID, path
+
+	costHeading := "With no limits set, for every %s that the peer holds"
+	if report.IsLimit {
+		costHeading = "Your limits let the peer hold at most %s. At that size"
+	}
+	_, port, _ := net.SplitHostPort(options.settings.Listen)
+	return app.printResult(report, `Created peer %s in %s.
+
+Every document moves on every %s. `+costHeading+`:
+  network  %s up and as much down, day and night (%s each way a month)
+  disk     %s written a day
+
+Other peers must be able to connect to TCP port %s of this machine. Behind a router, forward that port.
+Delete the invitation file now: it holds this peer's key.
+
+Start the peer:  %s
+Then check it:   %s`,
+		report.ID, path, epoch, units.Size(report.HeldBytes), units.Rate(report.BytesPerSecond),
+		units.Size(30*report.DiskWriteBytesPerDay), units.Size(report.DiskWriteBytesPerDay), port,
+		options.directory.formatCommand("peer"), options.directory.formatCommand("doctor"))
+}
+
+// estimateCost uses the fact that a peer receives, writes and sends all that it holds once per epoch.
+func estimateCost(settings datadir.Config, epoch time.Duration) joinReport {
+	heldBytes := float64(settings.MaxStorage)
+	if uploadable := float64(settings.MaxUpload) * epoch.Seconds(); uploadable > 0 && (heldBytes == 0 || uploadable < heldBytes) {
+		heldBytes = uploadable
+	}
+	report := joinReport{Listen: settings.Listen, EpochSeconds: epoch.Seconds(), IsLimit: heldBytes > 0}
+	if !report.IsLimit {
+		heldBytes = float64(referenceLoad)
+	}
+	rate := heldBytes / epoch.Seconds()
+	report.HeldBytes, report.BytesPerSecond, report.DiskWriteBytesPerDay = int64(heldBytes), int64(rate), int64(rate*(24*time.Hour).Seconds())
+	return report
+}
