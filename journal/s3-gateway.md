@@ -1,0 +1,84 @@
+# S3 gateway
+
+## Problem
+
+Researchers need S3, and the gateway is linked into the binary that 12,000 peers run. Each peer has 40 MB
+of resident memory, so a library's package initializers cost something even where it is never used.
+
+## Library
+
+A program that links `net/http`, `crypto/tls` and the library, and never calls it. Memory is one reading after 5 s;
+start-up is the median of 60 alternating runs.
+
+| Linked | Modules | Binary | Resident | Of that, anonymous | Goroutines | Start and exit |
+|---|---|---|---|---|---|---|
+| Neither | 0 | 8.4 MB | 6,816 KiB | 1,472 KiB | 1 | 5.2 ms |
+| rclone/gofakes3 0.0.12 | 3 | 9.7 MB | 7,648 KiB | 1,624 KiB | 1 | 5.3 ms |
+| versity/versitygw 1.8.0 | 60 | 20.2 MB | 13,700 KiB | 4,000 KiB | 1 | 13.4 ms |
+
+Neither starts a goroutine; timers were not counted separately. versitygw would take 6.7 MiB of each peer's budget,
+partly for Kafka and IAM code, and it opens its own listeners. I chose gofakes3 and did not build a gateway on versitygw.
+
+The price is a list of corrections, found by reading the library's source. Each has a test.
+
+| gofakes3 | Correction |
+|---|---|
+| Ignores the signed SHA-256, chunk signatures, trailers and the checksums of parts | Package `payload` verifies every body |
+| Buffers parts in plaintext without a limit, unless the backend takes them | Package `staging` |
+| Evaluates write conditions before the write, so an SDK's retry fails its own condition; ignores them on a copy | The handler takes the headers, and the witness group evaluates a version |
+| Answers ACL, tag and version calls with fixed data | An allowlist of routes; the rest gets 501 |
+| Sends 500 for any code that it does not know, including 403 and 503 codes | The response writer replaces the status |
+| Cannot represent the ETag `digest-N` | The response writer sets it, and conditions compare the digest |
+| Ignores `Range` on HEAD; rejects a suffix longer than the object | HEAD is routed as GET; ranges are clamped |
+| ListParts includes its marker and slices past the end | Answered by the gateway |
+| Omits `KeyCount` when it is 0; allows every CORS origin | Corrected in the response |
+
+If this list grows, write the remaining handlers directly and keep only the library's signature and message packages.
+
+## Retries
+
+With `If-Match`, a retry finds the ETag that its own first attempt wrote. Remembering the resolved version fails after a restart of
+the gateway. Instead, a request whose ETag does not match is still sent, with its keyed token and a version that cannot exist.
+The group answers with the recorded outcome if there is one, and otherwise refuses. This costs a failed conditional PUT one log entry.
+
+Keyed writes do not share a transfer. The load program sends no invocation ID by default, so its PUTs may share one, while those of boto3
+and rclone do not. `-invocation-id` selects that case; I have not measured it.
+
+## Listings
+
+A cache with a timeout would hide acknowledged writes, and gathering for each page is quadratic. So a first page always gathers, and
+only later pages use the snapshot. One snapshot per query, replaced only by a newer one, also serves v1 markers, which cannot carry an ID.
+
+One run with 1,050,000 keys, 12 peers and 64 groups, at a load average of about 190 on 32 cores: first page 10.3 s, later pages
+13 ms (median), all pages 25 s, peak gateway memory 751 MB. The 500 common prefixes of that bucket took 0.21 s.
+A 256 MiB multipart upload and its parallel download peaked at 40 MB.
+
+## Speed
+
+`benchmarks/s3/compare.sh`: 4 KiB, 64 requests in flight, 64 groups, MinIO and the gateway alternately, three rounds. Other work kept the
+32 cores overloaded throughout, so only the GET ratios mean much, and none of this replaces a run on a quiet machine.
+
+| Run | Load average | Server | PUT/s | Uniform GET/s | Zipf GET/s |
+|---|---|---|---|---|---|
+| First version, 100 peers | 39 to 81 | MinIO | 704, 596, 897 | 6,531, 6,058, 6,232 | 10,472, 8,857, 4,030 |
+| | | custody | 1,200, 1,022, 518 | 3,372, 3,338, 3,030 | 5,072, 5,322, 2,591 |
+| Raw socket calls, 100 peers | 208 to 451 | MinIO | 246, 313, 25 | 1,662, 2,097, 2,477 | 1,861, 2,838, 2,294 |
+| | | custody | 240, 98, 376 | 1,033, 1,396, 1,423 | 1,332, 1,811, 1,646 |
+| Raw socket calls, 12 peers | 451 to 460 | MinIO | 143, 20, 439 | 1,936, 2,109, 1,964 | 2,660, 2,807, 2,265 |
+| | | custody | 38, 737, 529 | 1,847, 1,863, 1,368 | 1,660, 1,541, 1,505 |
+
+The goals were MinIO's GET rate and twice its PUT rate. Both are missed.
+
+I expected the S3 library to be the cost. It is not: a GET takes about 0.55 ms of CPU in the gateway and 2.3 ms in the peers, and a PUT
+about 1.5 ms and 14 to 18 ms. (The peers' figure includes their idle CPU time, which matters at these low rates.) With 64 requests over 64 groups
+little is batched. A GET is about 12 messages and a PUT is two Raft rounds, and nearly each message wakes a sleeping process.
+In the peers' profile, context switches are 26 to 32%, and the Go runtime's monitor thread is 20 to 25%.
+
+| Change, alone | Peers' CPU per uniform GET, µs | Per Zipf GET, µs | Kept |
+|---|---|---|---|
+| `RawSyscall` for non-blocking socket I/O, which does not wake the monitor thread | 2,467, 2,208, 2,239 → 2,012, 1,822, 1,917 | 1,749, 1,623, 1,575 → 1,378, 1,289, 1,159 | Yes |
+| ReadIndex heartbeats to 2 of the 4 followers | 3,059, 2,284, 2,264 → 2,151, 1,814, 1,551 | 1,423, 1,398, 1,337 → 1,148, 1,157, 1,188 | No |
+
+The first change also covers the first write of a data stream, which was added after its measurement. The second was a prototype with two fixed
+followers. Dropping Raft messages is safe, but a read would wait up to a 500 ms heartbeat when one of the two fails. It needs a
+choice of the fastest followers and a short fallback timer. For PUT, the next thing to try is fewer messages and wake-ups per Raft round.
