@@ -3,10 +3,15 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"custody/internal/protocol"
 	"custody/internal/session"
 )
+
+const listingConcurrency = 64
 
 // Copy is one copy of an object on one peer.
 type Copy struct {
@@ -34,19 +39,36 @@ func (s CopySet) Subtract(other CopySet) CopySet {
 	return difference
 }
 
-// ScanDisks returns the copies in the files of the peers. It does not ask any process.
-func ScanDisks(peers ...*Peer) (CopySet, error) {
+// collectCopies returns the union of what listCopies returns for each source, which it calls concurrently.
+func collectCopies[Source any](sources []Source, listCopies func(Source) ([]Copy, error)) (CopySet, error) {
+	lists := make([][]Copy, len(sources))
+	var tasks errgroup.Group
+	tasks.SetLimit(listingConcurrency)
+	for index, source := range sources {
+		tasks.Go(func() (err error) {
+			lists[index], err = listCopies(source)
+			return err
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, err
+	}
 	copies := CopySet{}
-	for _, peer := range peers {
-		scanned, err := peer.ListCopies()
-		if err != nil {
-			return nil, fmt.Errorf("scan the disk of peer %d: %w", peer.Index, err)
-		}
-		for _, found := range scanned {
-			copies[Copy{Peer: peer.ID, Group: found.Group, Object: found.Label.Object, Transfer: found.Label.Transfer}] = true
-		}
+	for _, element := range slices.Concat(lists...) {
+		copies[element] = true
 	}
 	return copies, nil
+}
+
+// ScanDisks returns the copies in the files of the peers. It does not ask any process.
+func ScanDisks(peers ...*Peer) (CopySet, error) {
+	return collectCopies(peers, func(peer *Peer) (copies []Copy, err error) {
+		scanned, err := peer.ListCopies()
+		for _, found := range scanned {
+			copies = append(copies, Copy{Peer: peer.ID, Group: found.Group, Object: found.Label.Object, Transfer: found.Label.Transfer})
+		}
+		return copies, err
+	})
 }
 
 // ListGroupIDs returns the ID of every group.
@@ -59,18 +81,16 @@ func (a *Archive) ListGroupIDs() (groups []protocol.GroupID) {
 
 // ListRecordedCopies returns the current copy of every object of the groups, as the witness majorities record it.
 func (a *Archive) ListRecordedCopies(ctx context.Context, groups []protocol.GroupID) (CopySet, error) {
-	copies := CopySet{}
-	for _, group := range groups {
+	return collectCopies(groups, func(group protocol.GroupID) (copies []Copy, err error) {
 		for page := (&protocol.RecordPage{HasMore: true}); page.HasMore; {
-			var err error
 			query := &protocol.ListRecords{Start: page.Next, OmitDetails: true}
 			if page, err = session.CallGroup[*protocol.RecordPage](ctx, a.Admin.GetSession(), group, query); err != nil {
 				return nil, err
 			}
 			for _, record := range page.Records {
-				copies[Copy{Peer: record.GetHolder(), Group: group, Object: record.Label.Object, Transfer: record.Label.Transfer}] = true
+				copies = append(copies, Copy{Peer: record.GetHolder(), Group: group, Object: record.Label.Object, Transfer: record.Label.Transfer})
 			}
 		}
-	}
-	return copies, nil
+		return copies, nil
+	})
 }

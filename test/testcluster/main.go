@@ -58,7 +58,7 @@ func isolateClientCache() error {
 	if err != nil {
 		return fmt.Errorf("go env: %w", err)
 	}
-	return errors.Join(os.Setenv("GOCACHE", strings.TrimSpace(string(buildCache))), os.Setenv("XDG_CACHE_HOME", buildDirectory))
+	return errors.Join(os.Setenv("GOCACHE", strings.TrimSpace(string(buildCache))), os.Setenv("XDG_CACHE_HOME", filepath.Join(buildDirectory, "cache")))
 }
 
 var buildShippedBinary = sync.OnceValues(func() (string, error) { return buildBinary("custody") })
