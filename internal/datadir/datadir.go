@@ -8,6 +8,7 @@
 //	witness/       the witness log
 //	copies/        the copies
 //	lock           locked by the running peer
+//	control.sock   the socket of package control
 package datadir
 
 import (
