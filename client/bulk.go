@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -13,8 +14,7 @@ const (
 	maxBulkPendingSize = 64 << 20
 	// maxBulkActiveSize bounds the bytes in running transfers.
 	maxBulkActiveSize = 64 << 20
-	// minBulkTransferWeight and maxBulkTransferWeight keep the number of running transfers between 4 and 128.
-	minBulkTransferWeight = maxBulkActiveSize / 128
+	// maxBulkTransferWeight lets 4 transfers of any size run at once.
 	maxBulkTransferWeight = maxBulkActiveSize / 4
 	// writeOverhead approximates the memory of a write apart from its sealed bytes.
 	writeOverhead = 1 << 10
@@ -28,6 +28,7 @@ type BulkWriter struct {
 	client    *Client
 	ctx       context.Context
 	capacity  *semaphore.Weighted
+	window    *transferWindow
 	transfers sync.WaitGroup
 
 	mutex       sync.Mutex
@@ -44,7 +45,10 @@ func (b *bulkBatch) getSize() int64 { return b.byteCount + int64(len(b.writes))*
 
 // NewBulkWriter returns a BulkWriter whose stores are bound to ctx. The caller must call Flush after the last Put.
 func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
-	return &BulkWriter{client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkActiveSize), pending: map[GroupID]*bulkBatch{}}
+	return &BulkWriter{
+		client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkActiveSize), window: newTransferWindow(),
+		pending: map[GroupID]*bulkBatch{},
+	}
 }
 
 // Put reads and encrypts body before it returns, and blocks while the writer is full.
@@ -130,7 +134,7 @@ func (b *BulkWriter) takeBatch(group GroupID) *bulkBatch {
 }
 
 func (b *BulkWriter) startTransfer(ready *bulkBatch) {
-	weight := min(max(ready.getSize(), minBulkTransferWeight), maxBulkTransferWeight)
+	weight := min(ready.getSize(), maxBulkTransferWeight)
 	if b.capacity.Acquire(b.ctx, weight) != nil {
 		for _, w := range ready.writes {
 			w.finish()
@@ -138,10 +142,13 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 		ready.reportResults()
 		return
 	}
+	b.window.acquireSlot()
 	b.transfers.Go(func() {
 		go func() {
 			defer b.capacity.Release(weight)
+			start := time.Now()
 			b.client.storeBatch(ready.writes)
+			b.window.releaseSlot(start, time.Now())
 		}()
 		ready.reportResults()
 	})
