@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"custody/internal/profile"
 	"custody/internal/sealing"
 	"custody/internal/session"
@@ -33,6 +35,8 @@ type Client struct {
 	holders     *holderCache
 	writeQueues []writeQueue // One per group.
 	suspects    suspectList
+	reads       readLimiter
+	pings       singleflight.Group
 
 	lifetime    context.Context // Ends at Close.
 	endLifetime context.CancelFunc
@@ -71,6 +75,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	c := &Client{
 		options: options, session: connection, keys: keys, groupCount: groupCount,
 		holders: newHolderCache(), writeQueues: make([]writeQueue, groupCount),
+		reads: readLimiter{queues: map[readDestination]*readQueue{}},
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	return c, nil

@@ -73,8 +73,13 @@ func (s *copySearch) openCopyAt(ctx context.Context, peer PeerID) (*protocol.Rea
 
 // askPeer returns a nil body with a redirect.
 func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int) (*protocol.ReadHeader, io.ReadCloser, error) {
+	release, err := s.client.reads.acquireSlot(ctx, readDestination{peer, s.group}, s.retrier.getCallTimeout())
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, monitor := s.client.monitorPeer(ctx, peer, failureCount, s.retrier.getCallTimeout())
 	header, body, err := s.client.requestRead(ctx, peer, s.request)
+	release(monitor.explainError(nil) != nil)
 	if err != nil {
 		defer monitor.release()
 		return nil, nil, monitor.explainError(err)

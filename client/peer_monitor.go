@@ -57,8 +57,17 @@ func (m *peerMonitor) checkPeer(c *Client, peer PeerID, probeTimeout, stallTimeo
 	case idleTime >= stallTimeout:
 		return protocol.NewError(CodeUnreachable, "peer %s made no progress for %s", peer, stallTimeout.Round(time.Millisecond))
 	}
-	if err := c.pingPeer(m.ctx, peer, min(probeTimeout, max(stallTimeout-idleTime, probeInterval))); m.getProgressDuration() == progress {
-		return err
+	// The monitors of one peer share a ping, so that a backlog does not multiply them.
+	results := c.pings.DoChan(peer.String()+probeTimeout.String(), func() (any, error) {
+		return nil, c.pingPeer(c.lifetime, peer, probeTimeout)
+	})
+	select {
+	case result := <-results:
+		if m.getProgressDuration() == progress {
+			return result.Err
+		}
+	case <-time.After(stallTimeout - idleTime):
+	case <-m.ctx.Done():
 	}
 	return nil
 }

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// maxPendingReadCount is the number of reads of one group that may wait for one peer's reply.
+const maxPendingReadCount = 16
+
+// readLimiter makes a backlog of reads reuse a few connections. Without it each read would dial its
+// own, and after a stall the handshakes would keep the client overloaded. The limit applies per
+// group, so that a group without a majority does not block the other groups of a holder.
+type readLimiter struct {
+	mutex  sync.Mutex
+	queues map[readDestination]*readQueue // Only those in use.
+}
+
+type readDestination struct {
+	peer  PeerID
+	group GroupID
+}
+
+type readQueue struct {
+	slots     chan struct{}
+	failed    chan struct{} // Closed when the queue is retired because the peer is silent.
+	userCount int           // Reads that have a slot or wait for one. Guarded by the limiter's mutex.
+}
+
+// acquireSlot waits in FIFO order. After success the caller must call release.
+// If it passes isSilent, the waiting reads fail too, instead of each waiting for the peer in turn.
+func (l *readLimiter) acquireSlot(
+	ctx context.Context, destination readDestination, timeout time.Duration,
+) (release func(isSilent bool), err error) {
+	queue := l.joinQueue(destination)
+	select {
+	case queue.slots <- struct{}{}:
+		return func(isSilent bool) {
+			l.leaveQueue(destination, queue, isSilent)
+			if !isSilent {
+				<-queue.slots
+			}
+		}, nil
+	case <-queue.failed:
+		return nil, protocol.NewError(CodeUnreachable, "peer %s did not reply to an earlier read", destination.peer)
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	l.leaveQueue(destination, queue, false)
+	return nil, protocol.NewError(CodeOverloaded, "%d earlier reads of group %d are waiting for peer %s",
+		maxPendingReadCount, destination.group, destination.peer)
+}
+
+func (l *readLimiter) joinQueue(destination readDestination) *readQueue {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := l.queues[destination]
+	if queue == nil {
+		queue = &readQueue{slots: make(chan struct{}, maxPendingReadCount), failed: make(chan struct{})}
+		l.queues[destination] = queue
+	}
+	queue.userCount++
+	return queue
+}
+
+func (l *readLimiter) leaveQueue(destination readDestination, queue *readQueue, isSilent bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queues[destination] != queue {
+		return
+	}
+	if isSilent {
+		close(queue.failed)
+	}
+	if queue.userCount--; queue.userCount == 0 || isSilent {
+		delete(l.queues, destination)
+	}
+}
