@@ -1,10 +1,6 @@
 package client
 
-import (
-	"slices"
-
-	"custody/internal/protocol"
-)
+import "custody/internal/protocol"
 
 // maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
 const maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
@@ -12,6 +8,7 @@ const maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
 // batch is a set of writes of distinct objects in one group that fits in one transfer.
 type batch struct {
 	writes      []*write
+	objects     map[protocol.ObjectID]bool // Of writes.
 	byteCount   int64
 	commandSize int
 }
@@ -21,10 +18,12 @@ func (b *batch) tryAdd(added *write) bool {
 	item := &added.object.item
 	byteCount, commandSize := b.byteCount+item.Size, b.commandSize+item.Msgsize()
 	isTooLarge := b.isFull() || byteCount > protocol.MaxBatchSize || commandSize > maxBatchCommandSize
-	isDuplicate := slices.ContainsFunc(b.writes, func(w *write) bool { return w.object.id == item.Object })
-	if len(b.writes) > 0 && (isTooLarge || isDuplicate) {
+	if len(b.writes) == 0 {
+		b.objects = map[protocol.ObjectID]bool{}
+	} else if isTooLarge || b.objects[item.Object] {
 		return false
 	}
+	b.objects[item.Object] = true
 	b.writes, b.byteCount, b.commandSize = append(b.writes, added), byteCount, commandSize
 	return true
 }

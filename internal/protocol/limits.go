@@ -12,7 +12,7 @@ const (
 	// MaxAttributesSize is the largest sealed attribute block, in bytes.
 	MaxAttributesSize = 8 << 10
 	// MaxBatchCount is the largest number of objects in one transfer.
-	MaxBatchCount = 256
+	MaxBatchCount = 1024
 	// MaxBatchSize is the largest transfer of more than one object, in bytes.
 	MaxBatchSize = 16 << 20
 	// MaxCopyRefCount is the largest number of copies that one message may name.
