@@ -48,9 +48,9 @@ type indexEntry struct {
 }
 
 type object struct {
+	handoff   *transfer // The pending handoff, or nil.
+	successor *object   // A hint for objectCursor, which is not replicated state.
 	protocol.Record
-	handoff      *transfer // The pending handoff, or nil.
-	handoffIndex int       // The object's index in handoff.
 }
 
 // New returns an empty ledger whose applied position is that of route.
@@ -112,14 +112,9 @@ func (l *Ledger) findObject(id protocol.ObjectID) *object {
 	return entry.object
 }
 
-// findHeldObject returns the object only if ref is its current copy and holder has custody of it.
-func (l *Ledger) findHeldObject(holder protocol.PeerID, ref protocol.CopyRef) *object {
-	found := l.findObject(ref.Object)
-	if found == nil || found.Label.Transfer != ref.Transfer || found.GetHolder() != holder ||
-		found.Damage == protocol.CodeUnrecovered {
-		return nil
-	}
-	return found
+// isHeld reports whether the object, which may be nil, is in holder's custody with ref as its current copy.
+func (o *object) isHeld(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	return o != nil && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder && o.Damage != protocol.CodeUnrecovered
 }
 
 func (l *Ledger) insertObject(record protocol.Record) *object {
@@ -127,6 +122,13 @@ func (l *Ledger) insertObject(record protocol.Record) *object {
 	l.byteCount += record.Label.Size
 	l.objects.Set(indexEntry{id: record.Label.Object, object: inserted})
 	return inserted
+}
+
+// removeObject also zeroes the object, to which a successor hint may still point.
+func (l *Ledger) removeObject(removed *object) {
+	l.byteCount -= removed.Label.Size
+	l.objects.Delete(indexEntry{id: removed.Label.Object})
+	*removed = object{}
 }
 
 // beginEpoch makes the labelled copy on holder the current one.
@@ -166,7 +168,7 @@ func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
 
 func (l *Ledger) recordDamage(holder protocol.PeerID, command *protocol.ReportDamage) protocol.Message {
 	for _, ref := range command.Copies {
-		if held := l.findHeldObject(holder, ref); held != nil {
+		if held := l.findObject(ref.Object); held.isHeld(holder, ref) {
 			held.Damage = command.Damage
 		}
 	}

@@ -377,3 +377,18 @@ func FuzzApplyToSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a", "b", "c")
+	f.expectCodes(f.prepareHandoff(peerA, peerB, 1, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK)
+	f.deleteObject("b")
+	second := f.storeObjects(peerA, "b")
+	verdicts := f.CheckCopies([]protocol.CopyRef{
+		{Object: getObjectID("a"), Transfer: first}, {Object: getObjectID("b"), Transfer: second}, {Object: getObjectID("c"), Transfer: first},
+	}).Verdicts
+	if expected := []protocol.Verdict{leaving, current, leaving}; !slices.Equal(verdicts, expected) {
+		t.Fatalf("verdicts are %v, expected %v", verdicts, expected)
+	}
+	f.expectCodes(f.prepareHandoff(peerA, peerB, 2, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeNotHolder, protocol.CodeOK)
+}

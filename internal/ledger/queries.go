@@ -73,19 +73,21 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 // CheckCopies returns the verdict on each copy.
 func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.Verdicts {
 	verdicts := make([]protocol.Verdict, len(copies))
+	cursor := objectCursor{ledger: l}
 	for index, ref := range copies {
-		verdicts[index] = l.CheckCopy(ref)
+		verdicts[index] = l.getVerdict(ref, cursor.findObject(ref.Object))
 	}
 	return &protocol.Verdicts{Verdicts: verdicts}
 }
 
 // CheckCopy returns the verdict on one copy.
 func (l *Ledger) CheckCopy(ref protocol.CopyRef) protocol.Verdict {
-	if protocol.Position(ref.Transfer) > l.applied {
-		return protocol.VerdictUnknown
-	}
-	current := l.findObject(ref.Object)
-	if l.isAdoptable(ref, current) {
+	return l.getVerdict(ref, l.findObject(ref.Object))
+}
+
+// getVerdict compares ref with its object, which is nil if it has no record.
+func (l *Ledger) getVerdict(ref protocol.CopyRef, current *object) protocol.Verdict {
+	if protocol.Position(ref.Transfer) > l.applied || l.isAdoptable(ref, current) {
 		return protocol.VerdictUnknown
 	}
 	if current != nil && current.Label.Transfer == ref.Transfer {

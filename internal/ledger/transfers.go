@@ -64,7 +64,7 @@ func (l *Ledger) cancelObject(pending *transfer, index int) {
 func (l *Ledger) cancelHandoff(target *object) {
 	if pending := target.handoff; pending != nil {
 		target.handoff = nil
-		l.cancelObject(pending, target.handoffIndex)
+		l.cancelObject(pending, slices.Index(pending.handoffObjects, target))
 	}
 }
 
@@ -87,11 +87,12 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 	}
 	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Copies))
 	opened.handoffObjects = make([]*object, len(command.Copies))
+	cursor := objectCursor{ledger: l}
 	for index, ref := range command.Copies {
 		opened.Objects[index] = ref.Object
-		held := l.findHeldObject(sender, ref)
+		held := cursor.findObject(ref.Object)
 		switch {
-		case held == nil:
+		case !held.isHeld(sender, ref):
 			opened.Codes[index] = protocol.CodeNotHolder
 		case held.handoff != nil && !held.handoff.Attempt.IsLess(command.Attempt):
 			opened.Codes[index] = protocol.CodeSuperseded
@@ -104,8 +105,7 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 }
 
 func (t *transfer) attachObject(index int, target *object) {
-	t.handoffObjects[index] = target
-	target.handoff, target.handoffIndex = t, index
+	t.handoffObjects[index], target.handoff = target, t
 }
 
 func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Commit) protocol.Message {

@@ -105,8 +105,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		if target != nil {
 			l.releaseCopy(target)
 			l.cancelOlderStores(target)
-			l.byteCount -= target.Label.Size
-			l.objects.Delete(indexEntry{id: command.Object})
+			l.removeObject(target)
 		}
 	}
 	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}
