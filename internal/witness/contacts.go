@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"custody/internal/protocol"
@@ -16,6 +17,10 @@ type contact struct {
 	// lastPollTime shows that a member is alive while its restart check keeps it out of Raft.
 	lastPollTime reactor.Instant
 	isGone       bool
+
+	appendedCommit uint64 // The commit index in Raft's last append for the member.
+	// mayLackAppend is set from a heartbeat response until the next append, which may be Raft's test for a lost one.
+	mayLackAppend bool
 }
 
 // getContact treats a member as alive when the leader first considers it.
@@ -26,10 +31,27 @@ func (l *leadership) getContact(id protocol.ReplicaID) *contact {
 	return l.contacts[id]
 }
 
-func (l *leadership) recordContact(id protocol.ReplicaID) {
+func (l *leadership) recordContact(message *raftpb.Message) {
+	id := protocol.ReplicaID(message.GetFrom())
 	if _, isMember := l.getRoute().FindReplica(id); isMember {
-		l.getContact(id).lastMessageTime = l.reactor.GetNow()
+		sender := l.getContact(id)
+		sender.lastMessageTime = l.reactor.GetNow()
+		sender.mayLackAppend = sender.mayLackAppend || message.GetType() == raftpb.MsgHeartbeatResp
 	}
+}
+
+// skipAppend reports whether an append would only announce a commit index, which the next append or heartbeat
+// also carries. Only the leader answers requests, so only a configuration change is worth the two messages.
+func (l *leadership) skipAppend(message *raftpb.Message) bool {
+	id := protocol.ReplicaID(message.GetTo())
+	target := l.contacts[id]
+	if target == nil {
+		return false
+	}
+	isRedundant := len(message.GetEntries()) == 0 && !target.mayLackAppend && target.appendedCommit >= l.lastChangeIndex &&
+		l.getProgress(id).State == tracker.StateReplicate
+	target.appendedCommit, target.mayLackAppend = message.GetCommit(), false
+	return isRedundant
 }
 
 func (l *leadership) recordPoll(id protocol.ReplicaID) {

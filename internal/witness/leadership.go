@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"custody/internal/ledger"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
@@ -31,6 +33,7 @@ type leadership struct {
 	events       *eventBuffer
 
 	contacts           map[protocol.ReplicaID]*contact
+	lastChangeIndex    uint64 // No later entry is a configuration change.
 	repair             repairState
 	supervision        supervisionState
 	reportedWatermarks []protocol.Watermark
@@ -38,11 +41,11 @@ type leadership struct {
 
 func newLeadership(r *replica, term uint64) *leadership {
 	l := &leadership{
-		replica: r, reactor: r.service.reactor, term: term,
+		replica: r, reactor: r.service.reactor, term: term, lastChangeIndex: r.getTail().index,
 		proposals: map[uint64]replyFunc{}, lastProposal: r.service.reactor.Random.Uint64() >> 1,
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
-	l.supervision = newSupervisionState(l.reactor)
+	l.supervision = newSupervisionState(l.reactor, r.service.table.GetSettings().Epoch)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
 	return l
 }
@@ -128,6 +131,14 @@ func (l *leadership) proposeCommand(caller protocol.Caller, command protocol.Com
 // proposeOwnCommand proposes a command on the leader's own behalf. The leader repeats it later if it is lost.
 func (l *leadership) proposeOwnCommand(command protocol.Command) {
 	l.proposeCommand(protocol.Caller{ID: l.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
+}
+
+func (l *leadership) recordEntries(appended []*raftpb.Entry) {
+	for _, entry := range appended {
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.lastChangeIndex = entry.GetIndex()
+		}
+	}
 }
 
 func (l *leadership) handleApplied(applied appliedEntry) {

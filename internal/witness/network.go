@@ -55,6 +55,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if peer == 0 || isVoteRequest(message) && r.getTail().isBehind(r.floor) {
 		return
 	}
+	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
+		return
+	}
 	encoded, err := proto.Marshal(message)
 	assertNoError(err)
 	if message.GetType() == raftpb.MsgSnap {
@@ -114,7 +117,7 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	}
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {
-		r.leadership.recordContact(sender)
+		r.leadership.recordContact(message)
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)

@@ -208,6 +208,9 @@ func (r *replica) appendToStorage(message *raftpb.Message) {
 		r.service.table.MergeRoute(installed.GetRoute())
 	}
 	assertNoError(r.Append(message.GetEntries()))
+	if r.leadership != nil {
+		r.leadership.recordEntries(message.GetEntries())
+	}
 	switch last := len(r.unsyncedResponses) - 1; {
 	case needsWrite && r.ledger != nil:
 		write := r.newWrite(message.GetEntries())
