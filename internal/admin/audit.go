@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -14,9 +15,14 @@ import (
 const (
 	// DefaultRecheckPeriod exceeds the time in which a holder that reaches its witnesses wipes an obsolete copy.
 	DefaultRecheckPeriod = 15 * time.Second
+	// loadedTimeoutFactor extends the reply timeout for the peers and groups that answered the first probe.
+	// The audit's own requests queue behind each other, and one timeout excludes a peer from the rest of the audit.
+	loadedTimeoutFactor = 5
 	// maxFindingCount bounds the findings of each kind that a report lists. The counts include all.
 	maxFindingCount = 1000
 )
+
+var maxObjectID = protocol.ObjectID(bytes.Repeat([]byte{0xff}, len(protocol.ObjectID{})))
 
 // Shard is one of Count disjoint parts of an audit: the records of every Count-th group, and the disks
 // of every Count-th peer ID. The counts of all shards add up to those of a full audit, except that
@@ -114,6 +120,11 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool {
 		return peer.State.IsRetired() || !options.Shard.containsKey(uint64(peer.ID))
 	})
+	if err := runConcurrently(ctx, run.probePeers, run.probeGroups); err != nil {
+		return nil, err
+	}
+	run.admin = new(*a)
+	run.admin.replyTimeout *= loadedTimeoutFactor
 	err := runConcurrently(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
@@ -140,6 +151,24 @@ type audit struct {
 	mutex  sync.Mutex
 	report AuditReport
 	counts map[FindingKind]int64
+}
+
+// probePeers finds the silent peers within one timeout, before the audit puts load on any.
+func (r *audit) probePeers(ctx context.Context) error {
+	return visitConcurrently(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+		if _, err := callPeer[*protocol.Done](ctx, r.admin, peer.ID, &protocol.Ping{}); err != nil {
+			r.failedPeers.add(peer.ID)
+		}
+		return nil
+	})
+}
+
+// probeGroups likewise finds the groups without a majority. An empty page is the cheapest answer that needs one.
+func (r *audit) probeGroups(ctx context.Context) error {
+	return visitConcurrently(ctx, r.admin.listGroupIDs(), groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+		_, _ = callAuditedGroup[*protocol.RecordPage](ctx, r, group, &protocol.ListRecords{Start: maxObjectID})
+		return nil
+	})
 }
 
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {

@@ -19,16 +19,6 @@ const (
 
 // checkDisks asks the witnesses about every copy on the peers' disks.
 func (r *audit) checkDisks(ctx context.Context, peers []Peer) error {
-	// A first sweep finds all silent peers within one timeout.
-	err := visitConcurrently(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		if _, err := callPeer[*protocol.Done](ctx, r.admin, peer.ID, &protocol.Ping{}); err != nil {
-			r.failedPeers.add(peer.ID)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
 	return visitConcurrently(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		return r.checkDisk(ctx, peer.ID)
 	})

@@ -32,20 +32,8 @@ type expectedCopies struct {
 
 // checkGroups compares the records of the groups with their holders' disks.
 func (r *audit) checkGroups(ctx context.Context, groups []protocol.GroupID) error {
-	// A first sweep finds all groups without a majority within few timeouts.
-	statuses := make([]*protocol.GroupStatus, len(groups))
-	err := visitConcurrently(ctx, groups, groupConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
-		statuses[index], err = callAuditedGroup[*protocol.GroupStatus](ctx, r, group, &protocol.GetGroupStatus{})
-		return r.absorbMajorityLoss(group, err)
-	})
-	if err != nil {
-		return err
-	}
-	return visitConcurrently(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, index int, group protocol.GroupID) error {
-		if statuses[index] == nil {
-			return nil
-		}
-		return r.absorbMajorityLoss(group, r.checkGroup(ctx, group, statuses[index].Time))
+	return visitConcurrently(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+		return r.absorbMajorityLoss(group, r.checkGroup(ctx, group))
 	})
 }
 
@@ -58,8 +46,12 @@ func (r *audit) absorbMajorityLoss(group protocol.GroupID, err error) error {
 	return err
 }
 
-// checkGroup checks every record of a group. leaderTime is a reading of its leader's clock from before the listing.
-func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID, leaderTime protocol.Timestamp) error {
+// checkGroup checks every record of a group. It measures tenure on the leader's clock, as read before the listing.
+func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
+	status, err := callAuditedGroup[*protocol.GroupStatus](ctx, r, group, &protocol.GetGroupStatus{})
+	if err != nil {
+		return err
+	}
 	settings := r.admin.GetSettings()
 	window, windowCount := recordWindow{}, 0
 	for page, err := range r.admin.listRecords(ctx, group, protocol.ListRecords{OmitDetails: true}) {
@@ -73,7 +65,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID, leaderTi
 		for index := range page.Records {
 			record := &page.Records[index]
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
-			r.addRecord(window, group, record, page.Incomplete, settings.isOverdue(leaderTime.Sub(record.HeldSince)))
+			r.addRecord(window, group, record, page.Incomplete, settings.isOverdue(status.Time.Sub(record.HeldSince)))
 		}
 		r.addChecked(documentCount, 0)
 		if windowCount += len(page.Records); windowCount >= recordWindowCount || !page.HasMore {

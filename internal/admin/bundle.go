@@ -145,13 +145,14 @@ func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, inde
 	var absent []int
 	for _, index := range indexes {
 		path := layout.GetPeerDirectory(index)
-		if CheckPathIsUnused(path) != nil {
+		switch {
+		case IsPathUsed(path):
 			if err := b.checkDataDirectory(path, index); err != nil {
 				return err
 			}
-		} else if !isRejoining && CheckPathIsUnused(layout.getFoundedMarkerPath(index)) != nil {
+		case !isRejoining && IsPathUsed(layout.getFoundedMarkerPath(index)):
 			return fmt.Errorf("data directory %s has vanished: restore it, or pass --rejoin to start its peer with an empty disk", path)
-		} else {
+		default:
 			absent = append(absent, index)
 		}
 	}

@@ -108,17 +108,6 @@ func (i *Issuer) createMembership(credentials identity.Credentials) profile.Memb
 	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: i.Contacts}
 }
 
-// CheckPathIsUnused returns an error if writing to path would replace a file.
-func CheckPathIsUnused(path string) error {
-	_, err := os.Lstat(path)
-	if err == nil {
-		return fmt.Errorf("%s already exists: choose another path, or remove it", path)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 // ChooseContacts returns a random sample of the peers that are not retired, preferring those that are not fleeing.
 func (a *Admin) ChooseContacts() []profile.Contact {
 	peers := a.listShuffledPeers()

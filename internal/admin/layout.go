@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -49,6 +50,20 @@ func (l Layout) GetPeerLogPath(index int) string {
 func (l Layout) getFoundedMarkerPath(index int) string {
 	return filepath.Join(string(l), "founded", strconv.Itoa(index))
 }
+
+// CheckPathIsUnused returns an error if writing to path would replace a file.
+func CheckPathIsUnused(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return fmt.Errorf("%s already exists: choose another path, or remove it", path)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// IsPathUsed reports whether path exists or cannot be examined.
+func IsPathUsed(path string) bool { return CheckPathIsUnused(path) != nil }
 
 // writeOperatorFiles writes the administrator's profile last, so that its presence implies the other files.
 func (i *Issuer) writeOperatorFiles(layout Layout) error {

@@ -115,7 +115,7 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 
 // provideArchive creates the archive unless it exists, and returns the indexes of its peers.
 func (o *devOptions) provideArchive(ctx context.Context, layout admin.Layout) ([]int, error) {
-	if admin.CheckPathIsUnused(layout.GetAdminProfilePath()) == nil {
+	if !admin.IsPathUsed(layout.GetAdminProfilePath()) {
 		for index := range o.peerCount {
 			// One failure domain per peer lets "alert --domain" select a single peer.
 			o.spec.Founders = append(o.spec.Founders, roster.Founder{Address: formatDevAddress(o.basePort + index), Domain: fmt.Sprintf("peer-%d", index)})

@@ -77,7 +77,7 @@ func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths
 // listOperatorProfiles returns the selected profile, and the writer's profile that init wrote beside it.
 func (a *application) listOperatorProfiles() ([]string, error) {
 	path, err := a.getProfilePath()
-	if clientPath := admin.Layout(filepath.Dir(path)).GetClientProfilePath(); admin.CheckPathIsUnused(clientPath) != nil {
+	if clientPath := admin.Layout(filepath.Dir(path)).GetClientProfilePath(); admin.IsPathUsed(clientPath) {
 		return []string{path, clientPath}, err
 	}
 	return []string{path}, err

@@ -68,7 +68,8 @@ func TestParseVolunteers(t *testing.T) {
 	checkRejectedForms(t, ParseVolunteers, map[string]string{
 		"Sam,north\n":                   `no header row`,
 		"name,domain\nRoe, Zoë,north\n": "line 2: row has 3 fields",
-		"title\nname,domain\n,north\n":  "line 3: name is empty",
+		"title\nname,domain\n,north\n":  `line 3: name is ""`,
+		"name\nSam\n```\n":              "line 3: name is \"```\"",
 		"name\nSam\nsam\n":              `line 3: name "sam" is also on line 2`,
 	})
 }

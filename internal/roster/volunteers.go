@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // maxTitleLineCount is the number of lines that may precede the header of a roster.
@@ -76,6 +77,10 @@ func newRowReader(text string, delimiter rune) *csv.Reader {
 
 func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
 
+func isLetterOrDigit(character rune) bool {
+	return unicode.In(character, unicode.Letter, unicode.Digit)
+}
+
 func findLayout(lines []string) (rosterLayout, bool) {
 	for lineIndex, line := range lines[:min(len(lines), maxTitleLineCount+1)] {
 		for _, delimiter := range ",;\t" {
@@ -102,8 +107,8 @@ func (l rosterLayout) parseRow(row []string) (volunteer Volunteer, err error) {
 		return volunteer, fmt.Errorf("row has %d fields and the header has %d: quote a field that contains %q", len(row), l.columnCount, l.delimiter)
 	}
 	row = append(row, make([]string, max(l.columnCount-len(row), 0))...)
-	if volunteer.Name = collapseSpaces(row[l.nameIndex]); volunteer.Name == "" {
-		return volunteer, errors.New("name is empty")
+	if volunteer.Name = collapseSpaces(row[l.nameIndex]); !strings.ContainsFunc(volunteer.Name, isLetterOrDigit) {
+		return volunteer, fmt.Errorf("name is %q, expected a letter or digit in it", volunteer.Name)
 	}
 	if l.domainIndex >= 0 {
 		volunteer.Domain, err = ParseDomain(row[l.domainIndex])
