@@ -54,7 +54,7 @@ func (h *Holder) prepareHandoff(o *handoff) {
 	command := &protocol.PrepareHandoff{
 		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: o.receiver, Copies: getRefs(o.copies),
 	}
-	routing.Call(h.router, o.group.id, command, commandTimeout, func(prepared *protocol.Prepared, err error) {
+	routing.Call(h.router, o.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
 		h.recordGroupResult(o.group, err)
 		if err != nil || len(prepared.Codes) != len(o.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
 			h.finishHandoff(o, stateUnconfirmed, false)

@@ -51,6 +51,7 @@ type Holder struct {
 	inventory inventory
 	intake    intake
 	scheduler scheduler
+	contacts  contactQueue
 	uplink    uplinkEstimate
 
 	isStopping      bool
@@ -118,5 +119,5 @@ func (h *Holder) handleDirectoryChange(change directory.Change) {
 
 // abortTransfer asks the group to close a transfer, and then runs done. Only a later verdict tells the outcome.
 func (h *Holder) abortTransfer(id protocol.GroupID, transfer protocol.TransferID, done func()) {
-	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, queryTimeout, func(*protocol.Done, error) { done() })
+	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, h.reactor.ScaleTimeout(queryTimeout), func(*protocol.Done, error) { done() })
 }

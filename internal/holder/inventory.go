@@ -65,6 +65,7 @@ type group struct {
 	advice         *protocol.HandoffAdvice // Nil unless the group answered recently.
 	advisedAt      reactor.Instant
 	isAskingAdvice bool
+	answeredAt     reactor.Instant
 	isBlocked      bool // The last request found no majority.
 	probeAt        reactor.Instant
 }

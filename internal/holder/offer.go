@@ -75,8 +75,8 @@ func (s *receiverSearch) sendNextOffer() {
 		offer.LoadLimit = 0
 	}
 	s.pendingCount++
-	s.timer.Reset(offerHedgeDelay)
-	reactor.Call(s.reactor, candidate, &offer, offerTimeout, func(_ *protocol.Done, err error) {
+	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
+	reactor.Call(s.reactor, candidate, &offer, s.reactor.ScaleTimeout(offerTimeout), func(_ *protocol.Done, err error) {
 		s.pendingCount--
 		switch {
 		case s.done == nil:

@@ -103,7 +103,7 @@ func (h *Holder) storeKeys(r *receipt, verified []protocol.Label) {
 		for index, label := range verified {
 			commit.Objects[index] = protocol.VerifiedObject{Object: label.Object, Digest: label.Digest}
 		}
-		routing.Call(h.router, r.group, commit, commandTimeout, func(outcome *protocol.Outcome, err error) { h.finishCommit(r, b, outcome, err) })
+		routing.Call(h.router, r.group, commit, h.reactor.ScaleTimeout(commandTimeout), func(outcome *protocol.Outcome, err error) { h.finishCommit(r, b, outcome, err) })
 	})
 }
 
@@ -120,6 +120,7 @@ func (h *Holder) finishCommit(r *receipt, b *batch, outcome *protocol.Outcome, e
 			committedCount++
 		}
 	}
+	h.recordGroupResult(b.group, nil)
 	h.counters.ReceivedCount += uint64(committedCount)
 	if committedCount == len(b.copies) {
 		for _, held := range b.copies {

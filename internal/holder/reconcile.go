@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -33,12 +34,19 @@ func (h *Holder) requestCheck(b *batch, delay time.Duration) {
 
 // checkCopies asks one group about the batches that need it. One check per group runs at a time.
 func (h *Holder) checkCopies(g *group) {
-	if g.isChecking {
+	if g.isChecking || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
 		return
 	}
+	g.isChecking = true
+	h.contactGroup(g, func(done func()) { h.sendCheck(g, done) })
+}
+
+func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
+
+func (h *Holder) sendCheck(g *group, done func()) {
 	var copies []*heldCopy
 	for _, b := range g.batches {
-		if !b.needsCheck || b.isCommitting || len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
+		if !b.isCheckDue() || len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
 			continue
 		}
 		b.needsCheck = false
@@ -49,11 +57,13 @@ func (h *Holder) checkCopies(g *group) {
 		}
 	}
 	if len(copies) == 0 {
+		g.isChecking = false
+		done()
 		return
 	}
-	g.isChecking = true
 	h.requestVerdicts(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(verdicts []protocol.Verdict) {
 		g.isChecking = false
+		done()
 		if verdicts == nil {
 			return
 		}
@@ -68,7 +78,7 @@ func (h *Holder) checkCopies(g *group) {
 
 // requestVerdicts sends a request whose reply is Verdicts. On failure it schedules a new check and passes nil to done.
 func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.Verdict)) {
-	routing.Call(h.router, g.id, request, queryTimeout, func(reply *protocol.Verdicts, err error) {
+	routing.Call(h.router, g.id, request, h.reactor.ScaleTimeout(queryTimeout), func(reply *protocol.Verdicts, err error) {
 		if h.recordGroupResult(g, err); err == nil && len(reply.Verdicts) == len(copies) {
 			done(reply.Verdicts)
 			return

@@ -18,10 +18,9 @@ const (
 	maxHandoffCount = 16
 	maxHandoffBytes = 8 << 20
 	// adviceLifetime is how recently a group must have answered for its batches to start.
-	adviceLifetime        = 3 * time.Second
-	maxAdviceRequestCount = 64
-	minRetryDelay         = 100 * time.Millisecond
-	maxRetryDelay         = 2 * time.Second
+	adviceLifetime = 3 * time.Second
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
 )
 
 // scheduler starts handoffs, earliest deadline first.
@@ -29,9 +28,8 @@ type scheduler struct {
 	timer *reactor.Timer
 	epoch time.Duration // The epoch that the deadlines were computed for.
 
-	handoffCount       int
-	handoffBytes       int64
-	adviceRequestCount int
+	handoffCount int
+	handoffBytes int64
 }
 
 // drawTenure returns the time until a handoff should start: slightly less than an epoch, with jitter that dissolves waves.
@@ -69,8 +67,9 @@ func (h *Holder) expediteBatch(b *batch) {
 
 func (h *Holder) requestScheduling() { h.scheduler.timer.RunWithin(0) }
 
-func (s *scheduler) hasFreeSlot() bool {
-	return s.handoffCount < minHandoffCount || s.handoffCount < maxHandoffCount && s.handoffBytes < maxHandoffBytes
+func (h *Holder) hasFreeSlot() bool {
+	count := h.scheduler.handoffCount
+	return count <= h.reactor.ScaleConcurrency(maxHandoffCount-1) && (count < minHandoffCount || h.scheduler.handoffBytes < maxHandoffBytes)
 }
 
 // startDueHandoffs starts what is due while slots are free, and sets the timer for the next start.
@@ -86,11 +85,11 @@ func (h *Holder) startDueHandoffs() {
 	}
 	for _, b := range h.inventory.batches[:dueCount] {
 		g := b.group
-		for b.currentCount > 0 && b.retryAt <= now && g.advice != nil && now-g.advisedAt < adviceLifetime && h.scheduler.hasFreeSlot() {
+		for b.currentCount > 0 && b.retryAt <= now && g.advice != nil && now-g.advisedAt < h.reactor.ScaleTimeout(adviceLifetime) && h.hasFreeSlot() {
 			h.startHandoff(b)
 		}
 		switch {
-		case !h.scheduler.hasFreeSlot():
+		case !h.hasFreeSlot():
 			return // The end of a handoff schedules again.
 		case b.currentCount == 0:
 		case b.retryAt > now:
@@ -138,20 +137,17 @@ func (h *Holder) countDueBatches(now reactor.Instant) int {
 // requestAdvice asks a group for HandoffAdvice. The answer also shows that the group has a
 // leader, so that the batches of a group without a majority never occupy a handoff slot.
 func (h *Holder) requestAdvice(g *group) {
-	isCounted := !g.isBlocked
-	if g.isAskingAdvice || isCounted && h.scheduler.adviceRequestCount == maxAdviceRequestCount {
+	if g.isAskingAdvice {
 		return
 	}
-	if g.isAskingAdvice = true; isCounted {
-		h.scheduler.adviceRequestCount++
-	}
-	routing.Call(h.router, g.id, &protocol.GetHandoffAdvice{}, queryTimeout, func(advice *protocol.HandoffAdvice, err error) {
-		if g.isAskingAdvice = false; isCounted {
-			h.scheduler.adviceRequestCount--
-		}
-		h.recordGroupResult(g, err)
-		g.advice, g.advisedAt = advice, h.reactor.GetNow()
-		h.requestScheduling()
+	g.isAskingAdvice = true
+	h.contactGroup(g, func(done func()) {
+		routing.Call(h.router, g.id, &protocol.GetHandoffAdvice{}, h.reactor.ScaleTimeout(queryTimeout), func(advice *protocol.HandoffAdvice, err error) {
+			done()
+			h.recordGroupResult(g, err)
+			g.advice, g.advisedAt, g.isAskingAdvice = advice, h.reactor.GetNow(), false
+			h.requestScheduling()
+		})
 	})
 }
 
@@ -159,6 +155,8 @@ func (h *Holder) requestAdvice(g *group) {
 func (h *Holder) recordGroupResult(g *group, err error) {
 	if g.isBlocked = err != nil; g.isBlocked {
 		g.advice, g.probeAt = nil, h.reactor.GetNow()+h.getProbeDelay()
+	} else {
+		g.answeredAt = h.reactor.GetNow()
 	}
 }
 
@@ -166,7 +164,7 @@ func (h *Holder) recordGroupResult(g *group, err error) {
 // It grows with the number of such groups, which bounds the total rate of probes.
 func (h *Holder) getProbeDelay() time.Duration {
 	const delayPerGroup, minDelay, maxDelay = 20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second
-	return h.reactor.AddJitter(min(max(time.Duration(h.countBlockedGroups())*delayPerGroup, minDelay), maxDelay))
+	return h.reactor.AddJitter(h.reactor.ScaleTimeout(min(max(time.Duration(h.countBlockedGroups())*delayPerGroup, minDelay), maxDelay)))
 }
 
 func (h *Holder) countBlockedGroups() int {
@@ -208,6 +206,6 @@ func selectCopies(head *batch, limit int, now reactor.Instant) (copies []*heldCo
 
 // delayRetry backs off a batch whose handoff failed.
 func (h *Holder) delayRetry(b *batch) {
-	b.retryAt = h.reactor.GetNow() + h.reactor.AddJitter(min(minRetryDelay<<min(b.failureCount, 8), maxRetryDelay))
+	b.retryAt = h.reactor.GetNow() + h.reactor.AddJitter(h.reactor.ScaleTimeout(min(minRetryDelay<<min(b.failureCount, 8), maxRetryDelay)))
 	b.failureCount++
 }

@@ -33,9 +33,10 @@ func Handle[Message protocol.Message](r *Reactor, handler func(Request, Message)
 }
 
 type pendingCall struct {
-	peer     protocol.PeerID
-	timer    *Timer
-	callback func(protocol.Message, error)
+	peer      protocol.PeerID
+	timer     *Timer
+	startedAt Instant
+	callback  func(protocol.Message, error) // Nil after the timeout.
 }
 
 // Call sends a request and later runs callback exactly once, never before Call returns.
@@ -46,12 +47,10 @@ func Call[Reply protocol.Message](
 	r.lastCallID++
 	id := r.lastCallID
 	r.calls[id] = &pendingCall{
-		peer:     peer,
-		callback: func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
-		timer: r.RunAfter(timeout, func() {
-			r.MarkSuspect(peer)
-			r.finishCall(id, nil, protocol.NewError(protocol.CodeUnreachable, "peer %s did not reply within %s", peer, timeout))
-		}),
+		peer:      peer,
+		startedAt: r.GetNow(),
+		callback:  func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+		timer:     r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
 	r.send(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
 }
@@ -77,8 +76,24 @@ func (r *Reactor) finishCall(id uint64, reply protocol.Message, err error) {
 	if call := r.calls[id]; call != nil {
 		delete(r.calls, id)
 		call.timer.Stop()
-		call.callback(reply, err)
+		if call.callback != nil {
+			call.callback(reply, err)
+		}
 	}
+}
+
+// expireCall fails a call, and keeps its entry for lateReplyPeriod.
+func (r *Reactor) expireCall(id uint64, timeout time.Duration) {
+	call := r.calls[id]
+	callback := call.callback
+	if callback == nil {
+		delete(r.calls, id)
+		return
+	}
+	call.callback = nil
+	call.timer.Reset(lateReplyPeriod)
+	r.MarkSuspect(call.peer)
+	callback(nil, protocol.NewError(protocol.CodeUnreachable, "peer %s did not reply within %s", call.peer, timeout.Round(time.Millisecond)))
 }
 
 // Deliver processes an envelope from an authenticated caller. sendReply
@@ -91,6 +106,7 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 	delete(r.lastFailure, caller.ID)
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
+			r.recordLatency(r.GetNow() - call.startedAt)
 			r.finishCall(envelope.Call, message, nil)
 		}
 		return

@@ -51,6 +51,7 @@ type Reactor struct {
 	calls       map[uint64]*pendingCall
 	lastCallID  uint64
 	lastFailure map[protocol.PeerID]Instant
+	latency     time.Duration // Moving average of reply times.
 
 	disconnectObservers []func(protocol.PeerID)
 }

@@ -88,12 +88,12 @@ func (c *groupCall) sendNext() {
 	target := c.chooseTarget()
 	if target == 0 {
 		c.tried = c.tried[:0]
-		c.timer.Reset(min(r.AddJitter(c.roundDelay), remaining))
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), remaining))
 		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
 		return
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
-	c.timer.Reset(min(hedgeDelay*time.Duration(len(c.inFlight)), remaining))
+	c.timer.Reset(min(r.ScaleTimeout(hedgeDelay)*time.Duration(len(c.inFlight)), remaining))
 	reactor.Call(r, target, c.request, max(remaining, hedgeDelay), func(response *protocol.GroupResponse, err error) {
 		c.handleResponse(target, response, err)
 	})
@@ -142,17 +142,18 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 			err = protocol.NewError(protocol.CodeUnreachable, "%v", err)
 		}
 	}
-	switch protocol.GetCode(err) {
+	switch r := c.router.reactor; protocol.GetCode(err) {
 	case protocol.CodeOK:
 		c.finish(response.Body.Message, nil)
 	case protocol.CodeOverloaded:
 		// Every witness would forward to the same leader, so wait instead of asking the next.
 		c.lastError, c.tried = err, c.tried[:0]
 		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
-		c.timer.Reset(min(c.router.reactor.AddJitter(c.roundDelay), c.deadline-c.router.reactor.GetNow()))
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), c.deadline-r.GetNow()))
 	case protocol.CodeUnreachable, protocol.CodeNoMajority, protocol.CodeNotWitness:
+		// Each further witness may cost a handshake, so a slow archive gets a pause first.
 		c.lastError = err
-		c.sendNext()
+		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, c.deadline-r.GetNow()))
 	default:
 		c.finish(nil, err)
 	}

@@ -29,7 +29,13 @@ type connection struct {
 
 // completeHandshake authenticates the remote side and registers the connection. After an error the caller closes s.
 func (e *Endpoint) completeHandshake(ctx context.Context, s *socket, secured *tls.Conn, dialledAddress string) (*connection, error) {
-	if err := secured.HandshakeContext(ctx); err != nil {
+	if s.handshakeTurns = e.inboundTurns; dialledAddress != "" {
+		s.handshakeTurns = e.outboundTurns
+	}
+	s.handshakeTurns.acquireTurn()
+	err := secured.HandshakeContext(ctx)
+	s.handshakeTurns.releaseTurn()
+	if s.handshakeTurns = nil; err != nil {
 		return nil, err
 	}
 	s.isBuffered = true

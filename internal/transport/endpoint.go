@@ -79,6 +79,8 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	traffic    trafficCounters
+	// Separate limiters let this peer dial while others crowd it.
+	inboundTurns, outboundTurns turnLimiter
 
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
 	listener              net.Listener
@@ -98,12 +100,14 @@ func New(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Endpoint{
-		config:      config,
-		lifetime:    lifetime,
-		cancel:      cancel,
-		connections: map[*connection]struct{}{},
-		links:       map[protocol.PeerID]*link{},
-		idlePools:   map[protocol.PeerID][]*connection{},
+		config:        config,
+		lifetime:      lifetime,
+		cancel:        cancel,
+		inboundTurns:  newTurnLimiter(),
+		outboundTurns: newTurnLimiter(),
+		connections:   map[*connection]struct{}{},
+		links:         map[protocol.PeerID]*link{},
+		idlePools:     map[protocol.PeerID][]*connection{},
 	}
 }
 

@@ -45,7 +45,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 		proposals: map[uint64]replyFunc{}, lastProposal: r.service.reactor.Random.Uint64() >> 1,
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
-	l.supervision = newSupervisionState(l.reactor)
+	l.supervision = newSupervisionState(l.reactor, r.service.table.GetSettings().Epoch)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
 	return l
 }

@@ -28,10 +28,11 @@ type supervisionState struct {
 	nextProbeTimes    map[protocol.TransferID]reactor.Instant
 	changedHolders    map[protocol.PeerID]bool // Peers that restarted or changed state since the last tick.
 	nextOverdueScanAt reactor.Instant
+	epoch             time.Duration // The setting at the last tick.
 }
 
-func newSupervisionState(r *reactor.Reactor) supervisionState {
-	return supervisionState{changedHolders: map[protocol.PeerID]bool{}, nextOverdueScanAt: r.GetNow() + r.AddJitter(overdueScanInterval)}
+func newSupervisionState(r *reactor.Reactor, epoch time.Duration) supervisionState {
+	return supervisionState{epoch: epoch, changedHolders: map[protocol.PeerID]bool{}, nextOverdueScanAt: r.GetNow() + r.AddJitter(overdueScanInterval)}
 }
 
 func (l *leadership) superviseHolders() {
@@ -91,14 +92,14 @@ func (l *leadership) probeTransfers() {
 		next, found := previous[id]
 		if found && now >= next {
 			probe := &protocol.ProbeTransfer{Group: l.group, Transfer: id}
-			reactor.Call(l.reactor, pending.Receiver, probe, transferProbeTimeout, func(_ *protocol.Done, err error) {
+			reactor.Call(l.reactor, pending.Receiver, probe, l.reactor.ScaleTimeout(transferProbeTimeout), func(_ *protocol.Done, err error) {
 				if err != nil {
 					l.proposeOwnCommand(&protocol.Abort{Transfer: id})
 				}
 			})
 		}
 		if !found || now >= next {
-			next = now + transferProbeInterval
+			next = now + l.reactor.ScaleTimeout(transferProbeInterval)
 		}
 		l.supervision.nextProbeTimes[id] = next
 	}
@@ -108,6 +109,10 @@ func (l *leadership) probeTransfers() {
 // some, and to holders that are late, whose clocks may have been stepped.
 func (l *leadership) remindHolders() {
 	state, settings := &l.supervision, l.service.table.GetSettings()
+	if settings.Epoch != state.epoch {
+		// Holders spread their copies over the new epoch, and reminders would turn that into one wave.
+		state.epoch, state.nextOverdueScanAt = settings.Epoch, l.reactor.GetNow()+min(settings.Epoch, state.epoch)
+	}
 	scansOverdue := l.reactor.GetNow() >= state.nextOverdueScanAt && !settings.RotationPaused
 	if !scansOverdue && len(state.changedHolders) == 0 {
 		return

@@ -1,0 +1,31 @@
+package reactor
+
+import "time"
+
+const (
+	// nominalLatency is the reply time, including any dial, that the base timeouts are chosen for.
+	nominalLatency = 300 * time.Millisecond
+	maxSlowdown    = 16
+	// lateReplyPeriod is how long after its timeout a call's reply still counts as a latency sample.
+	lateReplyPeriod = 30 * time.Second
+)
+
+// recordLatency updates the moving average. Only replies count, so dead peers do not look like congestion.
+func (r *Reactor) recordLatency(sample time.Duration) {
+	r.latency += (min(sample, 2*maxSlowdown*nominalLatency) - r.latency) / 4
+}
+
+// GetSlowdown returns how many times slower than nominal recent replies were, and at least 1.
+// Callers stretch their timeouts and reduce their concurrency by it. Otherwise an overloaded
+// archive would time out, retry and dial more, and so keep itself overloaded.
+func (r *Reactor) GetSlowdown() float64 {
+	return min(max(float64(r.latency)/float64(nominalLatency), 1), maxSlowdown)
+}
+
+// ScaleTimeout multiplies a base timeout or retry delay by GetSlowdown.
+func (r *Reactor) ScaleTimeout(base time.Duration) time.Duration {
+	return time.Duration(float64(base) * r.GetSlowdown())
+}
+
+// ScaleConcurrency divides a base limit by GetSlowdown, down to 1.
+func (r *Reactor) ScaleConcurrency(base int) int { return max(int(float64(base)/r.GetSlowdown()), 1) }
