@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"custody/internal/directory"
-	"custody/internal/placement"
 	"custody/internal/protocol"
 	"custody/internal/routing"
 	"custody/internal/simulator/simnet"
@@ -50,10 +49,10 @@ func (c *cluster) startClient(role protocol.Role) *client {
 func (cl *client) refreshDirectory() {
 	if now := cl.cluster.GetNow(); now >= cl.nextRefreshAt {
 		cl.nextRefreshAt = now + directoryMaxAge
-		peers := placement.ChoosePeers(cl.process.Reactor, cl.table, protocol.Route{}, pullCount,
-			func(protocol.PeerID) bool { return true }, func(protocol.PeerRecord) int { return 0 })
-		for _, peer := range peers {
-			directory.Synchronize(cl.process.Reactor, cl.table, peer, func(error) {})
+		peerCount := cl.table.GetPeerCount()
+		start := cl.cluster.Random.IntN(peerCount)
+		for offset := range pullCount {
+			directory.Synchronize(cl.process.Reactor, cl.table, cl.table.GetPeerAt((start+offset)%peerCount).ID, func(error) {})
 		}
 	}
 }

@@ -93,6 +93,10 @@ var mutations = []mutation{
 		original: "r.forfeitVote(round.highestTerm)", replacement: "",
 	},
 	{
+		name: "floor includes a learner that cannot campaign", file: "witness/restart.go", tests: "UnawarePromotedLearner",
+		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
+	},
+	{
 		name: "floor never lowered", file: "witness/restart.go", tests: "UncommittedEntry",
 		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
 	},

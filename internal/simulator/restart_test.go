@@ -124,6 +124,36 @@ func TestVoteInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 	})
 }
 
+func TestFreshLogOfUnawarePromotedLearnerDoesNotBlockElection(t *testing.T) {
+	size := spareShape
+	size.witnessCount = 3
+	runPausedScript(t, size, func(c *cluster) {
+		leader, followers := c.getRoles()
+		followers[0].setState(protocol.PeerDanger)
+		c.waitForStep(stepMembersChanged)
+		deliverAcknowledgements := c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			return slices.Contains(followers, from) && hasRaftMessage(message, raftpb.MsgAppResp)
+		})
+		c.RunFor(1500 * time.Millisecond)
+		// Every log ends with the learner's promotion. The learner alone gets one more entry, and no one learns of the commit.
+		c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			return slices.Contains(followers, to) && hasRaftMessage(message)
+		})
+		c.proposeEntry(leader)
+		c.holdMessages(isRaftTraffic)
+		deliverAcknowledgements()
+		c.RunFor(2 * time.Second)
+		c.assertTrue(c.oracle.groups[0].route.CountVoters() == 4, "the promotion did not commit")
+		leader.destroyHost()
+		for _, follower := range followers {
+			follower.restartPeer()
+		}
+		c.passMessages()
+		c.RunFor(25 * time.Second)
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
 func TestRestartOfFollowerCausesNoElection(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()

@@ -115,7 +115,9 @@ func (r *replica) evaluatePoll(round *poll) {
 			if answer.Route.Position >= round.newest.Position {
 				currentCount++
 			}
-			if tail := (logTail{answer.LastTerm, answer.LastIndex}); freshest.isBehind(tail) {
+			// A voter that has not applied its own promotion cannot campaign, so waiting for a log as fresh as its own could block every election.
+			ownView, _ := answer.Route.FindReplica(member.Replica)
+			if tail := (logTail{answer.LastTerm, answer.LastIndex}); freshest.isBehind(tail) && !ownView.IsLearner {
 				freshest = tail
 			}
 			hasLeader = hasLeader || answer.Leader != 0
