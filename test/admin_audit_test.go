@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -44,14 +45,26 @@ func TestAuditIsExactDuringRotation(t *testing.T) {
 		}
 		handoffCount = cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true }).Status.HandoffCount
 	}
-	cluster.WaitForSingleCopies(len(documents))
+	// A handoff that was offered before the pause may still run, and its copies can be counted on two disks or on none.
 	var recordCount, copyCount int64
-	for index := range 3 {
-		report := runReportCommand[admin.AuditReport](t, cluster, 0, "audit", "--shard", fmt.Sprintf("%d/3", index))
-		recordCount, copyCount = recordCount+report.CheckedCount, copyCount+report.CheckedCopyCount
-	}
-	if recordCount != documentCount || copyCount != documentCount {
-		t.Errorf("three shards checked %d records and %d copies, expected %d of each", recordCount, copyCount, documentCount)
+	cluster.WaitUntil("no handoff overlaps the audits of all shards", func(context.Context) error {
+		before := runReportCommand[admin.Status](t, cluster, 0, "status").HandoffCount
+		cluster.WaitForSingleCopies(len(documents))
+		recordCount, copyCount = 0, 0
+		for index := range 3 {
+			report := runReportCommand[admin.AuditReport](t, cluster, 0, "audit", "--shard", fmt.Sprintf("%d/3", index))
+			recordCount, copyCount = recordCount+report.CheckedCount, copyCount+report.CheckedCopyCount
+		}
+		if recordCount != documentCount {
+			t.Fatalf("three shards checked %d records, expected %d", recordCount, documentCount)
+		}
+		if after := runReportCommand[admin.Status](t, cluster, 0, "status"); after.HandoffCount != before || after.PendingTransferCount > 0 {
+			return fmt.Errorf("handoff_count was %d, and status is now %+v", before, after)
+		}
+		return nil
+	})
+	if copyCount != documentCount {
+		t.Errorf("three shards checked %d copies, expected %d", copyCount, documentCount)
 	}
 	cluster.RunCommand("audit", "--shard", "3/3").ExpectExitCode(2)
 	cluster.RunCommand("audit", "--profile", cluster.GetClientProfilePath()).ExpectExitCode(1)
