@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Usage: benchmarks/handoff/compare.sh [CASE...]
+# Runs custody and its baselines in turn on this machine, with all traffic on loopback. Linux only.
+# Cases: rate (against etcd), cpu and bytes (against the bare move), put, fragment. The default is all.
+# The data is written below TMPDIR, which needs 30 GB. The defaults need 32 cores and 32 GB of memory.
+# Environment: ROUND_COUNT (3), OBJECT_COUNT (2000000), EPOCH (8s).
+set -euo pipefail
+cd "$(dirname "$0")"
+programs=$(mktemp -d)
+trap 'rm -rf "$programs"' EXIT
+go build -o "$programs/" ./...
+CGO_ENABLED=0 go -C ../.. build -o "$programs/" ./cmd/custody
+
+run_custody() {
+  echo "custody bench $*"
+  "$programs/custody" bench --peers 100 --verify 0.01 "$@" 2>/dev/null |
+    grep -E '^(load|  handoffs|  CPU|  per payload|  two-copy|  fullest|    latency|violations|VIOLATION)'
+}
+
+run_case() {
+  local small=(--objects "${OBJECT_COUNT:-2000000}" --epoch "${EPOCH:-8s}")
+  local quiet=(--reads 0 --writes 0)
+  local three_epochs=(--objects 200000 --epoch 5s --warmup 15s --duration 10s "${quiet[@]}")
+  case $1 in
+  rate)
+    go build -o "$programs/etcd" go.etcd.io/etcd/server/v3
+    "$programs/etcdswap" -etcd "$programs/etcd"
+    run_custody "${small[@]}"
+    ;;
+  cpu)
+    "$programs/baremove" -size 4096 -batch 64
+    run_custody "${small[@]}" "${quiet[@]}"
+    ;;
+  bytes)
+    "$programs/baremove" -size 200000 -batch 16
+    run_custody --sizes lognormal --objects 50000 --epoch 5s "${quiet[@]}"
+    ;;
+  put)
+    run_custody "${three_epochs[@]}"
+    run_custody "${three_epochs[@]}" --load put
+    ;;
+  fragment) run_custody "${three_epochs[@]}" --fragment 0.3 ;;
+  *)
+    echo "unknown case $1, expected rate, cpu, bytes, put or fragment" >&2
+    return 2
+    ;;
+  esac
+}
+
+(($# > 0)) || set -- rate cpu bytes put fragment
+for round in $(seq "${ROUND_COUNT:-3}"); do
+  for name in "$@"; do
+    echo "== $name, round $round"
+    run_case "$name"
+  done
+done
