@@ -25,7 +25,7 @@ type supervisionState struct {
 	nextNoticeTimes   map[protocol.CopyRef]reactor.Instant
 	newestWipe        protocol.CopyRef
 	confirmedWipes    []protocol.CopyRef
-	nextProbeTimes    map[protocol.TransferID]reactor.Instant
+	lastProbeTimes    map[protocol.TransferID]reactor.Instant
 	changedHolders    map[protocol.PeerID]bool // Peers that restarted or changed state since the last tick.
 	nextOverdueScanAt reactor.Instant
 	epoch             time.Duration // The setting at the last tick.
@@ -85,12 +85,14 @@ func (l *leadership) sendWipeNotices() {
 
 // probeTransfers aborts each old transfer that its receiver is not working on.
 func (l *leadership) probeTransfers() {
-	now, previous := l.reactor.GetNow(), l.supervision.nextProbeTimes
-	l.supervision.nextProbeTimes = map[protocol.TransferID]reactor.Instant{}
+	now, previous := l.reactor.GetNow(), l.supervision.lastProbeTimes
+	l.supervision.lastProbeTimes = map[protocol.TransferID]reactor.Instant{}
 	for pending := range l.ledger.IterateTransfers() {
 		id := pending.ID
-		next, found := previous[id]
-		if found && now >= next {
+		// The interval is scaled anew at each tick, so that a slowdown that has ended delays no probe.
+		last, found := previous[id]
+		isDue := found && now-last >= l.reactor.ScaleTimeout(transferProbeInterval)
+		if isDue {
 			probe := &protocol.ProbeTransfer{Group: l.group, Transfer: id}
 			reactor.Call(l.reactor, pending.Receiver, probe, l.reactor.ScaleTimeout(transferProbeTimeout), func(_ *protocol.Done, err error) {
 				if err != nil {
@@ -98,10 +100,10 @@ func (l *leadership) probeTransfers() {
 				}
 			})
 		}
-		if !found || now >= next {
-			next = now + l.reactor.ScaleTimeout(transferProbeInterval)
+		if !found || isDue {
+			last = now
 		}
-		l.supervision.nextProbeTimes[id] = next
+		l.supervision.lastProbeTimes[id] = last
 	}
 }
 
