@@ -2,8 +2,13 @@ package client
 
 import "custody/internal/protocol"
 
-// maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
-const maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
+const (
+	// maxBatchCount is below the protocol's limit because a client does not know a peer's fair load.
+	// Where larger batches do not upset the balance, the leader sends several to one receiver.
+	maxBatchCount = 256
+	// maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
+	maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
+)
 
 // batch is a set of writes of distinct objects in one group that fits in one transfer.
 type batch struct {
@@ -29,7 +34,7 @@ func (b *batch) tryAdd(added *write) bool {
 }
 
 func (b *batch) isFull() bool {
-	return len(b.writes) >= protocol.MaxBatchCount || b.byteCount >= protocol.MaxBatchSize
+	return len(b.writes) >= maxBatchCount || b.byteCount >= protocol.MaxBatchSize
 }
 
 // storeBatch stores the writes and finishes each of them. It outlives callers that abandon
