@@ -58,6 +58,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
 		return
 	}
+	if isVoteRequest(message) {
+		r.scheduleElectionRetry()
+	}
 	encoded, err := proto.Marshal(message)
 	assertNoError(err)
 	if message.GetType() == raftpb.MsgSnap {
@@ -99,7 +102,9 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 		if r.ledger == nil || r.getTail().isBehind(r.floor) && candidate.isBehind(r.floor) {
 			return
 		}
-		r.campaignTimer.Stop()
+		if !candidate.isBehind(r.getTail()) {
+			r.scheduleElectionRetry()
+		}
 	case raftpb.MsgTimeoutNow:
 		if r.service.isStopping || r.getTail().isBehind(r.floor) {
 			return

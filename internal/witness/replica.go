@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxCampaignDelay spreads the campaigns of followers that lose their leader's connection together.
-	maxCampaignDelay = 400 * time.Millisecond
 	// emptyReplicaTimeout is how long a new replica waits for a leader before it is deleted.
 	emptyReplicaTimeout = 30 * time.Second
 	// retainedLogSize is the size of the applied entries that a replica keeps in memory for slow followers.
@@ -45,6 +43,7 @@ type replica struct {
 	lastSender     protocol.Member
 	lastLeaderTime reactor.Instant
 	campaignTimer  *reactor.Timer
+	campaignCount  int // Campaigns that campaignTimer started since the last known leader.
 	snapshot       incomingSnapshot
 
 	forwards      map[uint64]replyFunc // The requests that wait for the leader.
@@ -119,27 +118,6 @@ func (r *replica) tickReplica() {
 	}
 }
 
-// handleDisconnect starts an election without waiting for the timeout if the leader's connection broke.
-// PreVote makes this harmless if the other followers still hear the leader.
-func (r *replica) handleDisconnect(peer protocol.PeerID) {
-	if r.isActive() && r.leadership == nil && r.leader != 0 && r.findPeer(r.leader) == peer {
-		assertNoError(r.node.ForgetLeader())
-		r.service.markDirty(r)
-		r.scheduleCampaign()
-	}
-}
-
-func (r *replica) scheduleCampaign() {
-	r.campaignTimer.RunWithin(time.Duration(r.service.reactor.Random.Int64N(int64(maxCampaignDelay))))
-}
-
-func (r *replica) campaignIfLeaderless() {
-	if r.isActive() && r.leader == 0 && r.node.BasicStatus().RaftState == raft.StateFollower {
-		assertNoError(r.node.Campaign())
-		r.service.markDirty(r)
-	}
-}
-
 func (r *replica) processReadies() {
 	for r.node != nil {
 		if r.leadership != nil {
@@ -173,6 +151,9 @@ func (r *replica) updateLeadership() {
 	if leader := protocol.ReplicaID(status.Lead); leader != r.leader {
 		r.leader = leader
 		r.failForwards()
+	}
+	if r.leader != 0 {
+		r.campaignCount = 0
 	}
 	isLeader := status.RaftState == raft.StateLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != status.GetTerm()) {
