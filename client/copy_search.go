@@ -48,7 +48,7 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 		header, body, err := s.askPeer(ctx, peer, s.failureCount)
 		switch {
 		case body != nil:
-			s.client.holders.setHolder(s.request.Object, peer)
+			s.client.holders.setHolder(s.request.Object, peer, header.RemainingTenure)
 			return header, body, nil
 		case err == nil:
 			peer, err = s.followRedirect(ctx, header.Location.Holder)
@@ -56,7 +56,7 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 			peer, err = s.handleFailure(ctx, peer, err)
 		}
 		if err != nil {
-			s.client.holders.setHolder(s.request.Object, 0)
+			s.client.holders.setHolder(s.request.Object, 0, 0)
 			return nil, nil, addContextError(ctx, err)
 		}
 	}

@@ -3,25 +3,33 @@ package client
 import (
 	"encoding/binary"
 	"sync"
+	"time"
 )
 
-// holderCacheSize is the number of entries of a holderCache, which occupy 16 bytes each.
-const holderCacheSize = 1 << 18
+const (
+	// holderCacheSize is the number of entries of a holderCache, which occupy 24 bytes each.
+	holderCacheSize = 1 << 18
+	// unknownTenureLifetime is the lifetime of an entry that comes from a store or a record, which do not tell the next handoff.
+	unknownTenureLifetime = time.Second
+)
 
 // holderCache is a direct-mapped cache of the last known holder of each object.
 // An entry is only a hint: the asked peer confirms every read with the witnesses.
+// It expires at the next handoff, because a stale entry costs three round trips and a missing one costs one.
 type holderCache struct {
-	mutex   sync.Mutex
-	entries []holderEntry
+	mutex     sync.Mutex
+	entries   []holderEntry
+	createdAt time.Time
 }
 
 type holderEntry struct {
-	tag    uint64
-	holder PeerID
+	tag       uint64
+	holder    PeerID
+	expiresAt time.Duration // Since createdAt.
 }
 
 func newHolderCache() *holderCache {
-	return &holderCache{entries: make([]holderEntry, holderCacheSize)}
+	return &holderCache{entries: make([]holderEntry, holderCacheSize), createdAt: time.Now()}
 }
 
 func getCacheTag(id ObjectID) uint64 { return binary.BigEndian.Uint64(id[8:]) }
@@ -31,15 +39,15 @@ func (c *holderCache) getHolder(id ObjectID) PeerID {
 	tag := getCacheTag(id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[tag%holderCacheSize]; entry.tag == tag {
+	if entry := c.entries[tag%holderCacheSize]; entry.tag == tag && time.Since(c.createdAt) < entry.expiresAt {
 		return entry.holder
 	}
 	return 0
 }
 
-func (c *holderCache) setHolder(id ObjectID, holder PeerID) {
+func (c *holderCache) setHolder(id ObjectID, holder PeerID, lifetime time.Duration) {
 	tag := getCacheTag(id)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries[tag%holderCacheSize] = holderEntry{tag: tag, holder: holder}
+	c.entries[tag%holderCacheSize] = holderEntry{tag: tag, holder: holder, expiresAt: time.Since(c.createdAt) + lifetime}
 }

@@ -205,7 +205,7 @@ func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Rec
 		if err != nil {
 			return nil, err
 		}
-		s.client.holders.setHolder(record.ObjectID, record.Holder)
+		s.client.holders.setHolder(record.ObjectID, record.Holder, unknownTenureLifetime)
 		entries = append(entries, Entry{Record: record})
 	}
 	return s.appendDirectories(entries, page.Directories)

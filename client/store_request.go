@@ -80,7 +80,7 @@ func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
 func (r *storeRequest) cacheHolder(receiver PeerID, outcome *protocol.Outcome) {
 	for index, code := range outcome.Codes {
 		if code == CodeOK {
-			r.client.holders.setHolder(r.items[index].Object, receiver)
+			r.client.holders.setHolder(r.items[index].Object, receiver, unknownTenureLifetime)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"custody/internal/protocol"
 	"custody/internal/routing"
 )
@@ -36,4 +38,17 @@ func (h *Holder) confirmRead(object protocol.ObjectID, absent protocol.TransferI
 			done(*location, protocol.Label{}, protocol.NewError(protocol.CodeMissing, "holder %s has lost its copy of object %s", h.reactor.Self, object))
 		}
 	})
+}
+
+// GetRemainingTenure returns the time until the handoff of a copy is due, or 0 if it is due or absent.
+func (h *Holder) GetRemainingTenure(ref protocol.CopyRef) time.Duration {
+	b := h.inventory.findBatch(ref.Object.GetGroup(h.table.GetArchive().GroupCount), ref.Transfer)
+	switch {
+	case b == nil || h.isEvacuating():
+		return 0
+	case h.table.GetSettings().RotationPaused:
+		return h.scheduler.epoch
+	default:
+		return max(b.deadline-h.reactor.GetNow(), 0)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"custody/internal/blobstore"
 	"custody/internal/protocol"
@@ -28,8 +29,9 @@ type readService struct {
 }
 
 type confirmedCopy struct {
-	location protocol.Location
-	label    protocol.Label
+	location        protocol.Location
+	label           protocol.Label
+	remainingTenure time.Duration
 }
 
 func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
@@ -63,7 +65,7 @@ func (p *Peer) answerRead(exchange *transport.Stream, request *protocol.ReadRequ
 func (p *Peer) confirmRead(object protocol.ObjectID) (confirmedCopy, error) {
 	return awaitResult(p, func(deliver func(confirmedCopy, error)) {
 		p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-			deliver(confirmedCopy{location, label}, err)
+			deliver(confirmedCopy{location, label, p.node.Holder.GetRemainingTenure(location.Copy)}, err)
 		})
 	})
 }
@@ -78,7 +80,7 @@ func (p *Peer) sendCopy(exchange *transport.Stream, request *protocol.ReadReques
 		}
 	}
 	ref, group := confirmed.label.GetRef(), p.getGroup(request.Object)
-	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.label.Size, Length: length}
+	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.label.Size, Length: length, RemainingTenure: confirmed.remainingTenure}
 	isAnswered, err := stream.ServeRead(exchange, header, func(destination io.Writer) error {
 		return p.disk.store.CopyRange(destination, group, ref, offset, length)
 	})

@@ -6221,8 +6221,8 @@ func (z *RaftPacket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Location.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Location")
@@ -6230,6 +6230,7 @@ func (z *ReadHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendInt64(o, z.Length)
+	o = msgp.AppendDuration(o, z.RemainingTenure)
 	return
 }
 
@@ -6266,6 +6267,14 @@ func (z *ReadHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemainingTenure, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemainingTenure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6280,7 +6289,7 @@ func (z *ReadHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadHeader) Msgsize() (s int) {
-	s = 1 + z.Location.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Location.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
 

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Purpose is the reason for a transfer.
 type Purpose uint8
 
@@ -60,6 +62,8 @@ type ReadHeader struct {
 	Location Location
 	Size     int64
 	Length   int64
+	// RemainingTenure is how long the holder expects to keep the copy. It limits how long the client caches the holder.
+	RemainingTenure time.Duration
 }
 
 // ProbeTransfer asks a receiver about a pending transfer. The reply is Done if
