@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// offerHedgeDelay is the wait for one candidate before the offer also goes to the next.
+	// offerHedgeDelay is the wait for an answer before the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
-	offerTimeout    = 5 * time.Second
+	// searchTimeout is the wait for silent candidates, from the start of the search. A late offer gets minOfferTimeout.
+	searchTimeout   = 5 * time.Second
+	minOfferTimeout = 2 * time.Second
 	candidateCount  = 12
 	// The first limitedOfferCount offers ask for a receiver that is near or below its fair load.
 	limitedOfferCount = 8
@@ -24,6 +26,7 @@ type receiverSearch struct {
 	offer        protocol.Offer
 	queue        []protocol.PeerID
 	timer        *reactor.Timer
+	startedAt    reactor.Instant
 	offerCount   int
 	pendingCount int
 	done         func(receiver protocol.PeerID) // Nil once the search has ended.
@@ -53,13 +56,20 @@ func (h *Holder) findReceiver(o *handoff, advice *protocol.HandoffAdvice, done f
 		advice.CollectorRoom -= count
 	}
 	search := &receiverSearch{
-		reactor: h.reactor, queue: candidates, done: done,
+		reactor: h.reactor, queue: candidates, startedAt: h.reactor.GetNow(), done: done,
 		offer: protocol.Offer{
 			Group: o.group.id, Purpose: o.purpose, ObjectCount: count, ByteCount: o.size,
 			LoadLimit: max(advice.FairLoad*5/4, advice.FairLoad+2*count),
 		},
 	}
-	search.timer = h.reactor.RunAfter(0, search.sendNextOffer)
+	search.timer = h.reactor.RunAfter(0, search.widenSearch)
+}
+
+// widenSearch doubles the offers in flight, so that a search in a split soon reaches a peer on its own side.
+func (s *receiverSearch) widenSearch() {
+	for range s.reactor.ScaleConcurrency(s.pendingCount) {
+		s.sendNextOffer()
+	}
 }
 
 func (s *receiverSearch) sendNextOffer() {
@@ -76,7 +86,8 @@ func (s *receiverSearch) sendNextOffer() {
 	}
 	s.pendingCount++
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
-	reactor.Call(s.reactor, candidate, &offer, s.reactor.ScaleTimeout(offerTimeout), func(_ *protocol.Done, err error) {
+	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
+	reactor.Call(s.reactor, candidate, &offer, timeout, func(_ *protocol.Done, err error) {
 		s.pendingCount--
 		switch {
 		case s.done == nil:
