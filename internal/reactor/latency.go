@@ -1,11 +1,17 @@
 package reactor
 
-import "time"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
 
 const (
 	// nominalLatency is the reply time, including any dial, that the base timeouts are chosen for.
 	nominalLatency = 300 * time.Millisecond
 	maxSlowdown    = 16
+	// maxScaledTimeout leaves time for a second attempt within the grace period when a slowdown ends during a call.
+	maxScaledTimeout = protocol.GracePeriod / 2
 	// lateReplyPeriod is how long after its timeout a call's reply still counts as a latency sample.
 	lateReplyPeriod = 30 * time.Second
 )
@@ -22,9 +28,9 @@ func (r *Reactor) GetSlowdown() float64 {
 	return min(max(float64(r.latency)/float64(nominalLatency), 1), maxSlowdown)
 }
 
-// ScaleTimeout multiplies a base timeout or retry delay by GetSlowdown.
+// ScaleTimeout multiplies a base timeout or retry delay by GetSlowdown, up to maxScaledTimeout.
 func (r *Reactor) ScaleTimeout(base time.Duration) time.Duration {
-	return time.Duration(float64(base) * r.GetSlowdown())
+	return max(base, min(time.Duration(float64(base)*r.GetSlowdown()), maxScaledTimeout))
 }
 
 // ScaleConcurrency divides a base limit by GetSlowdown, down to 1.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/internal/reactor"
 )
 
 // listMovableObjects returns the objects whose holder, witness majority and an eligible receiver are all in side.
@@ -85,6 +86,30 @@ func TestSlowReceiverDoesNotDelayRotationPastGracePeriod(t *testing.T) {
 		for range 4 {
 			c.waitForRotation()
 		}
+	})
+}
+
+func TestSlowdownThatHasEndedDelaysNoHandoff(t *testing.T) {
+	runScript(t, minimalShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		sender := c.getHolder(c.objects[0])
+		peer := c.listWitnesses()[0].record.ID
+		sender.process.Run(func() {
+			for range 20 {
+				reactor.Call(sender.process.Reactor, peer, &protocol.Ping{}, time.Minute, func(*protocol.Done, error) {})
+			}
+		})
+		// The replies wait for the end of the pause, so they look slow. The offer to the only candidate is then lost.
+		sender.process.Pause()
+		c.RunFor(2 * c.epoch)
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isOffer := message.(*protocol.Offer)
+			return isOffer
+		})
+		sender.process.Resume()
+		c.RunFor(2 * time.Second)
+		c.passMessages()
+		c.waitForRotation()
 	})
 }
 

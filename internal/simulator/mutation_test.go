@@ -62,7 +62,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "former holder may prepare", file: "ledger/ledger.go",
-		original: " || found.Label.Transfer != ref.Transfer || found.GetHolder() != holder", replacement: "",
+		original: " && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder", replacement: "",
 	},
 	{
 		name: "no deduplication of writes", file: "ledger/outcomes.go",
@@ -107,7 +107,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "ledger/queries.go", tests: "Recovery",
-		original: "if l.isAdoptable(ref, current) {", replacement: "if false {",
+		original: " || l.isAdoptable(ref, current) {", replacement: " {",
 	},
 	{
 		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
@@ -116,6 +116,10 @@ var mutations = []mutation{
 	{
 		name: "stores never delayed for a reader", file: "witness/requests.go", tests: "HotKey",
 		original: "if request.DelayStores {", replacement: "if false {",
+	},
+	{
+		name: "scaled timeouts exceed the grace period", file: "reactor/latency.go", tests: "SlowdownThatHasEnded",
+		original: "protocol.GracePeriod / 2", replacement: "protocol.GracePeriod * 10",
 	},
 	{
 		name: "slow receiver never abandoned", file: "holder/uplink.go", tests: "SlowReceiver",
