@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -25,7 +28,7 @@ const (
 
 const devInstructions = `%d peers are running, with logs in %s. Try, in another terminal:
 
-  export CUSTODY_PROFILE=%s
+  export %s
   echo hello | custody put demo/hello.txt -
   custody get demo/hello.txt -
   custody history demo/hello.txt
@@ -87,7 +90,12 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 		return fmt.Errorf("dashboard, which --dashboard or --base-port can move: %w", err)
 	}
 	defer dashboardListener.Close()
-	layout := admin.Layout(options.archiveDirectory)
+	// The printed paths must work in a terminal with another working directory.
+	archiveDirectory, err := filepath.Abs(options.archiveDirectory)
+	if err != nil {
+		return err
+	}
+	layout := admin.Layout(archiveDirectory)
 	indexes, err := options.provideArchive(ctx, layout)
 	if err != nil {
 		return err
@@ -106,11 +114,21 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 		servers.Go(func() error { return connection.serveGateway(serverContext, gatewayListener) })
 		servers.Go(func() error { return connection.serveDashboard(serverContext, dashboardListener, "") })
 		servers.Go(func() error {
-			return app.printLine(devInstructions, len(indexes), layout.GetLogDirectory(), layout.GetClientProfilePath(),
-				layout.GetAdminProfilePath(), gatewayListener.GetURL(), dashboardListener.GetURL())
+			return app.printLine(devInstructions, len(indexes), layout.GetLogDirectory(), formatDevEnvironment(layout),
+				quoteArgument(layout.GetAdminProfilePath()), gatewayListener.GetURL(), dashboardListener.GetURL())
 		})
 		return servers.Wait()
 	})
+}
+
+// formatDevEnvironment returns the shell assignments with which "custody" runs this binary on the archive.
+func formatDevEnvironment(layout admin.Layout) string {
+	assignments := profileVariable + "=" + quoteArgument(layout.GetClientProfilePath())
+	binary, err := os.Executable()
+	if installed, _ := exec.LookPath("custody"); err != nil || installed == binary {
+		return assignments
+	}
+	return assignments + " PATH=" + quoteArgument(filepath.Dir(binary)) + `:"$PATH"`
 }
 
 // provideArchive creates the archive unless it exists, and returns the indexes of its peers.
