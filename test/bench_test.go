@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 
 	"custody/client"
 	"custody/internal/bench"
+	"custody/internal/testbed"
 	"custody/test/testcluster"
 )
 
@@ -97,11 +99,30 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 			arguments := []string{"--scenario", string(scenario), "--peers", "12", "--groups", "16", "--epoch", "5s", "--duration", "8s"}
 			output := testcluster.NewCommand(t, slices.Concat(smallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(0)
 			report := testcluster.ParseJSON[bench.Report](output)
-			if !slices.ContainsFunc(report.Figures, func(figure bench.Figure) bool { return figure.Name == expectedFigure && figure.Value > 0 }) {
+			if !hasPositiveFigure(report, expectedFigure) {
 				t.Errorf("the figures are %v, expected a positive %s", report.Figures, expectedFigure)
 			}
 		})
 	}
+}
+
+func TestBenchCutsLinksWithThePacketFilter(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("sh", "-c", testbed.PacketFilterCommand+" nft list tables").CombinedOutput(); err != nil {
+		t.Skipf("this machine has no nft or no user namespaces: %v: %s", err, output)
+	}
+	testcluster.ReservePeers(t, 16)
+	command := testcluster.NewCommand(t, slices.Concat(smallBenchArguments,
+		[]string{"--scenario", "stale-holder", "--packet-filter", "--peers", "8", "--groups", "16", "--epoch", "1h", "--duration", "20s"})...)
+	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", "exec " + testbed.PacketFilterCommand + ` "$@"`, "-"}, command.Args...)
+	report := testcluster.ParseJSON[bench.Report](command.WaitForOutput().ExpectExitCode(0))
+	if report.Run.MaxUnreachablePeerCount == 0 || !hasPositiveFigure(report, "heal_spare_copy_count") {
+		t.Errorf("the run is %+v with figures %v, expected an unreachable peer that keeps obsolete copies", report.Run, report.Figures)
+	}
+}
+
+func hasPositiveFigure(report bench.Report, name string) bool {
+	return slices.ContainsFunc(report.Figures, func(figure bench.Figure) bool { return figure.Name == name && figure.Value > 0 })
 }
 
 func TestBenchRefusesContradictoryFlags(t *testing.T) {

@@ -70,16 +70,17 @@ func TestRotationSurvivesRandomKills(t *testing.T) {
 
 // startMixedOperations reads, overwrites and deletes names from several goroutines.
 func startMixedOperations(c *testcluster.Cluster, recorder *history.Recorder, names []string) (stop func()) {
-	generators := newGenerators(8)
+	// A short timeout keeps the workers from waiting out each outage, and so produces unknown outcomes.
+	writer, generators := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: time.Second}), newGenerators(8)
 	return c.RepeatInBackground(len(generators), 10*time.Millisecond, func(ctx context.Context, worker int) {
 		// The recorder judges the errors.
 		switch name, draw := names[generators[worker].IntN(len(names))], generators[worker].IntN(10); {
 		case draw < 6:
-			_ = recorder.Get(ctx, c.Client, name, client.GetOptions{})
+			_ = recorder.Get(ctx, writer, name, client.GetOptions{})
 		case draw < 9:
-			_ = recorder.Put(ctx, c.Client, name, fmt.Sprintf("%x %s", generators[worker].Uint64(), plaintextMarker))
+			_ = recorder.Put(ctx, writer, name, fmt.Sprintf("%x %s", generators[worker].Uint64(), plaintextMarker))
 		default:
-			_ = recorder.Delete(ctx, c.Client, name)
+			_ = recorder.Delete(ctx, writer, name)
 		}
 	})
 }

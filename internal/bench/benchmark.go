@@ -48,8 +48,9 @@ func RunOnExistingArchive(ctx context.Context, profilePath string, config Config
 // RunOnLocalArchive creates an archive, runs a valid configuration on it, and kills its peers.
 // After an error, the Result is nil or holds what was measured until then.
 func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config Config) (result *Result, err error) {
-	archiveConfig.UsesProxy = scenarios[config.Scenario].usesProxy
-	config.ExpectsFaults = config.ExpectsFaults || scenarios[config.Scenario].expectsFaults
+	definition := scenarios[config.Scenario]
+	archiveConfig.UsesProxy = definition.limitsLinks || definition.cutsLinks && !archiveConfig.UsesPacketFilter
+	config.ExpectsFaults = config.ExpectsFaults || definition.expectsFaults
 	config.ReportProgress("starting %d peers in %s", archiveConfig.PeerCount, archiveConfig.Directory)
 	archive, err := testbed.Create(ctx, archiveConfig)
 	if err != nil {

@@ -30,7 +30,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		text.printSummary(r.Run)
 	}
 	for index := range r.Ranges {
-		text.printSummary(&r.Ranges[index])
+		if part := &r.Ranges[index]; r.Run != nil && part.Start.Equal(r.Run.Start) && part.Seconds == r.Run.Seconds {
+			text.printRow(part.Name, "the same intervals as the run")
+		} else {
+			text.printSummary(part)
+		}
 	}
 	for _, figure := range r.Figures {
 		text.printRow(figure.Name, "%.5g", figure.Value)

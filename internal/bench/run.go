@@ -62,6 +62,9 @@ func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) er
 	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest tenure %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
 		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestTenure,
 		summary.Reads.AnsweredRate, summary.Reads.P99, summary.MaxGroupsWithoutMajority)
+	if b.local != nil && b.local.CheckNetwork() != nil {
+		return errors.New("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter")
+	}
 	return b.saveResult()
 }
 

@@ -33,17 +33,18 @@ const recoveryTimeout = 5 * time.Minute
 
 type scenarioDefinition struct {
 	run           func(*scenario, context.Context) error
-	usesProxy     bool
+	cutsLinks     bool
+	limitsLinks   bool
 	expectsFaults bool
 }
 
 var scenarios = map[ScenarioName]scenarioDefinition{
 	ScenarioStorm:       {run: (*scenario).runStorm},
-	ScenarioEvacuation:  {run: (*scenario).runEvacuation, usesProxy: true, expectsFaults: true},
+	ScenarioEvacuation:  {run: (*scenario).runEvacuation, limitsLinks: true, expectsFaults: true},
 	ScenarioChurn:       {run: (*scenario).runChurn, expectsFaults: true},
 	ScenarioLeaderKill:  {run: (*scenario).runLeaderKill, expectsFaults: true},
-	ScenarioSplit:       {run: (*scenario).runSplit, usesProxy: true, expectsFaults: true},
-	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, usesProxy: true, expectsFaults: true},
+	ScenarioSplit:       {run: (*scenario).runSplit, cutsLinks: true, expectsFaults: true},
+	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, cutsLinks: true, expectsFaults: true},
 }
 
 // ListScenarios returns the names in sorted order.

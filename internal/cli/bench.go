@@ -34,10 +34,14 @@ Scenarios inject faults into a local archive after the warm-up:
   churn         replaces --churn percent of the peers an hour for --duration, and times witness repair
   leader-kill   kills three leaders and freezes three, and times the outage of their groups
   split         separates the peers 60/40 for --duration, and times the cleanup after the heal
-  stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe`
+  stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe
+
+Cuts and limits pass through a proxy in this process, which needs about 200 file descriptors for each of 100 peers.
+On Linux, --packet-filter cuts with nft instead, in a network namespace that this prefix creates:
+  ` + testbed.PacketFilterCommand
 
 // localBenchFlags apply only to an archive that bench starts.
-var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "round-trip", "all-uplinks", "dir", "scenario"}
+var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "round-trip", "all-uplinks", "packet-filter", "dir", "scenario"}
 
 type benchOptions struct {
 	config   bench.Config
@@ -96,6 +100,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&config.VerifyShare, "verify", 1, "`share` of the objects, 0 to 1, to read back; overwritten ones always are")
 
 	flags.StringVar((*string)(&config.Scenario), "scenario", "", "faults to inject; see above")
+	flags.BoolVar(&o.archive.UsesPacketFilter, "packet-filter", false, "cut links by dropping packets; see above")
 	flags.Float64Var(&config.ChurnRate, "churn", 50, "`percent` of the peers that vanish per hour in the churn scenario")
 	flags.Var(&o.uplink, "uplink", "link limit in the evacuation scenario")
 

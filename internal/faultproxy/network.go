@@ -92,11 +92,14 @@ func (n *Network) LimitUplink(host netip.Addr, bytesPerSecond int64) {
 // Opening a connection takes one more round trip, as the TCP handshake does.
 func (n *Network) SetRoundTrip(roundTrip time.Duration) { n.delay.Store(int64(roundTrip / 2)) }
 
-// Close ends all listeners and connections. It returns the first failure of a
-// listener, such as a lack of file descriptors, which invalidates an experiment.
-func (n *Network) Close() error {
+// Close ends all listeners and connections.
+func (n *Network) Close() {
 	n.cancel()
 	n.tasks.Wait()
+}
+
+// GetFailure returns the first failure of a listener, such as a lack of file descriptors.
+func (n *Network) GetFailure() error {
 	if failure := n.failure.Load(); failure != nil {
 		return *failure
 	}

@@ -34,7 +34,8 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{Network: New(), t: t, listener: listener}
 	t.Cleanup(func() {
-		if err := errors.Join(f.Close(), listener.Close()); err != nil {
+		f.Close()
+		if err := errors.Join(f.GetFailure(), listener.Close()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -37,6 +37,8 @@ type Config struct {
 	Epoch        time.Duration
 	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
 	UsesProxy bool
+	// UsesPacketFilter makes CutOff and Partition drop packets instead. It excludes the proxy, and needs PacketFilterCommand.
+	UsesPacketFilter bool
 	// RoundTrip delays every connection, and UplinkRate caps the bytes per second that each peer sends. Either implies UsesProxy.
 	RoundTrip   time.Duration
 	UplinkRate  int64
@@ -53,6 +55,7 @@ type Archive struct {
 	addresses  addressPlan
 	launcher   *localarchive.Launcher
 	network    *faultproxy.Network // Nil without Config.UsesProxy.
+	filter     *packetFilter       // Nil without Config.UsesPacketFilter.
 	uplinkRate int64
 
 	mutex     sync.Mutex
@@ -74,7 +77,16 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 		archive.network = faultproxy.New()
 		archive.network.SetRoundTrip(config.RoundTrip)
 	}
-	if err := archive.createFounders(ctx, config); err != nil {
+	switch {
+	case config.UsesPacketFilter && archive.network != nil:
+		err = errors.New("the packet filter cannot be combined with a round trip or a link limit, which need the proxy")
+	case config.UsesPacketFilter:
+		archive.filter, err = newPacketFilter(addresses.port)
+	}
+	if err == nil {
+		err = archive.createFounders(ctx, config)
+	}
+	if err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
 	return archive, nil
@@ -129,11 +141,13 @@ func (a *Archive) Close() error {
 		a.Admin.Close()
 	}
 	a.launcher.KillAll()
-	var err error
 	if a.network != nil {
-		err = a.network.Close()
+		a.network.Close()
 	}
-	return errors.Join(err, a.addresses.reservation.Close())
+	if a.filter != nil {
+		a.Heal()
+	}
+	return errors.Join(a.CheckNetwork(), a.addresses.reservation.Close())
 }
 
 // GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
