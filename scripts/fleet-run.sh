@@ -15,7 +15,8 @@
 #   run START END           reads, writes and samples
 #   churn START END         kills peers; half return after 45 s, and new peers replace the rest
 #   switch-off END          kills each peer as soon as it logs that its evacuation is complete
-#   verify SHARE            reads back that share of the objects, and audits this machine's share
+#   verify SHARE            reads back that share of this machine's objects, and every overwritten one
+#   audit                   audits this machine's share of the groups and peers
 set -euo pipefail
 archive_directory=$(dirname "$1") machine_index=$2 host=$3 data_directory=$4 output_directory=$5 step=$6
 # shellcheck source=/dev/null
@@ -114,7 +115,8 @@ case $step in
     ;;
   churn) run_churn "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;
-  verify) run_bench verify --phases verify,audit --verify "$1" ;;
+  verify) run_bench verify --phases verify --verify "$1" --concurrency 8 ;;
+  audit) run_bench audit --phases audit ;;
   *)
     echo "unknown step '$step'" >&2
     exit 2
