@@ -41,13 +41,13 @@ func (b *batch) isFull() bool {
 // their writes for as long as a stream's result is open, so that a Token can learn that result.
 func (c *Client) storeBatch(writes []*write) {
 	retrier := c.newRetrier()
-	for round := 0; len(writes) > 0; round++ {
-		outcome, err := c.newStoreRequest(writes, round).execute(retrier)
+	for len(writes) > 0 {
+		outcome, err := c.newStoreRequest(writes).execute(retrier)
 		var remaining []*write
 		for index, w := range writes {
 			if err != nil {
 				w.recordFailure(err)
-			} else if w.recordResult(outcome.Codes[index], outcome.Transfer) && !w.isAbandoned() {
+			} else if w.recordResult(outcome, index) && !w.isAbandoned() {
 				remaining = append(remaining, w)
 				continue
 			}

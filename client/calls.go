@@ -26,22 +26,29 @@ func (c *Client) pingPeer(ctx context.Context, peer PeerID, timeout time.Duratio
 	return err
 }
 
-func (c *Client) sendBatch(ctx context.Context, receiver PeerID, batch stream.Batch) (*protocol.Outcome, error) {
-	exchange, err := c.session.OpenStream(ctx, receiver)
+func (c *Client) openStream(ctx context.Context, peer PeerID) (stream.Exchange, error) {
+	exchange, err := c.session.OpenStream(ctx, peer)
 	if err != nil {
 		return nil, err
 	}
 	exchange.SetStallTimeout(c.options.Timeout)
+	return exchange, nil
+}
+
+func (c *Client) sendBatch(ctx context.Context, receiver PeerID, batch stream.Batch) (*protocol.Outcome, error) {
+	exchange, err := c.openStream(ctx, receiver)
+	if err != nil {
+		return nil, err
+	}
 	result, err := stream.SendBatch(exchange, batch)
 	return result.Outcome, err
 }
 
 // requestRead returns a body that is bound to ctx.
 func (c *Client) requestRead(ctx context.Context, peer PeerID, request *protocol.ReadRequest) (*protocol.ReadHeader, io.ReadCloser, error) {
-	exchange, err := c.session.OpenStream(ctx, peer)
+	exchange, err := c.openStream(ctx, peer)
 	if err != nil {
 		return nil, nil, err
 	}
-	exchange.SetStallTimeout(c.options.Timeout)
 	return stream.RequestRead(exchange, request)
 }

@@ -39,7 +39,7 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 	defer token.release()
 	isRepeated := token.deletion != nil
 	if !isRepeated {
-		command, err := c.prepareDeletion(ctx, object, options.Precondition.value, token.key)
+		command, err := c.prepareDeletion(ctx, object, options.Precondition.value, token)
 		if err != nil {
 			return err
 		}
@@ -65,20 +65,20 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 
 // prepareDeletion reads the record first. That refreshes the group's applied position,
 // and turns the lack of a majority into a refusal instead of an unknown outcome.
-func (c *Client) prepareDeletion(ctx context.Context, object target, precondition protocol.Precondition, key string) (*protocol.Delete, error) {
+func (c *Client) prepareDeletion(ctx context.Context, object target, precondition protocol.Precondition, token *Token) (*protocol.Delete, error) {
 	_, err := c.fetchRecord(ctx, object)
 	switch GetCode(err) {
 	case CodeOK, CodeUnrecovered:
 	case CodeNotFound:
 		// With a key, the group may have recorded that an earlier process deleted the object.
-		if key == "" && precondition.Condition == protocol.ConditionNone {
+		if token.key == "" && precondition.Condition == protocol.ConditionNone {
 			return nil, err
 		}
 	default:
 		return nil, err
 	}
-	token := protocol.WriteToken{Request: newRequestID(key, object.id, deletionRound), Since: c.session.GetApplied(object.group)}
-	return &protocol.Delete{Token: token, Object: object.id, Precondition: precondition}, nil
+	writeToken := protocol.WriteToken{Request: token.deriveID(object.id, deletionDomain), Since: c.session.GetApplied(object.group)}
+	return &protocol.Delete{Token: writeToken, Object: object.id, Precondition: precondition}, nil
 }
 
 func checkCodeCount(codes []Code, expectedCount int) error {

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"custody/client"
 )
@@ -96,4 +97,29 @@ func ExampleBulkWriter() {
 	}
 	fmt.Println(count)
 	// Output: 100
+}
+
+func ExampleBulkReader() {
+	ctx := context.Background()
+	archive := openArchive(ctx)
+	defer archive.Close()
+	for _, name := range []string{"diary/monday", "diary/tuesday"} {
+		_, err := archive.Put(ctx, name, strings.NewReader("rain"), client.PutOptions{})
+		checkError(err)
+	}
+
+	var byteCount atomic.Int64
+	bulk := archive.NewBulkReader(ctx)
+	for record, err := range archive.List(ctx, client.ListOptions{Prefix: "diary/"}) {
+		checkError(err)
+		bulk.Get(record, func(reader *client.Reader, err error) {
+			checkError(err)
+			count, err := io.Copy(io.Discard, reader)
+			checkError(err)
+			byteCount.Add(count)
+		})
+	}
+	bulk.Close()
+	fmt.Println(byteCount.Load())
+	// Output: 8
 }

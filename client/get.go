@@ -77,6 +77,11 @@ func (c *Client) openDocument(source *sealedReader, options GetOptions) (*Reader
 	if err != nil {
 		return nil, err
 	}
+	return newReader(source, prefix, header, options)
+}
+
+// newReader takes from source only the bytes that prefix, the start of the sealed object, lacks.
+func newReader(source *sealedReader, prefix []byte, header *sealing.Header, options GetOptions) (*Reader, error) {
 	offset, length := options.clampRange(header.Attributes.Size)
 	start, end := header.LocateRange(offset, length)
 	prefixSize := int64(len(prefix))

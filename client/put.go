@@ -60,8 +60,10 @@ func (c *Client) putObject(ctx context.Context, name string, body io.Reader, opt
 	if err != nil {
 		return Info{}, err
 	}
+	if token.key != "" {
+		object.item.Key = token.deriveID(object.id, storeDomain)
+	}
 	token.store = newWrite(ctx, object, options)
-	token.store.key = token.key
 	c.submitWrite(token.store)
 	return token.store.waitForResult()
 }

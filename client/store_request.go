@@ -21,19 +21,16 @@ type storeRequest struct {
 	writes       []*write
 	items        []protocol.StoreItem
 	token        protocol.WriteToken
-	createdAt    uint64 // Orders the attempts of different requests that derive from one keyed Token.
 	attemptCount atomic.Uint64
 	failureCount int // Of streams.
 	avoid        []PeerID
 }
 
-func (c *Client) newStoreRequest(writes []*write, round int) *storeRequest {
-	first := writes[0]
+func (c *Client) newStoreRequest(writes []*write) *storeRequest {
 	request := &storeRequest{
-		client: c, group: first.object.group, writes: writes, items: make([]protocol.StoreItem, len(writes)),
-		token:     protocol.WriteToken{Request: newRequestID(first.key, first.object.id, round)},
-		createdAt: uint64(time.Now().UnixNano()),
-		avoid:     c.suspects.getPeers(),
+		client: c, group: writes[0].object.group, writes: writes, items: make([]protocol.StoreItem, len(writes)),
+		token: protocol.WriteToken{Request: newRandomRequestID()},
+		avoid: c.suspects.getPeers(),
 	}
 	for index, w := range writes {
 		request.items[index] = w.object.item
@@ -59,11 +56,9 @@ func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
 			}
 			continue
 		}
-		for _, w := range r.writes {
-			w.clearDoubt()
-		}
+		r.recordPrepared(prepared)
 		if !slices.Contains(prepared.Codes, CodeOK) {
-			return &protocol.Outcome{Codes: prepared.Codes}, nil
+			return &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}, nil
 		}
 		if r.isAbandoned() || streamErr != nil && !retrier.waitForBackoff(ctx) {
 			r.abortTransfer(ctx, prepared.Transfer)
@@ -74,6 +69,18 @@ func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
 			return outcome, nil
 		}
 		r.recordStreamFailure(prepared.Receiver, streamErr)
+	}
+}
+
+// recordPrepared records that no earlier transfer of the request can commit, and which keys another request applied.
+func (r *storeRequest) recordPrepared(prepared *protocol.Prepared) {
+	outcome := &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}
+	for index, w := range r.writes {
+		if prepared.Codes[index] == protocol.CodeAlreadyApplied {
+			w.recordResult(outcome, index)
+		} else {
+			w.clearDoubt()
+		}
 	}
 }
 
@@ -139,7 +146,7 @@ func (r *storeRequest) recordFailure(err error) {
 // prepareTransfer returns the outcome if the request has committed, and otherwise atomically replaces its transfer.
 func (r *storeRequest) prepareTransfer(ctx context.Context, timeout time.Duration) (*protocol.Prepared, *protocol.Outcome, error) {
 	command := &protocol.PrepareStore{
-		Token: r.token, Attempt: protocol.Attempt{Boot: r.createdAt, Number: r.attemptCount.Add(1)}, Items: r.items, Avoid: r.avoid,
+		Token: r.token, Attempt: protocol.Attempt{Number: r.attemptCount.Add(1)}, Items: r.items, Avoid: r.avoid,
 	}
 	reply, err := callGroup[protocol.Message](ctx, r.client, r.group, command, timeout)
 	if outcome, isOutcome := reply.(*protocol.Outcome); isOutcome {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 
 	"custody/internal/protocol"
 )
@@ -26,7 +25,7 @@ func NewToken() *Token { return NewKeyedToken("") }
 
 // NewKeyedToken returns a Token that also recognizes a write that another process with the same profile
 // made with the same key and name, as long as it is among the last 4,096 writes of its witness group.
-// key must be unique to the write. A Put with a keyed token does not share its transfer with other calls.
+// key must be unique to the write.
 func NewKeyedToken(key string) *Token { return &Token{key: key, lock: make(chan struct{}, 1)} }
 
 func (t *Token) acquire(ctx context.Context, name string) error {
@@ -49,15 +48,24 @@ func (t *Token) acquire(ctx context.Context, name string) error {
 
 func (t *Token) release() { <-t.lock }
 
-// deletionRound is the round of newRequestID for a delete. A store counts its rounds from zero.
-const deletionRound = -1
+// idDomain separates the IDs that a store and a delete derive from one key.
+type idDomain byte
 
-// newRequestID returns a random ID, or, if key is not empty, one that every process derives alike.
-func newRequestID(key string, object ObjectID, round int) (id protocol.RequestID) {
-	if key == "" {
-		rand.Read(id[:])
-		return id
+const (
+	storeDomain idDomain = iota
+	deletionDomain
+)
+
+// deriveID returns a random ID, or, if the token is keyed, one that every process derives alike.
+func (t *Token) deriveID(object ObjectID, domain idDomain) protocol.RequestID {
+	if t.key == "" {
+		return newRandomRequestID()
 	}
-	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(object[:], uint64(round)), key...))
-	return protocol.RequestID(digest[:len(id)])
+	digest := sha256.Sum256(append(append(object[:], byte(domain)), t.key...))
+	return protocol.RequestID(digest[:len(protocol.RequestID{})])
+}
+
+func newRandomRequestID() (id protocol.RequestID) {
+	rand.Read(id[:])
+	return id
 }

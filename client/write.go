@@ -13,7 +13,6 @@ import (
 type write struct {
 	ctx    context.Context
 	object *sealedObject
-	key    string // Of a keyed Token.
 	onSent func(byteCount int64)
 	done   chan struct{} // Closed by finish.
 
@@ -55,6 +54,10 @@ func (w *write) beginDoubt(origin *doubt) error {
 	if err := w.ctx.Err(); err != nil {
 		return err
 	}
+	if w.version != 0 {
+		// The group reported the key as applied, and has discarded it since.
+		return protocol.NewError(protocol.CodeAlreadyApplied, "the write has created version %d", w.version)
+	}
 	w.doubt = origin
 	return nil
 }
@@ -74,12 +77,20 @@ func (w *write) clearDoubt() {
 }
 
 // recordResult records the group's decision, and reports whether another request should try again.
-func (w *write) recordResult(code Code, transfer TransferID) (isRetriable bool) {
+// index locates the write in the request that has outcome.
+func (w *write) recordResult(outcome *protocol.Outcome, index int) (isRetriable bool) {
+	code, version := outcome.Codes[index], Version(outcome.Transfer)
+	if code == protocol.CodeAlreadyApplied && index < len(outcome.EarlierVersions) {
+		code, version = CodeOK, outcome.EarlierVersions[index]
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.version != 0 {
+		return false
+	}
 	w.doubt, w.err = nil, newWriteError(code, w.object.item.Precondition)
 	if code == CodeOK {
-		w.version = Version(transfer)
+		w.version = version
 	}
 	return code == CodeSuperseded || code == CodeCorrupt
 }
@@ -138,7 +149,7 @@ func (w *write) resolveOutcome(ctx context.Context) (info Info, isApplied bool, 
 		case err != nil:
 			return Info{}, false, newUnknownOutcomeError(err)
 		case outcome != nil:
-			w.recordResult(outcome.Codes[origin.index], outcome.Transfer)
+			w.recordResult(outcome, origin.index)
 		default:
 			w.clearDoubt()
 		}

@@ -19,7 +19,7 @@ type writeQueue struct {
 
 // submitWrite starts a write in the background.
 func (c *Client) submitWrite(w *write) {
-	if w.key != "" || w.object.item.Size > maxSpoolMemorySize {
+	if w.object.item.Size > maxSpoolMemorySize {
 		go c.storeBatch([]*write{w})
 		return
 	}

@@ -15,10 +15,12 @@ import (
 	"custody/client"
 )
 
+// exportWorkerCount is the number of goroutines that compare documents with existing files.
 const exportWorkerCount = 64
 
 type exporter struct {
 	archive *client.Client
+	reader  *client.BulkReader
 	prefix  string
 	root    *os.Root // Confines every operation to the output directory, also through symbolic links.
 	tracker *Tracker
@@ -36,62 +38,81 @@ func Export(ctx context.Context, archive *client.Client, prefix, directory strin
 		return err
 	}
 	defer root.Close()
-	job := &exporter{archive: archive, prefix: normalizePrefix(prefix), root: root, tracker: tracker}
-	documents := make(chan client.Info)
+	job := &exporter{archive: archive, reader: archive.NewBulkReader(ctx), prefix: normalizePrefix(prefix), root: root, tracker: tracker}
+	documents := make(chan client.Record, exportWorkerCount)
 	var workers sync.WaitGroup
 	for range exportWorkerCount {
 		workers.Go(func() { job.exportDocuments(ctx, documents) })
 	}
 	err = job.listDocuments(ctx, documents)
 	workers.Wait()
+	job.reader.Close()
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return err
 }
 
-func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Info) error {
+func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
 	defer close(documents)
 	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.prefix, ContinueOnError: true}) {
 		if err != nil {
 			return err
 		}
 		j.tracker.foundCount.Add(1)
-		documents <- record.Info
+		documents <- record
 	}
 	return nil
 }
 
-func (j *exporter) exportDocuments(ctx context.Context, documents <-chan client.Info) {
-	for info := range documents {
-		if ctx.Err() != nil {
-			continue
-		}
-		if err := j.exportDocument(ctx, info); err != nil && ctx.Err() == nil {
-			j.tracker.recordFailure(info.Name, err)
+func (j *exporter) exportDocuments(ctx context.Context, documents <-chan client.Record) {
+	for record := range documents {
+		if ctx.Err() == nil {
+			j.exportDocument(ctx, record)
 		}
 	}
 }
 
-func (j *exporter) exportDocument(ctx context.Context, info client.Info) error {
-	path, isDirectory, err := getLocalPath(info.Name[len(j.prefix):], info.Size)
+// exportDocument queues the read of a document unless its file is up to date.
+func (j *exporter) exportDocument(ctx context.Context, record client.Record) {
+	path, isDirectory, err := getLocalPath(record.Name[len(j.prefix):], record.Size)
+	name := record.Name
 	switch {
 	case err != nil:
-		return err
+		j.recordResult(ctx, name, 0, err)
 	case isDirectory:
-		err = j.root.MkdirAll(path, directoryMode)
-	case j.isUnchanged(path, info):
+		j.recordResult(ctx, name, 0, j.root.MkdirAll(path, directoryMode))
+	case j.isUnchanged(path, record.Info):
 		j.tracker.unchangedCount.Add(1)
-		return nil
 	default:
-		info, err = readVersion(ctx, j.archive, info.Name, client.GetOptions{}, func(reader *client.Reader) error {
-			return j.replaceFile(path, reader)
+		j.reader.Get(record, func(reader *client.Reader, err error) {
+			var size int64
+			if err == nil {
+				size, err = j.writeDocument(ctx, path, reader)
+			}
+			j.recordResult(ctx, name, size, err)
 		})
 	}
-	if err == nil {
-		j.tracker.recordCopy(info.Size)
+}
+
+// writeDocument reads the document again if it is overwritten before reader has ended.
+func (j *exporter) writeDocument(ctx context.Context, path string, reader *client.Reader) (size int64, err error) {
+	if err := j.replaceFile(path, reader); client.GetCode(err) != client.CodeSuperseded {
+		return reader.Size, err
 	}
-	return err
+	info, err := readVersion(ctx, j.archive, reader.Name, client.GetOptions{}, func(current *client.Reader) error {
+		return j.replaceFile(path, current)
+	})
+	return info.Size, err
+}
+
+// recordResult ignores the failures that an interruption causes: those documents count as not processed.
+func (j *exporter) recordResult(ctx context.Context, name string, size int64, err error) {
+	if err == nil {
+		j.tracker.recordCopy(size)
+	} else if ctx.Err() == nil {
+		j.tracker.recordFailure(name, err)
+	}
 }
 
 // getLocalPath converts the part of a name after the prefix. An empty document

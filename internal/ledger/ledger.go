@@ -30,6 +30,7 @@ type Ledger struct {
 	objects   *btree.BTreeG[indexEntry]
 	transfers []*transfer // Pending, in ID order.
 	outcomes  outcomeWindow
+	keys      outcomeWindow              // Of the applied store items that have a key.
 	wipes     []protocol.UnconfirmedWipe // Oldest first.
 	recovery  recoveryState
 

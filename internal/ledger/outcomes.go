@@ -9,6 +9,21 @@ type outcomeWindow struct {
 	horizon   protocol.Position // Position of the newest discarded outcome.
 }
 
+func restoreOutcomeWindow(outcomes []protocol.RequestOutcome, horizon protocol.Position) outcomeWindow {
+	w := outcomeWindow{horizon: horizon}
+	for _, recorded := range outcomes {
+		w.record(recorded.Request, recorded.Position, &recorded.Outcome)
+	}
+	return w
+}
+
+func (w *outcomeWindow) listOutcomes() (outcomes []protocol.RequestOutcome) {
+	for _, recorded := range w.ordered {
+		outcomes = append(outcomes, *recorded)
+	}
+	return outcomes
+}
+
 func (w *outcomeWindow) record(request protocol.RequestID, position protocol.Position, outcome *protocol.Outcome) {
 	if w.byRequest == nil {
 		w.byRequest = map[protocol.RequestID]*protocol.RequestOutcome{}

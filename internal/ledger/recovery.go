@@ -38,7 +38,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route) {
 		return true
 	})
 	l.applied, l.route = route.Position, route
-	l.outcomes = outcomeWindow{horizon: route.Position}
+	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
 }
 
 // IsRecovering reports whether some peer may hold a copy that the group has not been offered.

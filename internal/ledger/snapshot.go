@@ -13,7 +13,8 @@ import (
 func (l *Ledger) EncodeSnapshot() []byte {
 	snapshot := protocol.LedgerSnapshot{
 		Applied: l.applied, Route: l.route, Records: make([]protocol.Record, 0, l.objects.Len()),
-		OutcomeHorizon: l.outcomes.horizon, Wipes: l.wipes,
+		Outcomes: l.outcomes.listOutcomes(), OutcomeHorizon: l.outcomes.horizon,
+		KeyOutcomes: l.keys.listOutcomes(), KeyHorizon: l.keys.horizon, Wipes: l.wipes,
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
 		Tombstones: slices.SortedFunc(maps.Keys(l.recovery.tombstones), func(left, right protocol.ObjectID) int {
@@ -25,9 +26,6 @@ func (l *Ledger) EncodeSnapshot() []byte {
 	}
 	for pending := range l.IterateTransfers() {
 		snapshot.Transfers = append(snapshot.Transfers, *pending)
-	}
-	for _, recorded := range l.outcomes.ordered {
-		snapshot.Outcomes = append(snapshot.Outcomes, *recorded)
 	}
 	return protocol.Encode(&snapshot)
 }
@@ -49,10 +47,8 @@ func DecodeSnapshot(encoded []byte) (*Ledger, error) {
 			return nil, err
 		}
 	}
-	l.outcomes.horizon = snapshot.OutcomeHorizon
-	for _, recorded := range snapshot.Outcomes {
-		l.outcomes.record(recorded.Request, recorded.Position, &recorded.Outcome)
-	}
+	l.outcomes = restoreOutcomeWindow(snapshot.Outcomes, snapshot.OutcomeHorizon)
+	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	if snapshot.Recovering {
 		l.recovery = recoveryState{isActive: true, base: snapshot.RecoveryBase, tombstones: map[protocol.ObjectID]bool{}}
 		for _, id := range snapshot.Tombstones {

@@ -16,7 +16,7 @@ type transfer struct {
 func (t *transfer) isStore() bool { return len(t.Items) > 0 }
 
 func (t *transfer) getPrepared() *protocol.Prepared {
-	return &protocol.Prepared{Transfer: t.ID, Receiver: t.Receiver, Codes: slices.Clone(t.Codes)}
+	return &protocol.Prepared{Transfer: t.ID, Receiver: t.Receiver, Codes: slices.Clone(t.Codes), EarlierVersions: t.EarlierVersions}
 }
 
 func (l *Ledger) findTransfer(id protocol.TransferID) *transfer {
@@ -117,7 +117,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		return protocol.NewError(protocol.CodeDenied, "peer %s is not the receiver of transfer %d", entry.Caller.ID, pending.ID)
 	}
 	l.closeTransfer(pending)
-	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes}
+	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes, EarlierVersions: pending.EarlierVersions}
 	verified := digestCursor{objects: command.Objects}
 	for index, code := range pending.Codes {
 		if code != protocol.CodeOK {

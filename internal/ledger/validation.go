@@ -40,7 +40,7 @@ func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) b
 	if err := checkCount(len(items), protocol.MaxBatchCount); err != nil {
 		return err
 	}
-	seen := make(map[protocol.ObjectID]bool, len(items))
+	seen, seenKeys := make(map[protocol.ObjectID]bool, len(items)), map[protocol.RequestID]bool{}
 	for index := range items {
 		item := &items[index]
 		if err := checkGroup(item.Object, isLocal); err != nil {
@@ -55,7 +55,10 @@ func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) b
 		if seen[item.Object] {
 			return newInvalidError("object %s appears twice in one store", item.Object)
 		}
-		seen[item.Object] = true
+		if seenKeys[item.Key] {
+			return newInvalidError("key %x appears twice in one store", item.Key)
+		}
+		seen[item.Object], seenKeys[item.Key] = true, item.Key != protocol.RequestID{}
 	}
 	return nil
 }

@@ -10,6 +10,10 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	if reply := l.outcomes.findReply(command.Token); reply != nil {
 		return reply
 	}
+	earlierVersions, refusal := l.findEarlierVersions(command)
+	if refusal != nil {
+		return refusal
+	}
 	// A request has at most one pending transfer, so it commits at most once.
 	if earlier := l.findStore(command.Token.Request); earlier != nil {
 		switch {
@@ -25,11 +29,14 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	if err := l.checkTransferCapacity(); err != nil {
 		return err
 	}
+	l.cancelPendingKeys(command.Items)
 	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Items))
-	opened.Request, opened.Items = command.Token.Request, command.Items
+	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, command.Items, earlierVersions
 	for index, item := range command.Items {
 		opened.Objects[index] = item.Object
-		if item.Precondition.Condition != protocol.ConditionNone {
+		if earlierVersions != nil && earlierVersions[index] != 0 {
+			opened.Codes[index] = protocol.CodeAlreadyApplied
+		} else if item.Precondition.Condition != protocol.ConditionNone {
 			opened.Codes[index] = l.checkPrecondition(item.Object, l.findObject(item.Object), item.Precondition)
 		}
 	}
@@ -88,6 +95,7 @@ func (l *Ledger) commitStoreItem(
 	}
 	target.Name, target.Attributes = item.Name, item.Attributes
 	l.beginEpoch(target, label, pending.Receiver, now)
+	l.recordKey(item, pending.ID)
 	return protocol.CodeOK
 }
 

@@ -266,6 +266,8 @@ func (p *Peer) serveStream(exchange *transport.Stream, request protocol.Message)
 		p.receiveTransfer(exchange, request)
 	case *protocol.ReadRequest:
 		p.serveRead(exchange, request)
+	case *protocol.ReadBatchRequest:
+		p.serveReadBatch(exchange, request)
 	default:
 		// The connection closes whatever the result.
 		_ = exchange.WriteMessage(protocol.NewError(protocol.CodeInvalid, "%s is not a data request", protocol.GetMessageName(request)))

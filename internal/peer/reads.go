@@ -24,8 +24,8 @@ const (
 )
 
 type readService struct {
-	activeCount, largeCount   atomic.Int64
-	servedCount, refusedCount atomic.Uint64
+	activeCount, largeCount, batchCount atomic.Int64
+	servedCount, refusedCount           atomic.Uint64
 }
 
 type confirmedCopy struct {
@@ -36,9 +36,13 @@ type confirmedCopy struct {
 
 func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
 	if err := p.answerRead(exchange, request); err != nil {
-		p.reads.refusedCount.Add(1)
-		stream.Reply(exchange, protocol.ConvertError(err))
+		p.refuseRead(exchange, err)
 	}
+}
+
+func (p *Peer) refuseRead(exchange stream.Exchange, cause error) {
+	p.reads.refusedCount.Add(1)
+	stream.Reply(exchange, protocol.ConvertError(cause))
 }
 
 // answerRead sends the copy or a redirect, or returns the reason for a refusal.
@@ -52,26 +56,29 @@ func (p *Peer) answerRead(exchange *transport.Stream, request *protocol.ReadRequ
 		if err != nil {
 			return err
 		}
-		if confirmed.location.Holder != p.GetID() {
-			stream.Reply(exchange, &protocol.ReadHeader{Location: confirmed.location})
-			return nil
-		}
-		if err := p.sendCopy(exchange, request, confirmed); !errors.Is(err, blobstore.ErrWiped) || attempt == maxConfirmationCount {
+		if err := p.sendConfirmed(exchange, request, confirmed); !errors.Is(err, blobstore.ErrWiped) || attempt == maxConfirmationCount {
 			return err
 		}
 	}
 }
 
 func (p *Peer) confirmRead(object protocol.ObjectID) (confirmedCopy, error) {
-	return awaitResult(p, func(deliver func(confirmedCopy, error)) {
-		p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-			deliver(confirmedCopy{location, label, p.node.Holder.GetRemainingTenure(location.Copy)}, err)
-		})
+	return awaitResult(p, func(deliver func(confirmedCopy, error)) { p.startConfirmation(object, deliver) })
+}
+
+// startConfirmation must run inside an event.
+func (p *Peer) startConfirmation(object protocol.ObjectID, done func(confirmedCopy, error)) {
+	p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
+		done(confirmedCopy{location, label, p.node.Holder.GetRemainingTenure(location.Copy)}, err)
 	})
 }
 
-// sendCopy returns an error only if it has sent nothing.
-func (p *Peer) sendCopy(exchange *transport.Stream, request *protocol.ReadRequest, confirmed confirmedCopy) error {
+// sendConfirmed sends the copy or a redirect. It returns an error only if it has sent nothing.
+func (p *Peer) sendConfirmed(exchange stream.Exchange, request *protocol.ReadRequest, confirmed confirmedCopy) error {
+	if confirmed.location.Holder != p.GetID() {
+		stream.Reply(exchange, &protocol.ReadHeader{Location: confirmed.location})
+		return nil
+	}
 	offset, length := clampRange(request, confirmed.label.Size)
 	if length > smallReadSize {
 		defer p.reads.largeCount.Add(-1)

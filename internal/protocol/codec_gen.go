@@ -3223,8 +3223,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -3272,6 +3272,15 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.Tombstones {
 		o = msgp.AppendBytes(o, (z.Tombstones[za0005])[:])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyOutcomes)))
+	for za0007 := range z.KeyOutcomes {
+		o, err = z.KeyOutcomes[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyOutcomes", za0007)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.KeyHorizon))
 	return
 }
 
@@ -3457,6 +3466,39 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyOutcomes")
+			return
+		}
+		if cap(z.KeyOutcomes) >= int(zb0010) {
+			z.KeyOutcomes = (z.KeyOutcomes)[:zb0010]
+		} else {
+			z.KeyOutcomes = make([]RequestOutcome, zb0010)
+		}
+		for za0007 := range z.KeyOutcomes {
+			bts, err = z.KeyOutcomes[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyOutcomes", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyHorizon")
+				return
+			}
+			z.KeyHorizon = Position(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3487,7 +3529,11 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0004 := range z.Wipes {
 		s += z.Wipes[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Tombstones) * (16 * (msgp.ByteSize)))
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Tombstones) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0007 := range z.KeyOutcomes {
+		s += z.KeyOutcomes[za0007].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -4368,14 +4414,18 @@ func (z OrderKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
 		o = msgp.AppendUint8(o, uint8(z.Codes[za0001]))
 	}
 	o = msgp.AppendBool(o, z.KeptHolder)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierVersions)))
+	for za0002 := range z.EarlierVersions {
+		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0002]))
+	}
 	return
 }
 
@@ -4433,6 +4483,31 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierVersions")
+			return
+		}
+		if cap(z.EarlierVersions) >= int(zb0005) {
+			z.EarlierVersions = (z.EarlierVersions)[:zb0005]
+		} else {
+			z.EarlierVersions = make([]Version, zb0005)
+		}
+		for za0002 := range z.EarlierVersions {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierVersions", za0002)
+					return
+				}
+				z.EarlierVersions[za0002] = Version(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4447,7 +4522,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
 	return
 }
 
@@ -4903,8 +4978,8 @@ func (z *PeerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint64(o, uint64(z.Sender))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
@@ -4929,6 +5004,10 @@ func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Items", za0005)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierVersions)))
+	for za0006 := range z.EarlierVersions {
+		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0006]))
 	}
 	return
 }
@@ -5099,6 +5178,31 @@ func (z *PendingTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierVersions")
+			return
+		}
+		if cap(z.EarlierVersions) >= int(zb0011) {
+			z.EarlierVersions = (z.EarlierVersions)[:zb0011]
+		} else {
+			z.EarlierVersions = make([]Version, zb0011)
+		}
+		for za0006 := range z.EarlierVersions {
+			{
+				var zb0012 uint64
+				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierVersions", za0006)
+					return
+				}
+				z.EarlierVersions[za0006] = Version(zb0012)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5117,6 +5221,7 @@ func (z *PendingTransfer) Msgsize() (s int) {
 	for za0005 := range z.Items {
 		s += z.Items[za0005].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
 	return
 }
 
@@ -5574,13 +5679,17 @@ func (z *PrepareStore) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
 		o = msgp.AppendUint8(o, uint8(z.Codes[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierVersions)))
+	for za0002 := range z.EarlierVersions {
+		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0002]))
 	}
 	return
 }
@@ -5643,6 +5752,31 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierVersions")
+			return
+		}
+		if cap(z.EarlierVersions) >= int(zb0006) {
+			z.EarlierVersions = (z.EarlierVersions)[:zb0006]
+		} else {
+			z.EarlierVersions = make([]Version, zb0006)
+		}
+		for za0002 := range z.EarlierVersions {
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierVersions", za0002)
+					return
+				}
+				z.EarlierVersions[za0002] = Version(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5657,7 +5791,7 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepared) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
 	return
 }
 
@@ -6215,6 +6349,75 @@ func (z *RaftPacket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftPacket) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Message)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadBatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0001 := range z.Objects {
+		o = msgp.AppendBytes(o, (z.Objects[za0001])[:])
+	}
+	o = msgp.AppendInt64(o, z.Length)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadBatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects")
+			return
+		}
+		if cap(z.Objects) >= int(zb0002) {
+			z.Objects = (z.Objects)[:zb0002]
+		} else {
+			z.Objects = make([]ObjectID, zb0002)
+		}
+		for za0001 := range z.Objects {
+			bts, err = msgp.ReadExactBytes(bts, (z.Objects[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadBatchRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Objects) * (16 * (msgp.ByteSize))) + msgp.Int64Size
 	return
 }
 
@@ -8057,8 +8260,8 @@ func (z *SnapshotChunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendBytes(o, []byte(z.Name))
 	o = msgp.AppendBytes(o, z.Attributes)
@@ -8069,6 +8272,7 @@ func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Precondition")
 		return
 	}
+	o = msgp.AppendBytes(o, (z.Key)[:])
 	return
 }
 
@@ -8133,6 +8337,14 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8147,7 +8359,7 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreItem) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

@@ -41,6 +41,8 @@ type StoreItem struct {
 	Size         int64
 	Digest       Digest
 	Precondition Precondition
+	// Key, if not zero, identifies the write across requests. The group applies at most one item with that key.
+	Key RequestID
 }
 
 // PrepareStore opens a transfer from a client. A higher Attempt cancels the
@@ -60,6 +62,9 @@ type Prepared struct {
 	Transfer TransferID
 	Receiver PeerID
 	Codes    []Code // One per requested object. The transfer includes those with CodeOK.
+	// EarlierVersions is empty unless a code is CodeAlreadyApplied. It then has one element
+	// per code, which for that code is the version that the item's key created.
+	EarlierVersions []Version
 }
 
 // VerifiedObject names an object whose digest the receiver computed.
@@ -84,7 +89,8 @@ type Outcome struct {
 	// An object whose code is not CodeOK is unchanged.
 	Codes []Code
 	// KeptHolder is set if a store replaced a copy on the same peer, whose tenure therefore continues.
-	KeptHolder bool
+	KeptHolder      bool
+	EarlierVersions []Version // As in Prepared.
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.

@@ -29,6 +29,7 @@ const (
 	CodeCorrupt                 // The copy failed verification.
 	CodeUnrecovered             // Group recovery cannot vouch for the object.
 	CodeNotHolder               // The peer is not the object's recognized holder.
+	CodeAlreadyApplied          // Another request applied a store item with the same key.
 )
 
 var codeNames = map[Code]string{
@@ -37,7 +38,7 @@ var codeNames = map[Code]string{
 	CodeNotWitness: "not_witness", CodeUnreachable: "unreachable", CodeHolderUnreachable: "holder_unreachable",
 	CodeOverloaded: "overloaded", CodeIneligible: "ineligible", CodeNoReceiver: "no_receiver",
 	CodeSuperseded: "superseded", CodeOutcomeUnknown: "outcome_unknown", CodeMissing: "missing",
-	CodeCorrupt: "corrupt", CodeUnrecovered: "unrecovered", CodeNotHolder: "not_holder",
+	CodeCorrupt: "corrupt", CodeUnrecovered: "unrecovered", CodeNotHolder: "not_holder", CodeAlreadyApplied: "already_applied",
 }
 
 func (c Code) String() string { return getEnumName(codeNames, c) }

@@ -66,6 +66,13 @@ type ReadHeader struct {
 	RemainingTenure time.Duration
 }
 
+// ReadBatchRequest opens the reads of several objects on a data connection, so that they share
+// a ReadIndex round. Each object gets, in order, the reply of a ReadRequest for its first Length bytes.
+type ReadBatchRequest struct {
+	Objects []ObjectID // At most MaxReadBatchCount.
+	Length  int64
+}
+
 // ProbeTransfer asks a receiver about a pending transfer. The reply is Done if
 // the receiver is storing it, and otherwise CodeMissing.
 type ProbeTransfer struct {

@@ -14,20 +14,23 @@ type LedgerSnapshot struct {
 	Recovering       bool
 	// RecoveryBase is the position below which the recovered state knows the outcome of every transfer.
 	RecoveryBase Position
-	Tombstones   []ObjectID // Objects deleted while the group is recovering.
+	Tombstones   []ObjectID       // Objects deleted while the group is recovering.
+	KeyOutcomes  []RequestOutcome // Of the applied store items that have a key. Oldest first.
+	KeyHorizon   Position         // Position of the newest discarded element of KeyOutcomes.
 }
 
 // PendingTransfer is a transfer that was prepared and is neither committed nor aborted.
 type PendingTransfer struct {
-	ID         TransferID
-	Sender     PeerID
-	Receiver   PeerID
-	Attempt    Attempt
-	PreparedAt Timestamp
-	Codes      []Code      // One per requested object; CodeOK while the object is pending.
-	Objects    []ObjectID  // One per requested object.
-	Request    RequestID   // Stores only.
-	Items      []StoreItem // Stores only; one per requested object.
+	ID              TransferID
+	Sender          PeerID
+	Receiver        PeerID
+	Attempt         Attempt
+	PreparedAt      Timestamp
+	Codes           []Code      // One per requested object; CodeOK while the object is pending.
+	Objects         []ObjectID  // One per requested object.
+	Request         RequestID   // Stores only.
+	Items           []StoreItem // Stores only; one per requested object.
+	EarlierVersions []Version   // As in Prepared.
 }
 
 // RequestOutcome is the retained result of a store or delete.

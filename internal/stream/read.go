@@ -16,20 +16,31 @@ func RequestRead(exchange Exchange, request *protocol.ReadRequest) (*protocol.Re
 		return nil, nil, err
 	}
 	message, err := exchange.ReadMessage()
-	if refusal, isRefusal := message.(*protocol.Error); isRefusal && refusal.Code != protocol.CodeDenied {
+	if isReusableRefusal(message) {
 		exchange.Release()
-		return nil, nil, refusal
 	}
-	header, err := protocol.CastReply[*protocol.ReadHeader](message, err)
-	if err == nil && (header.Length < 0 || header.Length > header.Size || header.Size > protocol.MaxObjectSize) {
-		err = protocol.NewError(protocol.CodeInvalid, "read header announces %d of %d bytes, expected a range within %d",
-			header.Length, header.Size, protocol.MaxObjectSize)
-	}
+	header, err := castReadHeader(message, err, protocol.MaxObjectSize)
 	if err != nil {
 		exchange.Close()
 		return nil, nil, err
 	}
 	return header, &readBody{bodyReader{input: exchange, remaining: header.Length}, exchange}, nil
+}
+
+// isReusableRefusal reports whether message is an Error after which the peer keeps the connection open.
+func isReusableRefusal(message protocol.Message) bool {
+	refusal, isRefusal := message.(*protocol.Error)
+	return isRefusal && refusal.Code != protocol.CodeDenied
+}
+
+// castReadHeader converts a reply to a ReadHeader that announces at most maxLength bytes.
+func castReadHeader(message protocol.Message, err error, maxLength int64) (*protocol.ReadHeader, error) {
+	header, err := protocol.CastReply[*protocol.ReadHeader](message, err)
+	if err == nil && (header.Length < 0 || header.Length > min(header.Size, maxLength) || header.Size > protocol.MaxObjectSize) {
+		return nil, protocol.NewError(protocol.CodeInvalid, "read header announces %d of %d bytes, expected at most %d of %d",
+			header.Length, header.Size, maxLength, protocol.MaxObjectSize)
+	}
+	return header, err
 }
 
 type readBody struct {

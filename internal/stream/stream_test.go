@@ -168,6 +168,34 @@ func TestReadDeliversBytesOrTheHoldersReason(t *testing.T) {
 	}
 }
 
+func TestReadBatchPassesOverRefusedAndAbortedObjects(t *testing.T) {
+	moved := protocol.NewError(protocol.CodeSuperseded, "wiped")
+	sources := []Source{createSource("document", nil), createSource("doc", moved), createSource("", moved), createSource("the last", nil)}
+	holder := createExchange()
+	ServeReadBatch(holder, len(sources), func(part Exchange, index int) {
+		if isAnswered, err := ServeRead(part, &protocol.ReadHeader{Size: 8, Length: 8}, sources[index]); !isAnswered {
+			Reply(part, protocol.ConvertError(err))
+		}
+	})
+	client, bodies := holder.createRemoteSide(), make([]string, len(sources))
+	request := &protocol.ReadBatchRequest{Objects: make([]protocol.ObjectID, len(sources)), Length: 8}
+	err := RequestReadBatch(client, request, func(index int, _ *protocol.ReadHeader, body []byte) { bodies[index] = string(body) })
+	if expected := []string{"document", "", "", "the last"}; err != nil || !slices.Equal(bodies, expected) {
+		t.Errorf("bodies are %q with error %v, expected %q", bodies, err, expected)
+	}
+	if !client.isReleased || !holder.isReleased {
+		t.Error("the connection is not reusable")
+	}
+}
+
+func TestReadBatchRefusesBodyAboveRequestedLength(t *testing.T) {
+	client := createExchange(&protocol.ReadHeader{Size: 9, Length: 9})
+	err := RequestReadBatch(client, &protocol.ReadBatchRequest{Objects: make([]protocol.ObjectID, 1), Length: 8}, nil)
+	if protocol.GetCode(err) != protocol.CodeInvalid || !client.isClosed {
+		t.Errorf("error is %v and isClosed is %t, expected code invalid and true", err, client.isClosed)
+	}
+}
+
 func FuzzBodies(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 'a', 'b', 0x80, 0, 0, 16}, int64(2))
 	f.Add([]byte{0, 0, 0, 9, 'a'}, int64(-1))

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/internal/protocol"
+	"custody/internal/sealing"
+	"custody/internal/stream"
+)
+
+const (
+	// maxBatchedDocumentSize is the size in bytes above which a document's bytes cost more than its confirmation.
+	maxBatchedDocumentSize = sealing.ChunkSize
+	// maxReadBatchSize is the size in bytes of the documents at which a batch is full.
+	maxReadBatchSize = 1 << 20
+	// maxQueuedReadCount is the number of queued documents above which the oldest batch is requested.
+	maxQueuedReadCount      = 16384
+	maxActiveReadBatchCount = 16
+	bulkReadWorkerCount     = 64
+)
+
+// BulkReader reads many documents in few requests: small documents of one witness group and one holder
+// share a request and its majority round. Batches are fullest if the records arrive in the order of
+// Client.List. It is safe for concurrent use.
+type BulkReader struct {
+	client  *Client
+	ctx     context.Context
+	fetches errgroup.Group
+	ready   chan *bulkRead
+	workers sync.WaitGroup
+
+	mutex       sync.Mutex
+	open        map[readDestination]*readBatch // The batches that are not full.
+	queue       []*readBatch                   // Oldest first.
+	queuedCount int                            // Of the reads in queue.
+}
+
+type readBatch struct {
+	destination readDestination
+	reads       []*bulkRead
+	byteCount   int64
+}
+
+type bulkRead struct {
+	object  target
+	consume func(*Reader, error)
+	version Version // Zero unless a batch has supplied prefix.
+	prefix  []byte  // The first sealed bytes of version.
+}
+
+// NewBulkReader returns a BulkReader whose reads are bound to ctx. The caller must call Close after the last Get.
+func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
+	b := &BulkReader{
+		client: c, ctx: ctx, ready: make(chan *bulkRead, protocol.MaxReadBatchCount), open: map[readDestination]*readBatch{},
+	}
+	b.fetches.SetLimit(maxActiveReadBatchCount)
+	for range bulkReadWorkerCount {
+		b.workers.Go(b.consumeReads)
+	}
+	return b
+}
+
+// Get queues the read of the document that record names, and blocks while the reader is full. The rest of record
+// is only a hint: the version is one that is current at some moment between this call and the call of consume.
+//
+// consume runs exactly once, on another goroutine and concurrently with others, with the result that Client.Get
+// would return. It must not call the BulkReader. The Reader is closed when consume returns.
+func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
+	if record.Holder == 0 || record.Size > maxBatchedDocumentSize || checkName(record.Name) != nil {
+		b.ready <- &bulkRead{object: target{name: record.Name}, consume: consume}
+		return
+	}
+	read := &bulkRead{object: b.client.resolveName(record.Name), consume: consume}
+	if oldest := b.addRead(read, readDestination{record.Holder, read.object.group}, record.Size); oldest != nil {
+		b.startFetch(oldest)
+	}
+}
+
+// Close reads the queued documents, and returns when every callback has returned. It must not run concurrently with Get.
+func (b *BulkReader) Close() {
+	for _, queued := range b.queue {
+		b.startFetch(queued)
+	}
+	b.queue = nil
+	_ = b.fetches.Wait() // A fetch returns no error.
+	close(b.ready)
+	b.workers.Wait()
+}
+
+// addRead returns the batch that must be requested now, or nil.
+func (b *BulkReader) addRead(read *bulkRead, destination readDestination, size int64) *readBatch {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	current := b.open[destination]
+	if current == nil || current.isFull() {
+		current = &readBatch{destination: destination}
+		b.open[destination], b.queue = current, append(b.queue, current)
+	}
+	current.reads, current.byteCount = append(current.reads, read), current.byteCount+size
+	b.queuedCount++
+	oldest := b.queue[0]
+	if !oldest.isFull() && b.queuedCount <= maxQueuedReadCount {
+		return nil
+	}
+	if b.open[oldest.destination] == oldest {
+		delete(b.open, oldest.destination)
+	}
+	b.queue[0], b.queue, b.queuedCount = nil, b.queue[1:], b.queuedCount-len(oldest.reads)
+	return oldest
+}
+
+func (b *readBatch) isFull() bool {
+	return len(b.reads) == protocol.MaxReadBatchCount || b.byteCount >= maxReadBatchSize
+}
+
+func (b *BulkReader) startFetch(started *readBatch) {
+	b.fetches.Go(func() error {
+		if holder := started.destination.peer; !slices.Contains(b.client.suspects.getPeers(), holder) {
+			b.client.suspects.recordError(holder, b.fetchPrefixes(holder, started.reads))
+		}
+		for _, read := range started.reads {
+			b.ready <- read
+		}
+		return nil
+	})
+}
+
+// fetchPrefixes makes one attempt. A read that gets no prefix is repeated alone, which finds its holder or the reason for a refusal.
+func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) error {
+	c := b.client
+	request := &protocol.ReadBatchRequest{Objects: make([]ObjectID, len(reads)), Length: prefetchSize}
+	for index, read := range reads {
+		request.Objects[index] = read.object.id
+	}
+	ctx, monitor := c.monitorPeer(b.ctx, holder, 0, c.options.Timeout)
+	defer monitor.release()
+	exchange, err := c.openStream(ctx, holder)
+	if err == nil {
+		err = stream.RequestReadBatch(exchange, request, func(index int, header *protocol.ReadHeader, body []byte) {
+			monitor.recordProgress()
+			if read := reads[index]; header.Location.Holder == holder {
+				read.version, read.prefix = header.Location.Copy.Version, body
+			} else {
+				c.holders.setHolder(read.object.id, header.Location.Holder, unknownTenureLifetime)
+			}
+		})
+	}
+	if b.ctx.Err() != nil {
+		return nil // The holder is not at fault.
+	}
+	return monitor.explainError(err)
+}
+
+func (b *BulkReader) consumeReads() {
+	for read := range b.ready {
+		reader, err := b.openRead(read)
+		read.consume(reader, err)
+		if err == nil {
+			_ = reader.Close()
+		}
+	}
+}
+
+func (b *BulkReader) openRead(read *bulkRead) (*Reader, error) {
+	if read.version != 0 {
+		if reader, err := b.openPrefix(read); err == nil {
+			return reader, nil
+		}
+	}
+	return b.client.Get(b.ctx, read.object.name, GetOptions{})
+}
+
+func (b *BulkReader) openPrefix(read *bulkRead) (*Reader, error) {
+	header, err := b.client.keys.ReadHeader(read.object.id, bytes.NewReader(read.prefix))
+	if err != nil {
+		return nil, err
+	}
+	source := &sealedReader{client: b.client, ctx: b.ctx, object: read.object, version: read.version}
+	return newReader(source, read.prefix, header, GetOptions{})
+}

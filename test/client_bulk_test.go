@@ -1,0 +1,118 @@
+package test
+
+import (
+	"bytes"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/client"
+	"custody/test/testcluster"
+)
+
+func listAllRecords(t *testing.T, archive *client.Client) (records []client.Record) {
+	t.Helper()
+	for record, err := range archive.List(t.Context(), client.ListOptions{}) {
+		testcluster.ExpectNoError(t, err)
+		records = append(records, record)
+	}
+	return records
+}
+
+// expectBulkReads requires the contents in expected, and failureCode for each name that it lacks.
+func expectBulkReads(t *testing.T, archive *client.Client, records []client.Record, expected testcluster.Documents, failureCode client.Code) {
+	t.Helper()
+	var consumed sync.WaitGroup
+	bulk := archive.NewBulkReader(t.Context())
+	for _, record := range records {
+		consumed.Add(1)
+		bulk.Get(record, func(reader *client.Reader, err error) {
+			defer consumed.Done()
+			var contents []byte
+			if err == nil {
+				contents, err = io.ReadAll(reader)
+			}
+			expectedContents, isReadable := expected[record.Name]
+			expectedCode := failureCode
+			if isReadable {
+				expectedCode = client.CodeOK
+			}
+			if client.GetCode(err) != expectedCode || !bytes.Equal(contents, expectedContents) {
+				t.Errorf("%s: read %d bytes with error %v, expected %d bytes with code %s", record.Name, len(contents), err, len(expectedContents), expectedCode)
+			}
+		})
+	}
+	bulk.Close()
+	consumed.Wait()
+}
+
+func TestBulkReaderReadsCurrentVersionsOfStaleRecords(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("bulk", 2000, 100)
+	documents["bulk/empty"], documents["bulk/large"] = []byte{}, generateSeededBytes(1, 300<<10)
+	cluster.PutDocuments(documents)
+	records := listAllRecords(t, cluster.Client)
+	expectBulkReads(t, cluster.Client, records, documents, client.CodeOK)
+
+	documents["bulk/0"], documents["bulk/1"] = []byte("overwritten"), generateSeededBytes(2, 300<<10)
+	cluster.PutDocuments(testcluster.Documents{"bulk/0": documents["bulk/0"], "bulk/1": documents["bulk/1"]})
+	testcluster.ExpectNoError(t, cluster.Client.Delete(t.Context(), "bulk/2", client.DeleteOptions{}))
+	delete(documents, "bulk/2")
+	// The holder of a batch sends only the start of a document that is larger than its record says.
+	grown := cluster.StatDocument("bulk/1")
+	grown.Size = 1
+	expectBulkReads(t, cluster.Client, append(records, grown), documents, client.CodeNotFound)
+
+	cluster.ResumeRotation()
+	cluster.WaitForHandoffs(1, "bulk/0", "bulk/3")
+	expectBulkReads(t, cluster.Client, records, documents, client.CodeNotFound)
+}
+
+func TestBulkReaderIsRefusedWithoutMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster.PutDocuments(testcluster.GenerateDocuments("bulk", 10, 100))
+	archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 2 * time.Second})
+	records := listAllRecords(t, cluster.Client)
+	for _, witness := range cluster.GetWitnesses(0)[:2] {
+		witness.Kill()
+	}
+	expectBulkReads(t, archive, records, nil, client.CodeNoMajority)
+}
+
+func TestKeyedPutsShareTransfersAndApplyOnceAcrossClients(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	clients := []*client.Client{cluster.Client, cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})}
+	documents := testcluster.GenerateDocuments("keyed", 300, 100)
+	names := documents.ListNames()
+	versions := make([][2]client.Version, len(names))
+	var workers errgroup.Group
+	for nameIndex, name := range names {
+		for clientIndex, archive := range clients {
+			workers.Go(func() error {
+				options := client.PutOptions{Token: client.NewKeyedToken("key"), Precondition: client.RequireAbsence()}
+				info, err := archive.Put(t.Context(), name, bytes.NewReader(documents[name]), options)
+				versions[nameIndex][clientIndex] = info.Version
+				return err
+			})
+		}
+	}
+	testcluster.ExpectNoError(t, workers.Wait())
+	cluster.ExpectDocuments(documents)
+	distinctVersions := map[client.Version]bool{}
+	for index, name := range names {
+		record := cluster.StatDocument(name)
+		if versions[index] != [2]client.Version{record.Version, record.Version} {
+			t.Errorf("%s: the clients got versions %v, expected %d twice", name, versions[index], record.Version)
+		}
+		distinctVersions[record.Version] = true
+	}
+	if len(distinctVersions) >= len(names) {
+		t.Errorf("%d documents took %d transfers, expected fewer", len(names), len(distinctVersions))
+	}
+}
