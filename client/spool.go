@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
+
+	"custody/internal/fsutil"
 )
 
 // maxSpoolMemorySize is the size in bytes above which a spool moves to a temporary file.
@@ -12,11 +13,10 @@ const maxSpoolMemorySize = 1 << 20
 
 // spool holds the encrypted body of a document between sealing and the last attempt to send it.
 type spool struct {
-	directory  string
-	memory     []byte
-	file       *os.File // Nil while the body is in memory.
-	isUnlinked bool
-	size       int64
+	directory string
+	memory    []byte
+	file      *fsutil.TemporaryFile // Nil while the body is in memory.
+	size      int64
 }
 
 func (s *spool) Write(data []byte) (int, error) {
@@ -33,11 +33,9 @@ func (s *spool) Write(data []byte) (int, error) {
 
 func (s *spool) appendToFile(data []byte) (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.directory, "custody-spool-"); err != nil {
+		if s.file, err = fsutil.CreateTemporaryFile(s.directory, "custody-spool-"); err != nil {
 			return err
 		}
-		// Where an open file can be unlinked, a crash leaves no second copy behind.
-		s.isUnlinked = os.Remove(s.file.Name()) == nil
 		data, s.memory = append(s.memory, data...), nil
 	}
 	_, err = s.file.Write(data)
@@ -55,9 +53,6 @@ func (s *spool) newReader() io.Reader {
 func (s *spool) discardContents() {
 	if s.file != nil {
 		_ = s.file.Close()
-		if !s.isUnlinked {
-			_ = os.Remove(s.file.Name())
-		}
 	}
 	s.memory, s.file = nil, nil
 }

@@ -1,12 +1,11 @@
 package admin
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"strings"
 	"unicode/utf8"
 
 	"filippo.io/age"
@@ -14,6 +13,7 @@ import (
 
 	"custody/internal/fsutil"
 	"custody/internal/profile"
+	"custody/internal/textfile"
 	"custody/internal/protocol"
 )
 
@@ -75,7 +75,7 @@ func RestoreKeyBackup(path, passphrase string, layout Layout) error {
 }
 
 func readKeyBackup(path, passphrase string) (*Issuer, error) {
-	armored, err := os.ReadFile(path)
+	armored, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func readKeyBackup(path, passphrase string) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	decrypted, err := age.Decrypt(armor.NewReader(bytes.NewReader(bytes.TrimPrefix(armored, []byte("\ufeff")))), key)
+	decrypted, err := age.Decrypt(armor.NewReader(strings.NewReader(armored)), key)
 	if errors.Is(err, age.ErrIncorrectIdentity) {
 		return nil, errors.New("the passphrase is wrong")
 	} else if err != nil {

@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"custody/internal/dashboard"
+	"custody/internal/textfile"
 	"custody/internal/webserver"
 )
 
@@ -47,11 +47,11 @@ func readDashboardToken(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path)
 	if err != nil {
 		return "", fmt.Errorf("read --token-file: %w", err)
 	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\uFEFF"))
+	token := strings.TrimSpace(text)
 	if token == "" || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return "", newUsageError("--token-file %s has no valid token, expected one word of printable ASCII characters", path)
 	}

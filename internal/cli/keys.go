@@ -8,6 +8,7 @@ import (
 	"golang.org/x/term"
 
 	"custody/internal/admin"
+	"custody/internal/textfile"
 )
 
 const passphraseVariable = "CUSTODY_PASSPHRASE"
@@ -80,8 +81,8 @@ func newKeysRestoreCommand(app *application) *cobra.Command {
 // readPassphrase asks once for each prompt if it reads from the terminal, and requires equal answers.
 func (a *application) readPassphrase(path string, prompts ...string) (string, error) {
 	if path != "" {
-		text, err := os.ReadFile(path)
-		line, _, _ := strings.Cut(strings.TrimPrefix(string(text), "\ufeff"), "\n")
+		text, err := textfile.ReadFile(path)
+		line, _, _ := strings.Cut(text, "\n")
 		return strings.TrimSuffix(line, "\r"), err
 	}
 	if passphrase := os.Getenv(passphraseVariable); passphrase != "" {

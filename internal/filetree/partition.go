@@ -1,10 +1,10 @@
 package filetree
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"strings"
+
+	"custody/internal/fsutil"
 )
 
 const (
@@ -17,8 +17,7 @@ const (
 // partitionedPaths is an external bucket sort: it groups any number of paths by a partition index.
 type partitionedPaths struct {
 	partitions []partition
-	file       *os.File // Nil until the first buffer is full.
-	isUnlinked bool
+	file       *fsutil.TemporaryFile // Nil until the first buffer is full.
 	fileSize   int64
 }
 
@@ -49,11 +48,9 @@ func (p *partitionedPaths) addPath(index int, path string) error {
 
 func (p *partitionedPaths) flushBuffer(target *partition) (err error) {
 	if p.file == nil {
-		if p.file, err = os.CreateTemp("", "custody-import-"); err != nil {
+		if p.file, err = fsutil.CreateTemporaryFile("", "custody-import-"); err != nil {
 			return err
 		}
-		// Where an open file can be unlinked, a crash leaves no names behind.
-		p.isUnlinked = os.Remove(p.file.Name()) == nil
 	}
 	if _, err := p.file.Write(target.buffer); err != nil {
 		return err
@@ -82,9 +79,5 @@ func (p *partitionedPaths) Close() error {
 	if p.file == nil {
 		return nil
 	}
-	err := p.file.Close()
-	if !p.isUnlinked {
-		err = errors.Join(err, os.Remove(p.file.Name()))
-	}
-	return err
+	return p.file.Close()
 }

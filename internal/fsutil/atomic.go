@@ -13,8 +13,12 @@ import (
 	"strings"
 )
 
-// temporaryInfix separates the destination's name from the random suffix of its temporary file.
-const temporaryInfix = ".tmp-"
+// getTemporaryPrefix returns what precedes the random suffix in the name of a temporary file for path.
+// It shortens a name that would exceed the 255 bytes that file systems allow.
+func getTemporaryPrefix(path string) string {
+	const maxCharacterCount = 56
+	return fmt.Sprintf("%.*s.tmp-", maxCharacterCount, filepath.Base(path))
+}
 
 // WriteFile atomically and durably replaces path with data and the permission bits of mode.
 // After a crash or an error, path has either its previous contents or data.
@@ -28,7 +32,7 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 // ReplaceFile is like WriteFile for contents that writeContents streams.
 func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) error) error {
 	directory := filepath.Dir(path)
-	temporary, err := os.CreateTemp(directory, filepath.Base(path)+temporaryInfix)
+	temporary, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -69,7 +73,7 @@ func RemoveTemporaryFiles(path string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), filepath.Base(path)+temporaryInfix) {
+		if strings.HasPrefix(entry.Name(), getTemporaryPrefix(path)) {
 			if err := RemoveFile(filepath.Join(directory, entry.Name())); err != nil {
 				return err
 			}

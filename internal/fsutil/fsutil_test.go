@@ -54,7 +54,7 @@ func TestFailedReplacementKeepsPreviousContents(t *testing.T) {
 		t.Fatalf("error is %v, expected %v", err, io.ErrShortWrite)
 	}
 	requireOnlyFile(t, path, "previous")
-	requireNoError(t, os.WriteFile(path+temporaryInfix+"1", nil, 0o600))
+	requireNoError(t, os.WriteFile(path+".tmp-"+"1", nil, 0o600))
 	requireNoError(t, RemoveTemporaryFiles(path))
 	requireOnlyFile(t, path, "previous")
 }
@@ -110,4 +110,10 @@ func TestNewAlignedBuffer(t *testing.T) {
 			t.Errorf("buffer has length %d at %#x, expected length %d at a page boundary", len(buffer), address, size)
 		}
 	}
+}
+
+func TestWriteFileAcceptsTheLongestName(t *testing.T) {
+	path := filepath.Join(t.TempDir(), strings.Repeat("𝄞", 63)+"txt")
+	requireNoError(t, WriteFile(path, []byte("contents"), 0o600))
+	requireOnlyFile(t, path, "contents")
 }

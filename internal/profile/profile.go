@@ -41,7 +41,7 @@ func Load(path string) (*Profile, error) {
 	}
 	profile, err := Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("profile %s: %w", path, err)
+		return nil, fmt.Errorf("%s is not a valid profile of a reader, writer or administrator: %w", path, err)
 	}
 	return profile, nil
 }

@@ -7,14 +7,17 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"custody/internal/textfile"
 )
 
-var byteOrderMark = []byte("\ufeff")
-
 // DecodeTOML parses a document whose top-level key "version" must equal expectedVersion, into a struct that
-// has a field for that key. It accepts CRLF and a UTF-8 byte order mark, and rejects unknown keys by name.
+// has a field for that key. It accepts CRLF and a byte order mark, and rejects unknown keys by name.
 func DecodeTOML[Document any](text []byte, expectedVersion int, document *Document) error {
-	text = bytes.TrimPrefix(text, byteOrderMark)
+	text, err := textfile.DecodeText(text)
+	if err != nil {
+		return err
+	}
 	var header struct {
 		Version int `toml:"version"`
 	}

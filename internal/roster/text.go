@@ -11,10 +11,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
+
+	"custody/internal/textfile"
 )
 
 const (
@@ -26,7 +26,7 @@ var hostNamePattern = regexp.MustCompile(`^[a-z0-9_]([a-z0-9_.-]{0,251}[a-z0-9])
 
 // readText returns UTF-8, or UTF-16 with a byte order mark, as a string whose lines end in LF.
 func readText(reader io.Reader) (string, error) {
-	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(encoding.Nop.NewDecoder())), maxFileSize+1))
+	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textfile.NewDecoder()), maxFileSize+1))
 	switch {
 	case err != nil:
 		return "", err

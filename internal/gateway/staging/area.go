@@ -8,9 +8,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
+
+	"custody/internal/fsutil"
 )
 
 var (
@@ -60,13 +61,11 @@ func (a *Area) CreateUpload(target Target) (*Upload, error) {
 	if len(a.uploads) >= a.config.MaxUploadCount {
 		return nil, fmt.Errorf("%w: %d uploads are open; complete or abort one", ErrFull, len(a.uploads))
 	}
-	file, err := os.CreateTemp(a.config.Directory, "custody-upload-")
+	file, err := fsutil.CreateTemporaryFile(a.config.Directory, "custody-upload-")
 	if err != nil {
 		return nil, fmt.Errorf("create staging file: %w", err)
 	}
 	upload := &Upload{ID: UploadID(rand.Text()), Target: target, area: a, file: file, parts: map[int]Part{}}
-	// An unlinked file is freed even after a crash. Windows cannot unlink an open file.
-	upload.isLinked = os.Remove(file.Name()) != nil
 	upload.expiry = time.AfterFunc(a.config.IdleTimeout, func() {
 		if a.RemoveUpload(upload.ID) {
 			a.config.OnExpiry(upload)
@@ -115,7 +114,4 @@ func (a *Area) releaseUpload(upload *Upload) {
 	upload.parts = nil
 	upload.expiry.Stop()
 	_ = upload.file.Close()
-	if upload.isLinked {
-		_ = os.Remove(upload.file.Name())
-	}
 }

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/minio/sio"
+
+	"custody/internal/fsutil"
 )
 
 // UploadID is the random identifier of an upload.
@@ -23,8 +24,7 @@ type Upload struct {
 	Target Target
 
 	area     *Area
-	file     *os.File
-	isLinked bool
+	file     *fsutil.TemporaryFile
 	expiry   *time.Timer
 	fileSize int64
 	parts    map[int]Part // By part number; nil once the upload is removed.
@@ -137,7 +137,7 @@ func (u *Upload) OpenParts(parts []Part) io.Reader {
 
 // partReader decrypts one part at a time, so its memory does not grow with the number of parts.
 type partReader struct {
-	file    *os.File
+	file    io.ReaderAt
 	parts   []Part
 	current io.Reader
 }
