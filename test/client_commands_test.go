@@ -226,6 +226,25 @@ func TestImportResumesAfterInterruption(t *testing.T) {
 	}
 }
 
+func TestImportReplacesTheDocumentsOfARevokedHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	files, source, destination := testcluster.GenerateDocuments("files", 50, 100), t.TempDir(), t.TempDir()
+	writeFileTree(t, source, files)
+	expectTreeSummary(t, cluster.RunCommand("import", source, "b", "--json"), 0, treeSummary{CopiedCount: len(files)})
+	holder := cluster.GetHolder("b/files/0")
+	holder.Kill()
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	cluster.WaitUntil("the imported tree can be exported", func(context.Context) error {
+		cluster.RunCommand("import", source, "b").ExpectExitCode(0)
+		if output := cluster.RunCommand("export", "b", destination); output.ExitCode != 0 {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
+	expectFileTree(t, destination, files)
+}
+
 func TestImportListsEachFailure(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})

@@ -14,6 +14,7 @@ func newImportCommand(app *application) *cobra.Command {
 		Short: "Store a directory tree",
 		Long: `Store each regular file below DIRECTORY as PREFIX/relative/path. Symbolic links are not followed.
 A file whose contents the archive already has is skipped, so run the command again to resume it.
+A document whose copy is damaged, or whose holder is revoked or has left, is stored again.
 Each file that fails is listed on stderr, and the exit code is then not 0.`,
 		Example: "  custody import ./scans letters/1921",
 		Args:    cobra.ExactArgs(2),
@@ -27,6 +28,6 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 			})
 		},
 	}
-	command.Flags().BoolVar(&options.Force, "force", false, "also store unchanged files, which replaces stranded copies")
+	command.Flags().BoolVar(&options.Force, "force", false, "also store unchanged files, which replaces copies on unreachable peers")
 	return command
 }

@@ -38,6 +38,9 @@ If a witness group is unavailable, the others are listed and the exit code is 4.
 				options.Prefix = arguments[0]
 			}
 			return app.runWithClient(command.Context(), func(archive *client.Client) error {
+				if options.Holder != 0 && !archive.IsPeerKnown(options.Holder) {
+					app.printNotice("warning: no peer has the ID %s: 'custody peers' lists them", options.Holder)
+				}
 				records := archive.List(command.Context(), options)
 				if app.isJSON {
 					return printRecords(app, records, newRecordReport)

@@ -57,6 +57,8 @@ func (a *application) runTreeCopy(ctx context.Context, verb string, copyTree fun
 		case summary.FailedCount > 0:
 			return newExitError(job.exit, job.code,
 				"%d of %d files failed: remove the causes listed above, and run the command again", summary.FailedCount, summary.FoundCount)
+		case summary.FoundCount == 0:
+			a.printNotice("warning: the source has no files: check that it names a directory, and its spelling")
 		}
 		return err
 	})

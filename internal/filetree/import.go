@@ -23,14 +23,14 @@ const (
 type ImportOptions struct {
 	Directory string
 	Prefix    string // A bucket, or a bucket and a directory.
-	// Force also stores the files that the archive already has, which replaces stranded copies.
+	// Force also stores the files that the archive already has, which replaces copies on unreachable peers.
 	Force bool
 }
 
 // Validate checks the options without network access.
 func (o ImportOptions) Validate() error {
 	if err := client.ValidateName(normalizePrefix(o.Prefix) + "*"); err != nil {
-		return err
+		return fmt.Errorf("prefix %q is not a valid bucket or bucket/directory: %w", o.Prefix, errors.Unwrap(err))
 	}
 	status, err := os.Stat(o.Directory)
 	if err == nil && !status.IsDir() {
@@ -108,7 +108,8 @@ func (j *importer) importGroup(ctx context.Context, group client.GroupID, relati
 	j.writer.FlushGroup(group)
 }
 
-// findStored returns, by relative path, the undamaged documents that the files may equal.
+// findStored returns, by relative path, the documents that the files may equal.
+// It omits those that can never be read: damaged ones, and those on a retired peer.
 func (j *importer) findStored(ctx context.Context, group client.GroupID, relatives []string) (map[string]*client.Info, error) {
 	if j.Force {
 		return nil, nil
@@ -131,7 +132,7 @@ func (j *importer) findStored(ctx context.Context, group client.GroupID, relativ
 		switch client.GetCode(err) {
 		case client.CodeOK:
 			relative := record.Name[len(j.Prefix):]
-			if _, isImported := stored[relative]; isImported && record.Damage == client.CodeOK {
+			if _, isImported := stored[relative]; isImported && record.Damage == client.CodeOK && !j.archive.IsPeerRetired(record.Holder) {
 				stored[relative] = &record.Info
 			}
 		case client.CodeNotFound, client.CodeUnrecovered:
