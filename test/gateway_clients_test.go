@@ -105,7 +105,7 @@ func TestGatewayWithAWSCLI(t *testing.T) {
 	cluster.WaitForHandoffs(1, "archive/first/large.bin")
 	editFileTree(t, source, files)
 	runAWS("sync", "--delete", source, "s3://archive/first")
-	runAWS("mv", "--recursive", "--copy-props", "metadata-directive", "s3://archive/first", "s3://archive/second")
+	runAWS("mv", "--recursive", "s3://archive/first", "s3://archive/second")
 	if listing := runAWS("ls", "--recursive", "--page-size", "7", "s3://archive"); strings.Count(listing, "\n") != len(files) {
 		t.Errorf("ls printed\n%s\nexpected %d lines", listing, len(files))
 	}

@@ -51,8 +51,11 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 	defer h.requestSlots.Release(1)
 
 	request = request.WithContext(context.WithValue(request.Context(), callKey{}, current))
-	if current.operation == listParts {
+	switch current.operation {
+	case listParts:
 		return h.backend.writePartList(response, request)
+	case getObjectTagging:
+		return h.backend.writeTagSet(response, request)
 	}
 	if err := current.adaptHeaders(request); err != nil {
 		return err

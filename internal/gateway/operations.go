@@ -23,6 +23,7 @@ const (
 	putObject // With X-Amz-Copy-Source, this is CopyObject.
 	getObject
 	headObject
+	getObjectTagging
 	deleteObject
 	createMultipartUpload
 	uploadPart // With X-Amz-Copy-Source, this is UploadPartCopy.
@@ -57,6 +58,7 @@ var readParameters = []string{
 var routes = []route{
 	{getObject, http.MethodGet, objectResource, "", readParameters},
 	{headObject, http.MethodHead, objectResource, "", readParameters},
+	{getObjectTagging, http.MethodGet, objectResource, "tagging", nil},
 	{putObject, http.MethodPut, objectResource, "", nil},
 	{deleteObject, http.MethodDelete, objectResource, "", nil},
 	{createMultipartUpload, http.MethodPost, objectResource, "uploads", nil},

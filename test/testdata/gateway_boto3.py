@@ -257,12 +257,18 @@ class GatewayTest(unittest.TestCase):
         self.assert_error(404, "NoSuchUpload", self.upload_part, upload, 2, b"part")
         self.assertEqual(self.list_keys(), [])
 
+    def test_objects_have_no_tags(self):
+        self.put_object("key")
+        self.assertEqual(self.s3.get_object_tagging(Bucket=self.bucket, Key="key")["TagSet"], [])
+        self.assert_error(404, "NoSuchKey", self.s3.get_object_tagging, Bucket=self.bucket, Key="absent")
+
     def test_other_calls_are_not_implemented(self):
         self.put_object("key")
         for function, arguments in [
             (self.s3.get_bucket_acl, {}),
             (self.s3.get_bucket_versioning, {}),
             (self.s3.list_object_versions, {}),
+            (self.s3.list_multipart_uploads, {}),
             (self.s3.delete_bucket_policy, {}),
             (self.s3.delete_object_tagging, {"Key": "key"}),
             (self.s3.delete_object, {"Key": "key", "VersionId": "1"}),
