@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -26,14 +25,6 @@ type volunteerReport struct {
 		Damage   string
 	}
 	Checks []struct{ Name, Verdict string }
-}
-
-func expectEmptyPeerDisk(t *testing.T, peer *testcluster.Peer) {
-	t.Helper()
-	logs, err := os.ReadDir(filepath.Join(peer.DataDirectory, "witness"))
-	if copies := listPeerCopies(t, peer); len(copies) > 0 || len(logs) > 0 || err != nil {
-		t.Errorf("the disk has %d copies and the witness files %v (error %v), expected none", len(copies), logs, err)
-	}
 }
 
 func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
@@ -73,9 +64,19 @@ func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	testcluster.ExpectNoError(t, peer.Wait(ctx))
-	expectEmptyPeerDisk(t, peer)
+	expectEmptyDisk(t, peer)
 	expectOutputText(t, runAsVolunteer("peer").ExpectExitCode(1).Stderr, "has left")
 	cluster.ExpectDocuments(documents)
+}
+
+func TestJoinStatesTheCostAtTheCurrentEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.RunCommand("settings", "set", "epoch=1h").ExpectExitCode(0)
+	invitation := filepath.Join(t.TempDir(), "invitation.toml")
+	cluster.RunCommand("invite", "--role", "peer", "--out", invitation).ExpectExitCode(0)
+	output := cluster.RunCommand("join", "--invite", invitation, "--data-dir", t.TempDir(), "--max-storage", "1GB").ExpectExitCode(0)
+	expectOutputText(t, output.Stdout, "after 1h", "24 GB written a day")
 }
 
 func TestDoctorReportsAnUnreachablePort(t *testing.T) {
@@ -108,7 +109,7 @@ func TestDangerIsRecordedWhileStoppedAndLiftsTheUploadLimit(t *testing.T) {
 	cluster.StartPeer(peer)
 	expectOutputText(t, cluster.RunCommand(append(danger, "--wait")...).ExpectExitCode(0).Stdout, "SAFE")
 	peer.Kill()
-	expectEmptyPeerDisk(t, peer)
+	expectEmptyDisk(t, peer)
 	cluster.ExpectDocuments(documents)
 
 	cluster.RunCommand(append(danger, "--clear")...).ExpectExitCode(0)

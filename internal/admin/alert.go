@@ -54,9 +54,12 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 
 func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, scope AlertScope) (AlertResult, error) {
 	result := AlertResult{Peers: a.listPeersInScope(scope)}
-	if len(result.Peers) == 0 && (kind == protocol.OrderAlert || scope.Domain == "") {
-		return result, protocol.NewError(protocol.CodeInvalid,
-			"no current peer is among the %d listed or has domain %q: 'custody peers' lists them", len(scope.Peers), scope.Domain)
+	switch {
+	case len(result.Peers) > 0:
+	case scope.Domain == "":
+		return result, protocol.NewError(protocol.CodeInvalid, "each listed peer has left or is revoked: 'custody peers' shows their states")
+	case kind == protocol.OrderAlert:
+		return result, protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", scope.Domain)
 	}
 	order := protocol.Order{Kind: kind, Peers: scope.Peers, Domain: scope.Domain}
 	signed, err := a.signOrder(order)

@@ -23,6 +23,8 @@ type Issuer struct {
 	Contacts []profile.Contact
 	// Lifetime is the validity of each certificate. It is initially identity.DefaultLifetime.
 	Lifetime time.Duration
+	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
+	CurrentEpoch profile.Duration
 
 	authority *identity.Authority
 	operator  *profile.Profile
@@ -101,7 +103,7 @@ func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return id, datadir.WriteInvitation(path, datadir.Invitation{Domain: domain, Membership: i.createMembership(credentials)})
+	return id, datadir.WriteInvitation(path, datadir.Invitation{Domain: domain, CurrentEpoch: i.CurrentEpoch, Membership: i.createMembership(credentials)})
 }
 
 func (i *Issuer) createMembership(credentials identity.Credentials) profile.Membership {

@@ -93,7 +93,7 @@ func (f *issuerFlags) loadIssuer(app *application) (*admin.Issuer, *profile.Prof
 	return issuer, operator, err
 }
 
-// loadIssuerWithContacts gives the issuer current contacts if the archive is reachable.
+// loadIssuerWithContacts gives the issuer the current contacts and epoch if the archive is reachable.
 func (f *issuerFlags) loadIssuerWithContacts(ctx context.Context, app *application) (*admin.Issuer, error) {
 	issuer, operator, err := f.loadIssuer(app)
 	if err != nil {
@@ -107,7 +107,7 @@ func (f *issuerFlags) loadIssuerWithContacts(ctx context.Context, app *applicati
 		return issuer, ctx.Err()
 	}
 	defer archive.Close()
-	issuer.Contacts = archive.ChooseContacts()
+	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
 	return issuer, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"custody/internal/admin"
@@ -55,9 +56,9 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 	if err != nil {
 		return err
 	}
-	deliverOrder, summary := archive.RaiseAlert, "Alerted %d peers."
+	deliverOrder, summary := archive.RaiseAlert, "Alerted %s."
 	if options.isClearing {
-		deliverOrder, summary = archive.ClearAlert, "Cleared the alert on %d peers."
+		deliverOrder, summary = archive.ClearAlert, "Cleared the alert on %s."
 	}
 	result, err := deliverOrder(ctx, scope)
 	if err != nil {
@@ -68,10 +69,12 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 	}
 	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
 	if !options.isWaiting {
-		return app.printResult(report, summary, report.PeerCount)
+		return app.printResult(report, summary, formatPeerCount(report.PeerCount))
 	}
 	return waitForAlertedPeers(ctx, app, archive, report)
 }
+
+func formatPeerCount(count int) string { return english.Plural(count, "peer", "") }
 
 func (o *alertOptions) resolveScope(app *application, archive *admin.Admin) (scope admin.AlertScope, err error) {
 	if scope.Domain, err = roster.ParseDomain(o.domain); err != nil {
@@ -98,7 +101,7 @@ func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.A
 	})
 	report.Evacuation = &progress
 	emptyCount := report.PeerCount - len(progress.RemainingPeers)
-	printError := app.printResult(report, "Alerted %d peers, of which %d are empty.", report.PeerCount, emptyCount)
+	printError := app.printResult(report, "Alerted %s; %d empty.", formatPeerCount(report.PeerCount), emptyCount)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return newExitError(exitRefused, errorTimeout,
 			"%d peers have not reported an empty disk: the alert stays in force, and 'custody peers' shows them", len(progress.RemainingPeers))

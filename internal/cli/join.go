@@ -63,7 +63,7 @@ func runJoin(app *application, options *joinOptions) error {
 	if _, err := datadir.Create(path, datadir.Spec{Invitation: invitation, Config: options.settings}); err != nil {
 		return err
 	}
-	epoch := invitation.GetArchive().Epoch
+	epoch := invitation.GetLatestEpoch()
 	report := estimateCost(options.settings, epoch)
 	report.ID, report.DataDirectory = subject.ID, path
 
@@ -74,7 +74,8 @@ func runJoin(app *application, options *joinOptions) error {
 	_, port, _ := net.SplitHostPort(options.settings.Listen)
 	return app.printResult(report, `Created peer %s in %s.
 
-Every document moves on every %s. `+costHeading+`:
+Each document moves on after %s, unless the administrator changes that.
+`+costHeading+`:
   network  %s up and as much down, day and night (%s each way a month)
   disk     %s written a day
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	if !app.hasStarted {
 		err = newUsageError("%v", err)
+		app.isJSON = app.isJSON || slices.Contains(arguments, "--json") // Parsing may have stopped before the flag.
 	}
 	return int(app.reportError(command, err))
 }

@@ -26,6 +26,16 @@ func TestInvalidCommandLinesAreUsageErrors(t *testing.T) {
 	}
 }
 
+func TestUsageErrorsAreJSONWhereverTheFlagStands(t *testing.T) {
+	for _, line := range []string{"absent --json", "version --absent --json", "version --json --absent", "version extra --json"} {
+		var stdout, stderr strings.Builder
+		exit := Run(t.Context(), strings.Fields(line), nil, &stdout, &stderr)
+		if exit != int(exitUsage) || !strings.HasPrefix(stdout.String(), `{"error":{"code":"usage"`) {
+			t.Errorf("%q exited with %d, stdout %q and stderr %q", line, exit, stdout.String(), stderr.String())
+		}
+	}
+}
+
 func TestErrorsMapToExitCodes(t *testing.T) {
 	unknown := protocol.NewError(protocol.CodeOutcomeUnknown, "no reply")
 	for _, testCase := range []struct {

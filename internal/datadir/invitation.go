@@ -1,8 +1,10 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,7 +19,14 @@ import (
 type Invitation struct {
 	// Domain is the failure domain. If it is empty, the peer's host serves as one.
 	Domain string `toml:"domain"`
+	// CurrentEpoch is the epoch setting when the invitation was issued, or zero if the archive was unreachable.
+	CurrentEpoch profile.Duration `toml:"current_epoch,omitempty"`
 	profile.Membership
+}
+
+// GetLatestEpoch returns the epoch from which to estimate the peer's cost. The running peer follows the directory instead.
+func (i *Invitation) GetLatestEpoch() time.Duration {
+	return time.Duration(cmp.Or(max(i.CurrentEpoch, 0), i.Archive.Epoch))
 }
 
 type invitationFile struct {
