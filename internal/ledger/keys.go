@@ -12,9 +12,11 @@ import (
 // findEarlierVersions returns the value of Prepared.EarlierVersions. It refuses
 // a request that is old enough for one of its keys to have been applied and discarded.
 func (l *Ledger) findEarlierVersions(command *protocol.PrepareStore) (versions []protocol.Version, refusal *protocol.Error) {
+	earlier := l.findStore(command.Token.Request)
 	for index := range command.Items {
 		key := command.Items[index].Key
-		if key == (protocol.RequestID{}) {
+		// A pending key was not applied, however many keys the group has discarded since.
+		if key == (protocol.RequestID{}) || earlier.hasPendingKey(index, key) {
 			continue
 		}
 		switch reply := l.keys.findReply(protocol.WriteToken{Request: key, Since: command.Token.Since}).(type) {
@@ -28,6 +30,11 @@ func (l *Ledger) findEarlierVersions(command *protocol.PrepareStore) (versions [
 		}
 	}
 	return versions, nil
+}
+
+// hasPendingKey reports whether the item at index of the transfer, which may be nil, is pending and has key.
+func (t *transfer) hasPendingKey(index int, key protocol.RequestID) bool {
+	return t != nil && index < len(t.Items) && t.Items[index].Key == key && t.Codes[index] == protocol.CodeOK
 }
 
 // cancelPendingKeys removes from the pending stores each item that has the key of one of items.

@@ -45,9 +45,10 @@ func TestKeyCancelsItsPendingItemOnly(t *testing.T) {
 	f.expectCodes(f.commitObjects(peerB, retry, "a"), protocol.CodeOK)
 }
 
-func TestRequestOlderThanDiscardedKeyHasUnknownOutcome(t *testing.T) {
+func TestRequestOlderThanDiscardedKeyHasUnknownOutcomeUnlessPending(t *testing.T) {
 	f := newFixture(t)
-	delayed := f.newKeyedStore(peerB, "a")
+	delayed, stalled := f.newKeyedStore(peerB, "a"), f.newKeyedStore(peerB, "b")
+	f.prepareStore(stalled)
 	f.commitObjects(peerA, f.prepareStore(f.newKeyedStore(peerA, "a")), "a")
 	names := make([]string, protocol.MaxBatchCount)
 	for batchIndex := range maxOutcomeCount / len(names) {
@@ -58,6 +59,8 @@ func TestRequestOlderThanDiscardedKeyHasUnknownOutcome(t *testing.T) {
 		f.commitObjects(peerA, f.prepareStore(f.newKeyedStore(peerA, names...)), names...)
 	}
 	f.expectCodes(f.applyCommand(writer, delayed), protocol.CodeOutcomeUnknown)
+	stalled.Attempt.Number++
+	f.expectCodes(f.applyCommand(writer, stalled), protocol.CodeOK)
 }
 
 func TestRepeatedKeyIsInvalid(t *testing.T) {
