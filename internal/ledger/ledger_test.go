@@ -392,3 +392,17 @@ func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
 	}
 	f.expectCodes(f.prepareHandoff(peerA, peerB, 2, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeNotHolder, protocol.CodeOK)
 }
+
+func TestSecondRecoveryKeepsObjectStoredAfterItsDelete(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "object")
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1), Members: f.GetRoute().Members})
+	f.expectCodes(f.deleteObject("object"), protocol.CodeOK)
+	f.expectLookup("object", protocol.CodeNotFound)
+	lostStore := protocol.TransferID(f.GetApplied() + 1)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1), Members: f.GetRoute().Members})
+	f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
+	f.expectVerdict("object", lostStore, lostStore, unknown)
+	f.expectVerdict("object", lostStore-2, first, obsolete)
+	f.expectLookup("object", protocol.CodeUnrecovered)
+}

@@ -11,13 +11,25 @@ type recoveryState struct {
 	isActive bool
 	// base is the position below which the surviving replica knew the outcome of every transfer.
 	base       protocol.Position
-	tombstones map[protocol.ObjectID]bool // Deleted in this generation, so no old copy may be adopted.
+	tombstones map[protocol.ObjectID]protocol.Version // The lowest adoptable version of each object deleted since.
 }
 
-func (s *recoveryState) addTombstone(id protocol.ObjectID) {
-	if s.isActive {
-		s.tombstones[id] = true
+func newRecoveryState(base protocol.Position) recoveryState {
+	return recoveryState{isActive: true, base: base, tombstones: map[protocol.ObjectID]protocol.Version{}}
+}
+
+func (l *Ledger) addTombstone(id protocol.ObjectID) {
+	if l.recovery.isActive {
+		l.recovery.tombstones[id] = protocol.Version(l.getFirstUndecided())
 	}
+}
+
+// getFirstUndecided returns the position below which every transfer has committed or aborted.
+func (l *Ledger) getFirstUndecided() protocol.Position {
+	if len(l.transfers) > 0 {
+		return protocol.Position(l.transfers[0].ID)
+	}
+	return l.applied + 1
 }
 
 // BeginGeneration turns the state of a surviving replica, or an empty ledger,
@@ -25,10 +37,7 @@ func (s *recoveryState) addTombstone(id protocol.ObjectID) {
 // committed entries, so each record is refused until Adopt confirms it.
 func (l *Ledger) BeginGeneration(route protocol.Route) {
 	if !l.recovery.isActive {
-		l.recovery = recoveryState{isActive: true, base: l.applied + 1, tombstones: map[protocol.ObjectID]bool{}}
-		if len(l.transfers) > 0 {
-			l.recovery.base = protocol.Position(l.transfers[0].ID)
-		}
+		l.recovery = newRecoveryState(l.getFirstUndecided())
 	}
 	for len(l.transfers) > 0 {
 		l.closeTransfer(l.transfers[0])
@@ -49,7 +58,8 @@ func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
 	if current != nil {
 		return current.Damage == protocol.CodeUnrecovered
 	}
-	return l.recovery.isActive && !l.recovery.tombstones[id]
+	// An object that was deleted in an earlier generation may have been stored again in its lost entries.
+	return l.recovery.isActive && protocol.Position(l.recovery.tombstones[id]).GetGeneration() < l.applied.GetGeneration()
 }
 
 // isAdoptable reports whether a copy that is not the vouched current one could still be adopted.
@@ -61,7 +71,7 @@ func (l *Ledger) isAdoptable(ref protocol.CopyRef, current *object) bool {
 		return false
 	case current != nil && current.Label.Transfer == ref.Transfer:
 		return current.Damage == protocol.CodeUnrecovered
-	case !l.recovery.isActive || position < l.recovery.base || l.recovery.tombstones[ref.Object] && current == nil:
+	case !l.recovery.isActive || position < l.recovery.base || ref.Version < l.recovery.tombstones[ref.Object]:
 		return false
 	case current == nil:
 		return true

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 
 	"custody/internal/protocol"
@@ -17,10 +16,11 @@ func (l *Ledger) EncodeSnapshot() []byte {
 		KeyOutcomes: l.keys.listOutcomes(), KeyHorizon: l.keys.horizon, Wipes: l.wipes,
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
-		Tombstones: slices.SortedFunc(maps.Keys(l.recovery.tombstones), func(left, right protocol.ObjectID) int {
-			return bytes.Compare(left[:], right[:])
-		}),
 	}
+	for id, version := range l.recovery.tombstones {
+		snapshot.Tombstones = append(snapshot.Tombstones, protocol.Tombstone{Object: id, MinVersion: version})
+	}
+	slices.SortFunc(snapshot.Tombstones, func(left, right protocol.Tombstone) int { return bytes.Compare(left.Object[:], right.Object[:]) })
 	for record := range l.IterateRecords() {
 		snapshot.Records = append(snapshot.Records, *record)
 	}
@@ -50,9 +50,9 @@ func DecodeSnapshot(encoded []byte) (*Ledger, error) {
 	l.outcomes = restoreOutcomeWindow(snapshot.Outcomes, snapshot.OutcomeHorizon)
 	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	if snapshot.Recovering {
-		l.recovery = recoveryState{isActive: true, base: snapshot.RecoveryBase, tombstones: map[protocol.ObjectID]bool{}}
-		for _, id := range snapshot.Tombstones {
-			l.recovery.addTombstone(id)
+		l.recovery = newRecoveryState(snapshot.RecoveryBase)
+		for _, tombstone := range snapshot.Tombstones {
+			l.recovery.tombstones[tombstone.Object] = tombstone.MinVersion
 		}
 	}
 	return l, nil

@@ -23,6 +23,9 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		}
 		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
 	case *protocol.Adopt:
+		if command.Holder == 0 {
+			return newInvalidError("holder of the adopted copies is 0, expected a peer")
+		}
 		for _, label := range command.Labels {
 			if err := checkGroup(label.Object, isLocal); err != nil {
 				return err

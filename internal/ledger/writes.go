@@ -109,7 +109,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		code = protocol.CodeNotFound
 	}
 	if code == protocol.CodeOK {
-		l.recovery.addTombstone(command.Object)
+		l.addTombstone(command.Object)
 		if target != nil {
 			l.releaseCopy(target)
 			l.cancelOlderStores(target)

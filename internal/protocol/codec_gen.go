@@ -1107,9 +1107,10 @@ func (z *CopyRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z CreateReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.RoutePosition))
 	return
 }
 
@@ -1134,6 +1135,18 @@ func (z *CreateReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RoutePosition")
+				return
+			}
+			z.RoutePosition = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1148,7 +1161,7 @@ func (z *CreateReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CreateReplica) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -3270,13 +3283,17 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RecoveryBase))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
 	for za0005 := range z.Tombstones {
-		o = msgp.AppendBytes(o, (z.Tombstones[za0005])[:])
+		o, err = z.Tombstones[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", za0005)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyOutcomes)))
-	for za0007 := range z.KeyOutcomes {
-		o, err = z.KeyOutcomes[za0007].MarshalMsg(o)
+	for za0006 := range z.KeyOutcomes {
+		o, err = z.KeyOutcomes[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "KeyOutcomes", za0007)
+			err = msgp.WrapError(err, "KeyOutcomes", za0006)
 			return
 		}
 	}
@@ -3454,10 +3471,10 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Tombstones) >= int(zb0009) {
 			z.Tombstones = (z.Tombstones)[:zb0009]
 		} else {
-			z.Tombstones = make([]ObjectID, zb0009)
+			z.Tombstones = make([]Tombstone, zb0009)
 		}
 		for za0005 := range z.Tombstones {
-			bts, err = msgp.ReadExactBytes(bts, (z.Tombstones[za0005])[:])
+			bts, err = z.Tombstones[za0005].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tombstones", za0005)
 				return
@@ -3477,10 +3494,10 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.KeyOutcomes = make([]RequestOutcome, zb0010)
 		}
-		for za0007 := range z.KeyOutcomes {
-			bts, err = z.KeyOutcomes[za0007].UnmarshalMsg(bts)
+		for za0006 := range z.KeyOutcomes {
+			bts, err = z.KeyOutcomes[za0006].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "KeyOutcomes", za0007)
+				err = msgp.WrapError(err, "KeyOutcomes", za0006)
 				return
 			}
 		}
@@ -3529,9 +3546,13 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0004 := range z.Wipes {
 		s += z.Wipes[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Tombstones) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
-	for za0007 := range z.KeyOutcomes {
-		s += z.KeyOutcomes[za0007].Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0005 := range z.Tombstones {
+		s += z.Tombstones[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.KeyOutcomes {
+		s += z.KeyOutcomes[za0006].Msgsize()
 	}
 	s += msgp.Uint64Size
 	return
@@ -5798,9 +5819,10 @@ func (z *Prepared) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ProbeSeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.RoutePosition))
 	return
 }
 
@@ -5825,6 +5847,18 @@ func (z *ProbeSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RoutePosition")
+				return
+			}
+			z.RoutePosition = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5839,7 +5873,7 @@ func (z *ProbeSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ProbeSeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -8555,6 +8589,63 @@ func (z *Timestamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Timestamp) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Tombstone) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Object)[:])
+	o = msgp.AppendUint64(o, uint64(z.MinVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tombstone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Object)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinVersion")
+				return
+			}
+			z.MinVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Tombstone) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 

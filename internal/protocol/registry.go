@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -103,6 +104,14 @@ func Authorize(caller Caller, message Message) *Error {
 		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))
 	}
 	return nil
+}
+
+// CreateEmptyMessages returns a zero value of every registered message type, in the order of their kinds.
+func CreateEmptyMessages() (messages []Message) {
+	for _, tag := range slices.Sorted(maps.Keys(registrationsByKind)) {
+		messages = append(messages, registrationsByKind[tag].create())
+	}
+	return messages
 }
 
 // GetMessageName returns the name of a message's type, for logs and errors.

@@ -14,9 +14,15 @@ type LedgerSnapshot struct {
 	Recovering       bool
 	// RecoveryBase is the position below which the recovered state knows the outcome of every transfer.
 	RecoveryBase Position
-	Tombstones   []ObjectID       // Objects deleted while the group is recovering.
+	Tombstones   []Tombstone      // In object ID order.
 	KeyOutcomes  []RequestOutcome // Of the applied store items that have a key. Oldest first.
 	KeyHorizon   Position         // Position of the newest discarded element of KeyOutcomes.
+}
+
+// Tombstone records a delete during a recovery.
+type Tombstone struct {
+	Object     ObjectID
+	MinVersion Version // The lowest version that a store can commit after the delete.
 }
 
 // PendingTransfer is a transfer that was prepared and is neither committed nor aborted.

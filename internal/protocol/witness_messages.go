@@ -105,7 +105,8 @@ type ReplicaState struct {
 
 // ProbeSeat asks whether a peer would become a witness of a group. The reply is SeatCount or a refusal.
 type ProbeSeat struct {
-	Group GroupID
+	Group         GroupID
+	RoutePosition Position // Of the configuration in which the caller is the leader.
 }
 
 // SeatCount is the number of replicas that a peer runs.
@@ -116,7 +117,8 @@ type SeatCount struct {
 // CreateReplica makes a peer create an empty replica. The reply is Member.
 // The peer chooses the replica ID, so a delayed request cannot revive an ID that a lost disk used.
 type CreateReplica struct {
-	Group GroupID
+	Group         GroupID
+	RoutePosition Position // Of the configuration in which the caller is the leader.
 }
 
 // RecoverGroup makes a peer the only witness of a new generation, built from its

@@ -110,6 +110,14 @@ var mutations = []mutation{
 		original: " || l.isAdoptable(ref, current) {", replacement: " {",
 	},
 	{
+		name: "recovery applies uncommitted entries", file: "witness/founding.go", tests: "DeposedLeaderIgnores",
+		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
+	},
+	{
+		name: "seat accepted from a replaced founder", file: "witness/recruitment.go", tests: "AbandonedRecovery",
+		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
+	},
+	{
 		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},

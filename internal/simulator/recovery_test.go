@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,6 +146,54 @@ func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		c.endFaults()
 		c.waitUntil(time.Minute, c.checkGroups)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		deposed, followers := c.getRoles()
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			return (from == deposed || to == deposed) && hasRaftMessage(message)
+		})
+		// These entries never commit. The majority uses their indexes for a handoff.
+		for range 6 {
+			c.proposeEntry(deposed)
+		}
+		c.waitForCondition(20*time.Second, "the majority has a leader", func() bool { return slices.ContainsFunc(followers, isLeader) })
+		sender := c.getHolder(c.objects[0])
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(20*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+		for _, h := range followers {
+			h.destroyHost()
+		}
+		c.passMessages()
+		c.finishRecovery(c.recoverGroup(deposed))
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		for _, h := range c.listWitnesses() {
+			h.destroyHost()
+		}
+		founders := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
+		// The first founder starts generation 1, but neither its reply nor its gossip arrives.
+		abandoned := founders[0]
+		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
+		administrator := c.startClient(protocol.RoleAdministrator)
+		administrator.process.Run(func() {
+			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
+		})
+		c.waitForCondition(5*time.Second, "the first founder leads", func() bool { return isLeader(abandoned) })
+		abandoned.process.Pause()
+		// The oracle follows one log per generation, so it must not know of the abandoned one.
+		c.oracle.groups[0].position, c.oracle.groups[0].applied = 0, map[protocol.Position]appliedState{}
+		c.finishRecovery(c.recoverGroup(founders[1]))
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		c.endFaults()
+		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return !abandoned.node.Witness.HasSeat(0) })
 		c.assertFirstObjectIs(stored.value)
 	})
 }

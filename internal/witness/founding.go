@@ -71,8 +71,8 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 	if survivor != nil {
 		s.deleteReplica(survivor)
 		if survivor.ledger != nil {
-			// The lost majority may have committed the survivor's last entries.
-			assertNoError(survivor.applyThrough(survivor.getTail().index))
+			// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
+			assertNoError(survivor.applyThrough(survivor.commit))
 			recovered = survivor.ledger
 		}
 	}

@@ -50,6 +50,20 @@ func (r *replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
 	return member.Peer
 }
 
+// acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. A leader that
+// is newer than the replica's configuration is accepted once gossip or a poll has delivered its route.
+func (r *replica) acceptsPeer(peer protocol.PeerID) bool {
+	_, isMember := r.getRoute().FindPeer(peer)
+	if !isMember {
+		_, isMember = r.service.table.GetRoute(r.group).FindPeer(peer)
+	}
+	return isMember || r.ledger == nil
+}
+
+func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {
+	return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", peer, group)
+}
+
 func (r *replica) sendMessage(message *raftpb.Message) {
 	peer := r.findPeer(protocol.ReplicaID(message.GetTo()))
 	if peer == 0 || isVoteRequest(message) && r.getTail().isBehind(r.floor) {
@@ -79,6 +93,9 @@ func (s *Service) handleRaftBatch(request reactor.Request, batch *protocol.RaftB
 		target := protocol.ReplicaID(message.GetTo())
 		seat := s.replicas[packet.Group]
 		if seat != nil && seat.id == target {
+			if !seat.acceptsPeer(request.Caller.ID) {
+				continue
+			}
 			seat.mergeWatermarks(packet.Watermarks)
 			if !seat.isRetired {
 				seat.stepMessage(request.Caller.ID, message)

@@ -66,8 +66,9 @@ func (l *leadership) recruitWitness(replaced protocol.Member, reason defect) {
 	l.repair.isRecruiting = true
 	var best protocol.PeerID
 	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
+	probe := &protocol.ProbeSeat{Group: l.group, RoutePosition: l.getRoute().Position}
 	for _, candidate := range candidates {
-		reactor.Call(l.reactor, candidate, &protocol.ProbeSeat{Group: l.group}, recruitmentTimeout, func(seats *protocol.SeatCount, err error) {
+		reactor.Call(l.reactor, candidate, probe, recruitmentTimeout, func(seats *protocol.SeatCount, err error) {
 			pendingCount--
 			if acceptedCount >= requiredCount || !l.isCurrent() {
 				return
@@ -91,7 +92,8 @@ func (l *leadership) recruitWitness(replaced protocol.Member, reason defect) {
 }
 
 func (l *leadership) addLearner(peer protocol.PeerID, replaced protocol.Member, reason defect) {
-	reactor.Call(l.reactor, peer, &protocol.CreateReplica{Group: l.group}, recruitmentTimeout, func(created *protocol.Member, err error) {
+	request := &protocol.CreateReplica{Group: l.group, RoutePosition: l.getRoute().Position}
+	reactor.Call(l.reactor, peer, request, recruitmentTimeout, func(created *protocol.Member, err error) {
 		if !l.isCurrent() {
 			return
 		}
@@ -142,11 +144,17 @@ func (l *leadership) balanceSeats() {
 	}
 }
 
-// checkSeatEligibility returns the reason why this peer cannot take a seat in a group, or nil.
-func (s *Service) checkSeatEligibility(group protocol.GroupID) *protocol.Error {
+// checkSeatEligibility returns the reason why this peer cannot take a seat in a group from caller, or nil.
+// routePosition identifies the caller's configuration, which gossip may not yet have delivered.
+func (s *Service) checkSeatEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
+	known := s.table.GetRoute(group)
+	_, isWitness := known.FindPeer(caller)
 	switch seat := s.replicas[group]; {
 	case !s.isValidGroup(group):
 		return protocol.NewError(protocol.CodeInvalid, "group %d does not exist", group)
+	case !isWitness && routePosition <= known.Position:
+		// This also keeps the founder of an abandoned recovery from forming a second group in one generation.
+		return newNonWitnessError(caller, group)
 	case s.isStopping || s.table.IsFleeing(s.reactor.Self) || s.writer.isStalled():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is not taking seats", s.reactor.Self)
 	case seat != nil && seat.ledger != nil:
@@ -157,11 +165,11 @@ func (s *Service) checkSeatEligibility(group protocol.GroupID) *protocol.Error {
 }
 
 func (s *Service) handleProbeSeat(request reactor.Request, probe *protocol.ProbeSeat) {
-	request.Reply(selectReply(&protocol.SeatCount{Count: len(s.ordered)}, s.checkSeatEligibility(probe.Group)))
+	request.Reply(selectReply(&protocol.SeatCount{Count: len(s.ordered)}, s.checkSeatEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 
 func (s *Service) handleCreateReplica(request reactor.Request, message *protocol.CreateReplica) {
-	if err := s.checkSeatEligibility(message.Group); err != nil {
+	if err := s.checkSeatEligibility(request.Caller.ID, message.Group, message.RoutePosition); err != nil {
 		request.Reply(err)
 		return
 	}

@@ -108,7 +108,10 @@ func (r *replica) tickReplica() {
 		r.service.markDirty(r)
 		r.compactLog()
 		if r.leadership != nil {
-			r.lastLeaderTime = now
+			// The founder of a generation keeps polling until it has voters, because another recovery may have replaced it.
+			if r.getRoute().CountVoters() > 1 {
+				r.lastLeaderTime = now
+			}
 			r.leadership.tickLeadership()
 		}
 	}

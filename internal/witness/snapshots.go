@@ -55,7 +55,9 @@ func (r *replica) sendSnapshot(peer protocol.PeerID, message *raftpb.Message, en
 
 func (s *Service) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
 	seat := s.replicas[chunk.Group]
-	if seat == nil || seat.id != chunk.Replica || !seat.isActive() {
+	if seat != nil && !seat.acceptsPeer(request.Caller.ID) {
+		request.Reply(newNonWitnessError(request.Caller.ID, chunk.Group))
+	} else if seat == nil || seat.id != chunk.Replica || !seat.isActive() {
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "replica %d of group %d is not active", chunk.Replica, chunk.Group))
 	} else if err := seat.receiveSnapshotChunk(request.Caller.ID, chunk); err != nil {
 		request.Reply(protocol.ConvertError(err))

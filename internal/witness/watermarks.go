@@ -54,10 +54,12 @@ func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
 	r.watermarks.merge(marks)
 }
 
-func (s *Service) handleRecordWatermarks(_ reactor.Request, message *protocol.RecordWatermarks) {
-	if seat := s.replicas[message.Group]; seat != nil {
+func (s *Service) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
+	switch seat := s.replicas[message.Group]; {
+	case seat != nil && seat.acceptsPeer(request.Caller.ID):
 		seat.mergeWatermarks(message.Watermarks)
-	} else if s.isValidGroup(message.Group) {
+	case seat == nil && s.isValidGroup(message.Group):
+		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
 		known := s.monitored[message.Group]
 		known.merge(message.Watermarks)
 		s.monitored[message.Group] = known
