@@ -15,6 +15,7 @@ import (
 
 	"custody/client"
 	"custody/internal/blobstore"
+	"custody/internal/logstore"
 	"custody/internal/protocol"
 	"custody/test/testcluster"
 )
@@ -88,6 +89,26 @@ func TestPeerDiscardsACorruptWitnessLog(t *testing.T) {
 	expectOutputText(t, string(log), "discarding the witness log")
 	cluster.WaitForFullStrength()
 	cluster.ExpectDocuments(documents)
+}
+
+func TestPeerKeepsAnIntactWitnessLogThatItCannotInterpret(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	peer := cluster.GetLeader(0)
+	peer.Kill()
+	witnessPath := filepath.Join(peer.DataDirectory, "witness")
+	log, records, err := logstore.Open(witnessPath)
+	testcluster.ExpectNoError(t, err)
+	testcluster.ExpectNoError(t, errors.Join(log.Append([]byte("a record of another release")), log.Close()))
+
+	output := cluster.RunCommand("peer", "--data-dir", peer.DataDirectory).ExpectExitCode(1)
+	expectOutputText(t, output.Stderr, "start the release that wrote the log")
+	log, remaining, err := logstore.Open(witnessPath)
+	testcluster.ExpectNoError(t, err)
+	defer log.Close()
+	if len(remaining) != len(records)+1 {
+		t.Errorf("the log has %d records, expected %d", len(remaining), len(records)+1)
+	}
 }
 
 func overwriteFileBytes(t *testing.T, path string, offset int64) {

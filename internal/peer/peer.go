@@ -151,15 +151,12 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload),
 	}
 	created, err := node.New(config)
-	if err == nil {
-		return created, nil
+	if err != nil {
+		// The records passed their checksums, so the cause is the software, and every witness of a group may share it.
+		return nil, fmt.Errorf("%s: start the release that wrote the log, or move %s away to rejoin without witness seats",
+			err.Error(), p.disk.GetWitnessPath())
 	}
-	// No connection exists yet, so this event may block.
-	if err := p.disk.discardWitnessLog(p.logger, err); err != nil {
-		return nil, err
-	}
-	config.WitnessRecords = nil
-	return node.New(config)
+	return created, nil
 }
 
 // scheduleMaintenance repeats all periodic work of the process with one timer. It must be called inside an event.
