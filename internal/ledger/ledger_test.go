@@ -88,11 +88,7 @@ func (f *fixture) prepareStore(command *protocol.PrepareStore) protocol.Transfer
 
 func (f *fixture) commitObjects(receiver protocol.PeerID, transfer protocol.TransferID, names ...string) protocol.Message {
 	f.t.Helper()
-	command := &protocol.Commit{Transfer: transfer}
-	for _, name := range names {
-		command.Objects = append(command.Objects, protocol.VerifiedObject{Object: getObjectID(name), Digest: protocol.Digest(getDigest(name))})
-	}
-	return f.applyCommand(receiver, command)
+	return f.applyCommand(receiver, newCommit(transfer, names...))
 }
 
 func (f *fixture) storeObjects(receiver protocol.PeerID, names ...string) protocol.TransferID {

@@ -108,6 +108,33 @@ func (t *transfer) attachObject(index int, target *object) {
 	t.handoffObjects[index], target.handoff = target, t
 }
 
+// getExpectedDigest returns the digest of a pending object, which cannot change while it is pending.
+func (t *transfer) getExpectedDigest(index int) protocol.Digest {
+	if t.isStore() {
+		return t.Items[index].Digest
+	}
+	return t.handoffObjects[index].Label.Digest
+}
+
+// ShortenCommit returns a command that has the effect of command in this and every later state.
+// Objects only ever leave a transfer, so the log need not carry digests that all match now.
+func (l *Ledger) ShortenCommit(command *protocol.Commit) *protocol.Commit {
+	pending := l.findTransfer(command.Transfer)
+	if pending == nil {
+		return command
+	}
+	verified := digestCursor{objects: command.Objects}
+	for index, code := range pending.Codes {
+		if code != protocol.CodeOK {
+			continue
+		}
+		if digest, found := verified.findDigest(pending.Objects[index]); !found || digest != pending.getExpectedDigest(index) {
+			return command
+		}
+	}
+	return &protocol.Commit{Transfer: command.Transfer, IsVerified: true}
+}
+
 func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Commit) protocol.Message {
 	pending := l.findTransfer(command.Transfer)
 	if pending == nil {
@@ -123,7 +150,10 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		if code != protocol.CodeOK {
 			continue
 		}
-		digest, found := verified.findDigest(pending.Objects[index])
+		digest, found := pending.getExpectedDigest(index), true
+		if !command.IsVerified {
+			digest, found = verified.findDigest(pending.Objects[index])
+		}
 		switch {
 		case !found:
 			outcome.Codes[index] = protocol.CodeCorrupt

@@ -14,6 +14,9 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 	case *protocol.PrepareStore:
 		return validateItems(command.Items, isLocal)
 	case *protocol.Commit:
+		if command.IsVerified {
+			return newInvalidError("only the leader may mark the commit of transfer %d as verified", command.Transfer)
+		}
 		return checkCount(len(command.Objects), protocol.MaxBatchCount)
 	case *protocol.Delete:
 		return checkGroup(command.Object, isLocal)

@@ -80,6 +80,8 @@ type VerifiedObject struct {
 type Commit struct {
 	Transfer TransferID
 	Objects  []VerifiedObject
+	// IsVerified replaces Objects in the log if the leader found the digest of every pending object in them.
+	IsVerified bool
 }
 
 // Outcome is the recorded result of a commit or delete.

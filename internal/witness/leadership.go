@@ -98,6 +98,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		if l.deferCommit(caller, request, reply) {
 			return
 		}
+		command = l.ledger.ShortenCommit(request)
 	}
 	l.proposeCommand(caller, command, limit, reply)
 }
