@@ -4,13 +4,15 @@ import (
 	"encoding/binary"
 	"sync"
 	"time"
+
+	"custody/internal/directory"
 )
 
 const (
 	// holderCacheSize is the number of entries of a holderCache, which occupy 24 bytes each.
 	holderCacheSize = 1 << 18
-	// unknownTenureLifetime is the lifetime of an entry that comes from a store or a record, which do not tell the next handoff.
-	unknownTenureLifetime = time.Second
+	// epochLifetimeRatio is the ratio of the epoch to the lifetime of an entry that comes from a store or a record.
+	epochLifetimeRatio = 8
 )
 
 // holderCache is a direct-mapped cache of the last known holder of each object.
@@ -30,6 +32,13 @@ type holderEntry struct {
 
 func newHolderCache() *holderCache {
 	return &holderCache{entries: make([]holderEntry, holderCacheSize), createdAt: time.Now()}
+}
+
+// getUnknownTenureLifetime returns the lifetime of an entry whose next handoff is not known.
+// That handoff is uniform over the epoch, so at most one such entry in epochLifetimeRatio becomes stale.
+func (c *Client) getUnknownTenureLifetime() (lifetime time.Duration) {
+	c.session.AccessTable(func(table *directory.Table) { lifetime = table.GetSettings().Epoch / epochLifetimeRatio })
+	return lifetime
 }
 
 func getCacheTag(id ObjectID) uint64 { return binary.BigEndian.Uint64(id[8:]) }

@@ -184,7 +184,7 @@ func newInterruptedError(group GroupID, cause error) error {
 
 // openPage decrypts a page, and marks it as incomplete if a record has no name.
 func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Record) bool) ([]Entry, error) {
-	entries := make([]Entry, 0, len(page.Records))
+	entries, holderLifetime := make([]Entry, 0, len(page.Records)), s.client.getUnknownTenureLifetime()
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if isSelected != nil && !isSelected(sealed) {
@@ -205,7 +205,7 @@ func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Rec
 		if err != nil {
 			return nil, err
 		}
-		s.client.holders.setHolder(record.ObjectID, record.Holder, unknownTenureLifetime)
+		s.client.holders.setHolder(record.ObjectID, record.Holder, holderLifetime)
 		entries = append(entries, Entry{Record: record})
 	}
 	return s.appendDirectories(entries, page.Directories)

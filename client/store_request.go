@@ -85,9 +85,10 @@ func (r *storeRequest) recordPrepared(prepared *protocol.Prepared) {
 }
 
 func (r *storeRequest) cacheHolder(receiver PeerID, outcome *protocol.Outcome) {
+	lifetime := r.client.getUnknownTenureLifetime()
 	for index, code := range outcome.Codes {
 		if code == CodeOK {
-			r.client.holders.setHolder(r.items[index].Object, receiver, unknownTenureLifetime)
+			r.client.holders.setHolder(r.items[index].Object, receiver, lifetime)
 		}
 	}
 }
