@@ -1,0 +1,148 @@
+package protocol
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const fixturePath = "testdata/structs_v1.json"
+
+var addsFixtures = flag.Bool("add-fixtures", false, "add a fixture for each struct that has none")
+
+// structFixture is an encoded struct whose fields all differ, and the values that it must decode to.
+type structFixture struct {
+	Encoded []byte `json:"encoded"`
+	Fields  string `json:"fields"` // The result of listFields, separated by spaces.
+}
+
+// createEncodedStructs returns a zero value of each type that is a whole message or disk record.
+func createEncodedStructs() []Message {
+	return append(CreateEmptyMessages(), &Envelope{}, &LogEntry{}, &LedgerSnapshot{}, &WitnessRecord{}, &DirectorySnapshot{}, &Order{})
+}
+
+// fillFields sets the fields of value from a counter.
+func fillFields(value reflect.Value, counter *uint8) {
+	switch value.Kind() {
+	case reflect.Struct:
+		for index := range value.NumField() {
+			fillFields(value.Field(index), counter)
+		}
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillFields(value.Index(0), counter)
+	case reflect.Array:
+		fillFields(value.Index(0), counter)
+	case reflect.Interface:
+		value.Set(reflect.ValueOf(&Abort{Transfer: 1}))
+	case reflect.Bool:
+		*counter++
+		value.SetBool(*counter%2 == 1)
+	case reflect.String:
+		*counter++
+		value.SetString(fmt.Sprint(*counter))
+	default:
+		*counter++
+		value.Set(reflect.ValueOf(*counter).Convert(value.Type()))
+	}
+}
+
+// listFields returns PATH=VALUE for each field of value, and for the first element of a list.
+func listFields(value reflect.Value, path string) (fields []string) {
+	switch kind := value.Kind(); {
+	case kind == reflect.Struct:
+		for index := range value.NumField() {
+			fields = append(fields, listFields(value.Field(index), path+"."+value.Type().Field(index).Name)...)
+		}
+		return fields
+	case kind == reflect.Interface || kind == reflect.Pointer:
+		return listFields(value.Elem(), path)
+	case kind == reflect.Array || kind == reflect.Slice && value.Len() > 0:
+		return listFields(value.Index(0), path)
+	case value.CanInt() || value.CanUint():
+		return []string{fmt.Sprintf("%s=%d", path, value.Interface())}
+	default:
+		return []string{fmt.Sprintf("%s=%v", path, value)}
+	}
+}
+
+// getEncodedForm includes the kind of a registered message.
+func getEncodedForm(value Message) Message {
+	if _, isRegistered := registrationsByType[reflect.TypeOf(value)]; isRegistered {
+		return &Payload{Message: value}
+	}
+	return value
+}
+
+func TestVersion1StructsDecodeToTheSameFields(t *testing.T) {
+	fixtures := map[string]structFixture{}
+	text, err := os.ReadFile(fixturePath)
+	if err == nil {
+		err = json.Unmarshal(text, &fixtures)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	structs := createEncodedStructs()
+	for _, value := range structs {
+		name, form := GetMessageName(value), getEncodedForm(value)
+		fixture, exists := fixtures[name]
+		if !exists && *addsFixtures {
+			fillFields(reflect.ValueOf(value).Elem(), new(uint8))
+			fixtures[name] = structFixture{Encoded: Encode(form), Fields: strings.Join(listFields(reflect.ValueOf(value), ""), " ")}
+			continue
+		}
+		if err := Decode(fixture.Encoded, form); err != nil {
+			t.Errorf("%s: %v (for a new struct, run the test with -add-fixtures)", name, err)
+			continue
+		}
+		if payload, isPayload := form.(*Payload); isPayload {
+			value = payload.Message
+		}
+		actual := listFields(reflect.ValueOf(value), "")
+		isLost := func(expected string) bool { return !slices.Contains(actual, expected) }
+		if GetMessageName(value) != name || slices.ContainsFunc(strings.Fields(fixture.Fields), isLost) {
+			t.Errorf("%s decodes to %T with the fields %v, expected %s", name, value, actual, fixture.Fields)
+		}
+	}
+	if len(fixtures) > len(structs) {
+		t.Errorf("%s has %d fixtures for %d structs, so a released struct was removed", fixturePath, len(fixtures), len(structs))
+	}
+	if *addsFixtures {
+		text, err := json.MarshalIndent(fixtures, "", "  ")
+		if err == nil {
+			err = os.WriteFile(fixturePath, append(text, '\n'), 0o644)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func expectConsecutiveValues[Enum ~uint8](t *testing.T, first Enum, values ...Enum) {
+	t.Helper()
+	for index, value := range values {
+		if expected := first + Enum(index); value != expected {
+			t.Errorf("%T at index %d has the value %d, expected %d", value, index, value, expected)
+		}
+	}
+}
+
+func TestVersion1EnumsKeepTheirValues(t *testing.T) {
+	expectConsecutiveValues(t, 0, CodeOK, CodeInternal, CodeInvalid, CodeDenied, CodeNotFound, CodePreconditionFailed, CodeNoMajority,
+		CodeNotWitness, CodeUnreachable, CodeHolderUnreachable, CodeOverloaded, CodeIneligible, CodeNoReceiver, CodeSuperseded,
+		CodeOutcomeUnknown, CodeMissing, CodeCorrupt, CodeUnrecovered, CodeNotHolder, CodeAlreadyApplied)
+	expectConsecutiveValues(t, 0, VerdictUnknown, VerdictPending, VerdictCurrent, VerdictLeaving, VerdictObsolete)
+	expectConsecutiveValues(t, 0, PurposeRotation, PurposeEvacuation, PurposeStore, PurposeBacklog)
+	expectConsecutiveValues(t, 0, ConditionNone, ConditionVersion)
+	expectConsecutiveValues(t, 0, PeerActive, PeerDanger, PeerLeaving, PeerLeft)
+	expectConsecutiveValues(t, 1, OrderSettings, OrderAlert, OrderClearAlert, OrderDrain, OrderRevoke)
+	if roles := []Role{RolePeer, RoleReader, RoleWriter, RoleAdministrator}; !slices.Equal(roles, []Role{1, 2, 4, 8}) {
+		t.Errorf("the roles have the values %d, expected 1, 2, 4 and 8", roles)
+	}
+}

@@ -1,0 +1,187 @@
+package test
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"custody/internal/admin"
+	"custody/internal/datadir"
+	"custody/internal/profile"
+	"custody/internal/protocol"
+	"custody/internal/roster"
+	"custody/internal/sealing"
+	"custody/internal/testbed"
+	"custody/test/testcluster"
+)
+
+// The fixture is the directory of an archive whose peers were killed while its rotation was paused. Its keys protect nothing.
+const (
+	archiveFixturePath = "testdata/archive_v1.zip"
+	fixturePeerCount   = 5
+	fixturePassphrase  = "the passphrase of the fixture"
+	keyBackupName      = "keys.backup"
+	invitationName     = "peer.invitation"
+	deletedName        = "bucket/deleted"
+)
+
+var writesFixtures = flag.Bool("write-fixtures", false, "replace the archive fixture, which is an error once its format is released")
+
+func getFixtureDocuments() testcluster.Documents {
+	documents := testcluster.GenerateDocuments("bucket/small", 8, 100)
+	documents["bucket/empty"] = nil
+	documents["bucket/two chunks/é"] = make([]byte, sealing.ChunkSize+1)
+	return documents
+}
+
+func loadIssuer(t *testing.T, layout admin.Layout) *admin.Issuer {
+	operator, err := profile.Load(layout.GetAdminProfilePath())
+	testcluster.ExpectNoError(t, err)
+	issuer, err := admin.LoadIssuer(operator, layout.GetAuthorityPath())
+	testcluster.ExpectNoError(t, err)
+	return issuer
+}
+
+func writeArchiveFixture(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: fixturePeerCount, GroupCount: 2})
+	documents := getFixtureDocuments()
+	cluster.PutDocuments(testcluster.Documents{deletedName: []byte("deleted"), "bucket/small/0": []byte("overwritten")})
+	cluster.PutDocuments(documents)
+	cluster.RunCommand("rm", deletedName).ExpectExitCode(0)
+	cluster.WaitForHandoffs(1, documents.ListNames()...)
+	cluster.WaitForSingleCopies(len(documents))
+	for _, peer := range cluster.GetPeers() {
+		directory, err := datadir.Open(peer.DataDirectory)
+		testcluster.ExpectNoError(t, err)
+		cluster.WaitUntil("the peer has saved the order to pause", func(context.Context) error {
+			table, err := directory.ReadTable()
+			if err == nil && !table.GetSettings().RotationPaused {
+				return errors.New("its directory file lacks the order")
+			}
+			return err
+		})
+	}
+	for _, peer := range cluster.GetPeers() {
+		peer.Kill()
+		testcluster.ExpectNoError(t, os.Remove(filepath.Join(peer.DataDirectory, "control.sock")))
+	}
+	directory, issuer := string(cluster.Layout), loadIssuer(t, cluster.Layout)
+	_, invitationErr := issuer.InvitePeer(filepath.Join(directory, invitationName), "north")
+	bundled := admin.Layout(t.TempDir())
+	_, bundleErr := admin.CreateArchive(t.Context(), bundled, admin.ArchiveSpec{GroupCount: 1, WitnessCount: 3, WritesBundle: true, Founders: []roster.Founder{
+		{Address: "a.invalid:1"}, {Address: "b.invalid:1"}, {Address: "c.invalid:1"}, {Address: "d.invalid:1"}, {Address: "e.invalid:1"},
+	}})
+	file, err := os.Create(archiveFixturePath)
+	testcluster.ExpectNoError(t, err)
+	writer := zip.NewWriter(file)
+	testcluster.ExpectNoError(t, errors.Join(
+		invitationErr, bundleErr, issuer.WriteKeyBackup(filepath.Join(directory, keyBackupName), fixturePassphrase),
+		os.Rename(bundled.GetBundlePath(), cluster.GetBundlePath()), os.RemoveAll(cluster.GetLogDirectory()), os.RemoveAll(cluster.GetCacheDirectory()),
+		writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close()))
+}
+
+// extractArchiveFixture also renews every certificate, so that the fixture lasts as long as its authority: 100 years.
+func extractArchiveFixture(t *testing.T) admin.Layout {
+	reader, err := zip.OpenReader(archiveFixturePath)
+	testcluster.ExpectNoError(t, err)
+	defer reader.Close()
+	layout := admin.Layout(t.TempDir())
+	testcluster.ExpectNoError(t, os.CopyFS(string(layout), reader))
+	issuer := loadIssuer(t, layout)
+	testcluster.ExpectNoError(t, errors.Join(issuer.RenewPath(layout.GetAdminProfilePath()), issuer.RenewPath(layout.GetClientProfilePath())))
+	for index := range fixturePeerCount {
+		testcluster.ExpectNoError(t, issuer.RenewPath(layout.GetPeerDirectory(index)))
+	}
+	return layout
+}
+
+// moveToNewHosts replaces every address that the peers and clients of layout would dial, because the old ones may belong to others.
+func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (peers []*testbed.Peer) {
+	var contacts []profile.Contact
+	var directories []*datadir.Directory
+	for index := range fixturePeerCount {
+		directory, err := datadir.Open(layout.GetPeerDirectory(index))
+		testcluster.ExpectNoError(t, err)
+		host, err := hosts.AllocateHost()
+		testcluster.ExpectNoError(t, err)
+		peer, err := hosts.AddPeer(directory.Identity.ID, directory.Path, host)
+		testcluster.ExpectNoError(t, err)
+		peers, directories = append(peers, peer), append(directories, directory)
+		contacts = append(contacts, profile.Contact{ID: peer.ID, Address: host.Advertise.String()})
+	}
+	for _, directory := range directories {
+		table, err := directory.ReadTable()
+		testcluster.ExpectNoError(t, err)
+		for _, contact := range contacts {
+			record, _ := table.GetPeer(contact.ID)
+			record.Revision, record.Address = record.Revision+1, contact.Address
+			table.MergePeer(record)
+		}
+		locked, err := directory.Lock()
+		testcluster.ExpectNoError(t, err)
+		testcluster.ExpectNoError(t, errors.Join(locked.SaveTable(table.Encode()), locked.Close()))
+	}
+	for _, path := range []string{layout.GetAdminProfilePath(), layout.GetClientProfilePath()} {
+		moved, err := profile.Load(path)
+		testcluster.ExpectNoError(t, err)
+		moved.Contacts = contacts
+		testcluster.ExpectNoError(t, moved.Save(path))
+	}
+	return peers
+}
+
+func TestVersion1ArchiveOpens(t *testing.T) {
+	if *writesFixtures {
+		t.Run("write", writeArchiveFixture)
+	}
+	t.Parallel()
+	testcluster.ReservePeers(t, fixturePeerCount)
+	layout := extractArchiveFixture(t)
+	// This archive supplies addresses and a launcher. Its own founders never start.
+	hosts, err := testbed.Create(t.Context(), testbed.Config{
+		Binary: testcluster.GetBinary(t), Directory: t.TempDir(), PeerCount: fixturePeerCount, GroupCount: 1, WitnessCount: 3,
+	})
+	testcluster.ExpectNoError(t, err)
+	defer hosts.Close()
+	for _, peer := range moveToNewHosts(t, layout, hosts) {
+		testcluster.ExpectNoError(t, peer.Start(t.Context()))
+	}
+	cacheDirectory := t.TempDir()
+	runCommand := func(profilePath string, arguments ...string) testcluster.Output {
+		command := testcluster.NewCommand(t, append(arguments, "--profile", profilePath)...)
+		command.Env = append(command.Env, "XDG_CACHE_HOME="+cacheDirectory)
+		return command.WaitForOutput()
+	}
+	documents := getFixtureDocuments()
+	for name, expected := range documents {
+		if actual := runCommand(layout.GetClientProfilePath(), "get", name, "-").ExpectExitCode(0).Stdout; actual != string(expected) {
+			t.Errorf("%s is %.40q, expected %.40q", name, actual, expected)
+		}
+	}
+	if code := runCommand(layout.GetClientProfilePath(), "stat", deletedName, "--json").GetErrorCode(); code != protocol.CodeNotFound.String() {
+		t.Errorf("stat of a deleted document has the error code %q, expected not_found", code)
+	}
+	report := testcluster.ParseJSON[admin.AuditReport](runCommand(layout.GetAdminProfilePath(), "audit", "--json").ExpectExitCode(0))
+	status := testcluster.ParseJSON[admin.Status](runCommand(layout.GetAdminProfilePath(), "status", "--json").ExpectExitCode(0))
+	if report.CheckedCount != int64(len(documents)) || status.Rotation != admin.RotationPaused {
+		t.Errorf("the archive has %d records and rotation is %s, expected %d and paused", report.CheckedCount, status.Rotation, len(documents))
+	}
+}
+
+func TestVersion1OperatorFilesOpen(t *testing.T) {
+	t.Parallel()
+	layout, restored := extractArchiveFixture(t), admin.Layout(t.TempDir())
+	testcluster.ExpectNoError(t, admin.RestoreKeyBackup(filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored))
+	testcluster.ExpectNoError(t, loadIssuer(t, restored).RenewPath(layout.GetClientProfilePath()))
+	invitation, _, err := datadir.ReadInvitation(filepath.Join(string(layout), invitationName))
+	testcluster.ExpectNoError(t, err)
+	bundle, err := admin.ReadBundle(layout.GetBundlePath())
+	testcluster.ExpectNoError(t, err)
+	if founderCount := len(bundle.ListIndexes()); invitation.Domain != "north" || founderCount != fixturePeerCount {
+		t.Errorf("the invitation has domain %q and the bundle has %d founders, expected north and %d", invitation.Domain, founderCount, fixturePeerCount)
+	}
+}
