@@ -6,9 +6,8 @@ import (
 )
 
 const (
-	minWindowSize     = 2
-	initialWindowSize = 4
-	maxWindowSize     = 128
+	minWindowSize = 4
+	maxWindowSize = 128
 	// A transfer counts as queued if it takes longer than both minQueuedDuration and
 	// queuedDurationRatio times the fastest transfer so far.
 	minQueuedDuration   = 500 * time.Millisecond
@@ -27,7 +26,7 @@ type transferWindow struct {
 }
 
 func newTransferWindow() *transferWindow {
-	w := &transferWindow{size: initialWindowSize}
+	w := &transferWindow{size: minWindowSize}
 	w.hasRoom.L = &w.mutex
 	return w
 }

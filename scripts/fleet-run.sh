@@ -6,6 +6,7 @@
 # SETTINGS_FILE is a shell file in the directory of 'custody init --no-peer-directories'. It sets:
 #   binary, seed, object_count, sizes   the custody binary, and the dataset of 'custody bench'
 #   machine_count, shard_count          machines from shard_count on run peers but no load generator
+#   load_mode                           bulk, or groups if there are nearly as many shards as groups
 #   read_rate, write_rate               totals per second
 #   churn_percent                       peers that vanish per hour
 # Times are seconds since 1970. Steps:
@@ -109,7 +110,7 @@ case $step in
     mkdir -p "$logs_directory"
     ;;
   start) for name in $(list_peers); do is_running "$name" || start_peer "$name"; done ;;
-  load) run_bench load --phases load ;;
+  load) run_bench load --phases load --load "$load_mode" ;;
   run)
     run_bench run --phases run --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 10s --reads "$read_rate" --writes "$write_rate"
     ;;

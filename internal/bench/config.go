@@ -71,8 +71,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("no phase is selected: expected some of %v", AllPhases)
 	case c.Shard.Count > c.Dataset.ObjectCount:
 		return fmt.Errorf("%d shards exceed the %d objects", c.Shard.Count, c.Dataset.ObjectCount)
-	case c.LoadMode != LoadBulk && c.LoadMode != LoadPut:
-		return fmt.Errorf("invalid load mode %q: expected %s or %s", c.LoadMode, LoadBulk, LoadPut)
+	case c.LoadMode != LoadBulk && c.LoadMode != LoadPut && c.LoadMode != LoadGroups:
+		return fmt.Errorf("invalid load mode %q: expected %s, %s or %s", c.LoadMode, LoadBulk, LoadPut, LoadGroups)
+	case c.LoadMode == LoadGroups && c.FragmentShare > 0:
+		return fmt.Errorf("load mode %s cannot fragment the archive, because other shards may still be loading", LoadGroups)
 	case !isWithin(c.FragmentShare, 0, 1) || !isWithin(c.VerifyShare, 0, 1):
 		return fmt.Errorf("the shares to fragment and verify are %g and %g, expected 0 to 1", c.FragmentShare, c.VerifyShare)
 	case !isWithin(c.ReadRate, 0, maxRate) || !isWithin(c.WriteRate, 0, maxRate):

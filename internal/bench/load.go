@@ -20,10 +20,13 @@ type LoadMode string
 const (
 	LoadBulk LoadMode = "bulk" // In full batches, like "custody import".
 	LoadPut  LoadMode = "put"  // One put for each object.
+	// LoadGroups is LoadBulk, but a shard stores whole groups instead of the objects that it later reads.
+	// Its batches are full however many shards there are, at the cost of hashing every name of the dataset.
+	LoadGroups LoadMode = "groups"
 )
 
-// maxFruitlessRoundCount is the number of rounds of retries without a success after which the load fails.
-const maxFruitlessRoundCount = 3
+// loadStallTimeout is the time of retries without a success after which the load fails.
+const loadStallTimeout = 2 * time.Minute
 
 // loadRound is one attempt to store a list of objects.
 type loadRound struct {
@@ -42,28 +45,27 @@ func (r *loadRound) recordStore(index int32, err error) {
 
 // loadObjects stores write 0 of every object of the shard, and repeats each store until it is acknowledged.
 func (b *benchmark) loadObjects(ctx context.Context) error {
-	load := LoadResult{ObjectCount: int64(b.objectCount)}
-	remaining := make([]int32, b.objectCount)
-	for rank := range remaining {
-		remaining[rank] = int32(b.Shard.getIndex(rank))
-		load.ByteCount += b.Dataset.GetSize(b.Shard.getIndex(rank))
+	remaining := b.selectLoadedObjects()
+	load := LoadResult{ObjectCount: int64(len(remaining))}
+	for _, index := range remaining {
+		load.ByteCount += b.Dataset.GetSize(int(index))
 	}
 	load.Start = time.Now()
-	for fruitlessCount := 0; len(remaining) > 0; {
+	for progressTime := load.Start; len(remaining) > 0; {
 		var round loadRound
-		if b.LoadMode == LoadBulk {
-			b.storeInBatches(ctx, remaining, &round)
-		} else {
+		if b.LoadMode == LoadPut {
 			b.storeOneByOne(ctx, remaining, &round)
+		} else {
+			b.storeInBatches(ctx, remaining, &round)
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if len(round.failed) == len(remaining) {
-			fruitlessCount++
+		if len(round.failed) < len(remaining) {
+			progressTime = time.Now()
 		}
-		if fruitlessCount == maxFruitlessRoundCount || errors.Is(round.lastError, client.ErrDenied) {
-			return fmt.Errorf("%d of %d objects were not stored: %w", len(round.failed), b.objectCount, round.lastError)
+		if time.Since(progressTime) > loadStallTimeout || errors.Is(round.lastError, client.ErrDenied) {
+			return fmt.Errorf("%d of %d objects were not stored: %w", len(round.failed), load.ObjectCount, round.lastError)
 		}
 		if remaining = round.failed; len(remaining) > 0 {
 			b.ReportProgress("repeating %d stores: %v", len(remaining), round.lastError)
@@ -74,6 +76,19 @@ func (b *benchmark) loadObjects(ctx context.Context) error {
 	load.Fragmentation = *b.fragmentArchive(ctx)
 	b.updateResult(func(result *Result) { result.Load = load })
 	return ctx.Err()
+}
+
+func (b *benchmark) selectLoadedObjects() (indexes []int32) {
+	for index := range b.Dataset.ObjectCount {
+		owner := uint64(index)
+		if b.LoadMode == LoadGroups {
+			owner = uint64(b.client.GetGroup(b.Dataset.GetName(index)))
+		}
+		if b.Shard.owns(owner) {
+			indexes = append(indexes, int32(index))
+		}
+	}
+	return indexes
 }
 
 func (b *benchmark) storeOneByOne(ctx context.Context, indexes []int32, round *loadRound) {

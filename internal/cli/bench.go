@@ -88,7 +88,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.Dataset.ObjectCount, "objects", 100_000, "objects over all shards")
 	flags.StringVar((*string)(&config.Dataset.Sizes), "sizes", string(bench.SizesSmall), "4k, or lognormal with a mean of 200 KB")
 	flags.Uint64Var(&config.Dataset.Seed, "seed", 0, "determines names, sizes and contents (default random)")
-	flags.StringVar((*string)(&config.LoadMode), "load", string(bench.LoadBulk), "bulk, or put for one store per object")
+	flags.StringVar((*string)(&config.LoadMode), "load", string(bench.LoadBulk), "bulk; put for one store per object; or groups, with which each of many shards loads whole groups")
 	flags.Float64Var(&config.FragmentShare, "fragment", 0, "`share` of the objects, 0 to 1, to delete or overwrite after the load")
 	flags.IntVar(&config.Concurrency, "concurrency", 128, "single operations in progress in the load and verify phases")
 
