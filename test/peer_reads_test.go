@@ -24,7 +24,7 @@ func TestStalledReadersBlockNeitherReadsNorEvacuation(t *testing.T) {
 	}
 	cluster.ExpectDocuments(documents)
 	cluster.RunCommand("danger", "--data-dir", holder.DataDirectory, "--wait").ExpectExitCode(0)
-	expectEmptyPeerDisk(t, holder)
+	expectEmptyDisk(t, holder)
 	if contents, err := io.ReadAll(stalled[0]); err != nil || !bytes.Equal(contents, documents["b/0"]) {
 		t.Errorf("the resumed read returned %d bytes and error %v, expected the whole document", len(contents), err)
 	}
