@@ -208,3 +208,25 @@ func TestLostCopyIsListedWhenLeaderClockIsBehind(t *testing.T) {
 		c.waitUntil(time.Minute, c.checkDamageReports)
 	})
 }
+
+// With a pause no object becomes overdue, so only the reminder after the restart can reveal the loss.
+func TestLostCopyIsListedAlthoughItsReminderIsLost(t *testing.T) {
+	for name, crashesLeader := range map[string]bool{"same leader": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			runPausedScript(t, spareShape, func(c *cluster) {
+				leader, _ := c.getRoles()
+				c.dropMessages(func(_, _ *host, message protocol.Message) bool {
+					_, isReminder := message.(*protocol.Remind)
+					return isReminder
+				})
+				c.getHolder(c.objects[0]).restartOnImage(diskImage{})
+				c.RunFor(10 * time.Second)
+				if crashesLeader {
+					leader.crashPeer(true)
+				}
+				c.passMessages()
+				c.waitUntil(time.Minute, c.checkDamageReports)
+			})
+		})
+	}
+}

@@ -46,6 +46,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
 	l.supervision = newSupervisionState(l.reactor, r.service.table.GetSettings().Epoch)
+	l.reactor.RunAfter(reminderRetryDelay, l.inheritReminders)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
 	return l
 }

@@ -33,7 +33,8 @@ type Service struct {
 	tickTimer    *reactor.Timer
 	dirty        []*replica // Replicas that may have a Raft Ready.
 	outbox       []outgoingBatch
-	monitored    map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
+	monitored    map[protocol.GroupID]watermarkSet   // Watermarks of groups without a local replica.
+	changeTimes  map[protocol.PeerID]reactor.Instant // When each peer last restarted or changed state.
 	forwardCount int
 	isStopping   bool
 
@@ -55,6 +56,7 @@ func New(r *reactor.Reactor, table *directory.Table, log Log, records [][]byte) 
 	s := &Service{
 		reactor: r, table: table,
 		replicas: map[protocol.GroupID]*replica{}, monitored: map[protocol.GroupID]watermarkSet{},
+		changeTimes: map[protocol.PeerID]reactor.Instant{},
 	}
 	s.tickTimer = r.NewTimer(s.tickReplicas)
 	s.writer = newLogWriter(r, log, records, s.encodeCheckpoint)
@@ -95,9 +97,6 @@ func (s *Service) GetStatus() Status {
 
 // IsEmpty reports whether the peer has no replica and its disk has no custody log.
 func (s *Service) IsEmpty() bool { return len(s.ordered) == 0 && s.writer.isEmpty() }
-
-// HasSeat reports whether the peer has a replica of a group.
-func (s *Service) HasSeat(group protocol.GroupID) bool { return s.replicas[group] != nil }
 
 // GetLedger returns the local ledger of a group, or nil. The caller must not modify it.
 func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
@@ -185,6 +184,7 @@ func (s *Service) handleDirectoryChange(change directory.Change) {
 	if change.Kind != directory.ChangePeer {
 		return
 	}
+	s.changeTimes[change.Peer] = s.reactor.GetNow()
 	for _, seat := range s.ordered {
 		if seat.leadership != nil {
 			seat.leadership.supervision.changedHolders[change.Peer] = true

@@ -19,6 +19,9 @@ const (
 	transferProbeTimeout  = 5 * time.Second
 	// An object is reported overdue to its holder within twice overdueScanInterval after its epoch ends.
 	overdueScanInterval = 15 * time.Second
+	// For reminderPeriod after a peer's restart, a new leader reminds it too, and a reminder that fails is repeated.
+	reminderPeriod     = 3 * time.Minute
+	reminderRetryDelay = 5 * time.Second
 )
 
 type supervisionState struct {
@@ -134,13 +137,43 @@ func (l *leadership) remindHolders() {
 			overdue[holder] = append(overdue[holder], record.Label.GetRef())
 		}
 	}
+	// A Commit that the peer sent before its restart may still add records.
+	for pending := range l.ledger.IterateTransfers() {
+		if state.changedHolders[pending.Receiver] {
+			l.repeatReminder(pending.Receiver)
+		}
+	}
 	clear(state.changedHolders)
 	changed.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		l.reactor.Notify(holder, &protocol.Remind{Group: l.group, Copies: copies})
+		reactor.Call(l.reactor, holder, &protocol.Remind{Group: l.group, Copies: copies}, reminderRetryDelay, func(_ *protocol.Done, err error) {
+			if err != nil {
+				l.repeatReminder(holder)
+			}
+		})
 	})
 	overdue.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
 		l.reactor.Notify(holder, &protocol.Remind{Group: l.group, Copies: copies, IsOverdue: true})
 	})
+}
+
+// inheritReminders covers the restarts whose reminder the previous leader may not have delivered.
+func (l *leadership) inheritReminders() {
+	for peer := range l.service.changeTimes {
+		if l.service.hasChangedRecently(peer) {
+			l.supervision.changedHolders[peer] = true
+		}
+	}
+}
+
+func (s *Service) hasChangedRecently(peer protocol.PeerID) bool {
+	changedAt, found := s.changeTimes[peer]
+	return found && s.reactor.GetNow()-changedAt < reminderPeriod
+}
+
+func (l *leadership) repeatReminder(holder protocol.PeerID) {
+	if l.service.hasChangedRecently(holder) {
+		l.reactor.RunAfter(reminderRetryDelay, func() { l.supervision.changedHolders[holder] = true })
+	}
 }
 
 type copiesByHolder map[protocol.PeerID][]protocol.CopyRef
