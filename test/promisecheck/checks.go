@@ -1,0 +1,273 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"custody/client"
+)
+
+// check compares a record with one promise, and describes each violation.
+type check struct {
+	name           string
+	findViolations func(*record) []string
+}
+
+var checks = []check{
+	{"P1 P4 answers are linearizable", checkLinearizability},
+	{"P1 the holder has the copy", checkCurrentCopiesExist},
+	{"P2 one holder per epoch", checkUniqueHolders},
+	{"P2 a former holder does not serve", checkFormerHolders},
+	{"P3 exactly one copy at the end", checkSingleCopies},
+	{"P3 every object is readable at the end", checkFinalReads},
+	{"P5 rotation", checkRotation},
+	{"lost copies are listed", checkStrandedList},
+	{"failures have a documented class", checkOutcomeClasses},
+	{"a safe peer has an empty disk", checkEvacuations},
+	{"peers have no plaintext", func(history *record) []string { return history.PlaintextFiles }},
+	{"no process fails", func(history *record) []string { return history.ProcessFailures }},
+	{"the run exercised the archive", checkCoverage},
+}
+
+// violationList collects descriptions.
+type violationList []string
+
+func (v *violationList) addIf(isViolated bool, format string, arguments ...any) {
+	if isViolated {
+		*v = append(*v, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// checkCurrentCopiesExist accepts a missing copy only if the checker destroyed it. It corrupts none.
+func checkCurrentCopiesExist(history *record) []string {
+	var violations violationList
+	lost, lostObjects := history.getLostCopies(), map[client.ObjectID]bool{}
+	for found := range lost {
+		lostObjects[found.Object] = true
+	}
+	for _, result := range history.Probes {
+		violations.addIf(!result.IsOnDisk && !lost[result.Current], "%s the current copy %v was not on its disk", result.formatBounds(), result.Current)
+	}
+	for _, call := range history.Operations {
+		if call.Code == client.CodeCorrupt.String() || call.Code == client.CodeMissing.String() && !lostObjects[call.Object] {
+			violations = append(violations, call.describeCall())
+		}
+	}
+	return violations
+}
+
+// checkUniqueHolders requires that all observers agree on the holder of each epoch, and that an epoch never decreases.
+func checkUniqueHolders(history *record) []string {
+	type versionKey struct {
+		object  client.ObjectID
+		version client.Version
+	}
+	type epochKey struct {
+		object client.ObjectID
+		epoch  uint64
+	}
+	var violations violationList
+	eventHolders := map[epochKey]client.PeerID{}
+	for _, event := range history.Events {
+		key := epochKey{event.Object, event.Epoch}
+		eventHolders[key] = cmp.Or(eventHolders[key], event.Holder)
+		violations.addIf(eventHolders[key] != event.Holder, "epoch %v was committed for %s and for %s", key, eventHolders[key], event.Holder)
+	}
+	readsByVersion := map[versionKey][]operation{}
+	for _, call := range history.Operations {
+		if found := call.Custody; found != nil {
+			key := versionKey{found.Object, found.Version}
+			readsByVersion[key] = append(readsByVersion[key], call)
+			if holder := eventHolders[epochKey{found.Object, found.Epoch}]; holder != 0 && holder != found.Holder {
+				violations.addIf(true, "%s shows holder %s in epoch %d, but the event has %s", call.describeCall(), found.Holder, found.Epoch, holder)
+			}
+		}
+	}
+	for _, reads := range readsByVersion {
+		for _, first := range reads {
+			for _, second := range reads {
+				a, b := first.Custody, second.Custody
+				if a.Epoch == b.Epoch && a.getCopy() != b.getCopy() || first.End < second.Start && a.Epoch > b.Epoch {
+					violations.addIf(true, "%s had epoch %d on %s at %s, and epoch %d on %s at %s",
+						a.Name, a.Epoch, a.Holder, first.formatBounds(), b.Epoch, b.Holder, second.formatBounds())
+				}
+			}
+		}
+	}
+	return violations
+}
+
+func checkFormerHolders(history *record) []string {
+	var violations violationList
+	for _, result := range history.Probes {
+		violations.addIf(result.WasServed, "%s peer %s served an object whose current copy was %v", result.formatBounds(), result.FormerHolder, result.Current)
+	}
+	return violations
+}
+
+func checkSingleCopies(history *record) []string {
+	var violations violationList
+	lost, counts := history.getLostCopies(), map[diskCopy]int{}
+	for _, found := range history.Final.Copies {
+		counts[found]++
+	}
+	for _, found := range history.Final.Records {
+		current := found.getCopy()
+		violations.addIf(counts[current] == 0 && !lost[current], "the copy %v of %s is not on its disk", current, found.Name)
+		counts[current]--
+	}
+	for spare, count := range counts {
+		violations.addIf(count > 0, "the copy %v is a duplicate", spare)
+	}
+	return violations
+}
+
+// findLostNames returns the names whose current copy the checker destroyed.
+func findLostNames(history *record) map[string]bool {
+	lost, onDisk, names := history.getLostCopies(), collectSet(history.Final.Copies), map[string]bool{}
+	for _, found := range history.Final.Records {
+		if lost[found.getCopy()] && !onDisk[found.getCopy()] {
+			names[found.Name] = true
+		}
+	}
+	return names
+}
+
+func checkStrandedList(history *record) []string {
+	var violations violationList
+	lostNames, listed := findLostNames(history), collectSet(history.Final.StrandedNames)
+	for name := range lostNames {
+		violations.addIf(!listed[name], "ls --stranded omits %s, whose copy is lost", name)
+	}
+	for name := range listed {
+		violations.addIf(!lostNames[name], "ls --stranded lists %s, whose copy is not lost", name)
+	}
+	return violations
+}
+
+// checkFinalReads compares the last get of each name, and the exit code of audit, with the final listing.
+func checkFinalReads(history *record) []string {
+	var violations violationList
+	lostNames, versions := findLostNames(history), map[string]client.Version{}
+	for _, found := range history.Final.Records {
+		versions[found.Name] = found.Version
+	}
+	for _, read := range history.Final.Reads {
+		switch version := versions[read.Name]; {
+		case lostNames[read.Name]:
+			isMissing := read.Outcome == outcomeRefused && read.Code == client.CodeMissing.String()
+			violations.addIf(!isMissing, "%s; expected a refusal with code missing", read.describeCall())
+		case version == 0:
+			violations.addIf(read.Outcome != outcomeNotFound, "%s; expected not found", read.describeCall())
+		default:
+			violations.addIf(read.Outcome != outcomeOK || read.Version != version, "%s; expected version %d", read.describeCall(), version)
+		}
+	}
+	exitCode := history.Final.AuditExitCode
+	violations.addIf(exitCode != min(len(lostNames), 1), "audit exited with %d, and %d objects are lost", exitCode, len(lostNames))
+	return violations
+}
+
+func checkOutcomeClasses(history *record) []string {
+	var violations []string
+	for _, call := range history.Operations {
+		if call.Outcome == outcomeUnclassified || call.Outcome == outcomeUnknown && !call.isWrite() {
+			violations = append(violations, call.describeCall())
+		}
+	}
+	return violations
+}
+
+// checkEvacuations accepts exit code 0 with an empty disk, or 1 with no copy and a list of objects that the checker destroyed.
+func checkEvacuations(history *record) []string {
+	var violations violationList
+	for _, entry := range history.Evacuations {
+		subject := fmt.Sprintf("%s %s of peer %s exited with %d", entry.formatBounds(), entry.Command, entry.Peer, entry.ExitCode)
+		if entry.ExitCode != 0 && (entry.ExitCode != 1 || len(entry.ListedObjects) == 0) {
+			violations.addIf(true, "%s: %s", subject, entry.Output)
+			continue
+		}
+		violations.addIf(entry.CopyCount > 0 || entry.CustodyLogSize > 0,
+			"%s, but the disk has %d copies and %d bytes of custody log", subject, entry.CopyCount, entry.CustodyLogSize)
+		for _, object := range entry.ListedObjects {
+			isLost := slices.ContainsFunc(history.LostCopies, func(lost diskCopy) bool { return lost.Peer == entry.Peer && lost.Object == object })
+			violations.addIf(!isLost, "%s and listed object %s, which it did not lose", subject, object)
+		}
+	}
+	return violations
+}
+
+// tenure is a period for which one peer provably held an object.
+type tenure struct {
+	interval
+	object client.ObjectID
+	holder client.PeerID
+}
+
+// listTenures returns the periods between consecutive epochs, and those that were still open at the last listing.
+func listTenures(history *record) (tenures []tenure) {
+	previous := map[client.ObjectID]epochEvent{}
+	held := map[client.ObjectID]time.Time{}
+	for _, event := range history.Events {
+		last, isKnown := previous[event.Object]
+		isConsecutive := isKnown && event.Epoch == last.Epoch+1
+		if isConsecutive {
+			period := interval{held[event.Object].Sub(history.Origin), event.CommittedAt.Sub(history.Origin)}
+			tenures = append(tenures, tenure{period, event.Object, last.Holder})
+		}
+		if previous[event.Object] = event; !isConsecutive || event.Holder != last.Holder {
+			held[event.Object] = event.CommittedAt
+		}
+	}
+	lost := history.getLostCopies()
+	for _, found := range history.Final.Rotated {
+		if !lost[found.getCopy()] {
+			tenures = append(tenures, tenure{interval{found.HeldSince.Sub(history.Origin), history.Final.RotatedAt}, found.Object, found.Holder})
+		}
+	}
+	return tenures
+}
+
+// measureUndisturbedTime returns the longest part of a tenure without a fault of the holder, or one that may cost its group the majority.
+func measureUndisturbedTime(held tenure, faultsByStart []injectedFault) (longest time.Duration) {
+	start := held.Start
+	for _, entry := range faultsByStart {
+		if entry.overlapsWith(held.interval) && (entry.IsWidespread || len(entry.Peers) > witnessCount/2 || slices.Contains(entry.Peers, held.holder)) {
+			longest, start = max(longest, entry.Start-start), max(start, entry.End)
+		}
+	}
+	return max(longest, held.End-start)
+}
+
+func sortFaults(history *record) []injectedFault {
+	return slices.SortedFunc(slices.Values(history.Faults), func(first, second injectedFault) int { return cmp.Compare(first.Start, second.Start) })
+}
+
+func checkRotation(history *record) []string {
+	var violations violationList
+	faults, limit := sortFaults(history), history.Epoch+rotationGracePeriod
+	for _, held := range listTenures(history) {
+		if undisturbed := measureUndisturbedTime(held, faults); undisturbed > limit {
+			violations.addIf(true, "%s object %s stayed on %s for %s without a fault, expected at most %s", held.formatBounds(), held.object, held.holder, undisturbed, limit)
+		}
+	}
+	violations.addIf(len(history.Final.Rotated) == 0, "no complete listing was possible %s after the faults", limit)
+	return violations
+}
+
+// checkCoverage fails a run in which the other checks had nothing to judge.
+func checkCoverage(history *record) []string {
+	var violations violationList
+	faults := sortFaults(history)
+	for _, kind := range []operationKind{kindPut, kindDelete, kindGet, kindStat, kindList} {
+		isExercised := len(faults) > 0 && slices.ContainsFunc(history.Operations, func(call operation) bool {
+			return call.Kind == kind && call.Outcome == outcomeOK && call.Start > faults[0].Start
+		})
+		violations.addIf(!isExercised, "no %s succeeded after the first fault", kind)
+	}
+	violations.addIf(len(history.Probes) == 0 || len(history.Events) == 0 || len(history.Final.Reads) == 0,
+		"the record has %d probes, %d events and %d final reads", len(history.Probes), len(history.Events), len(history.Final.Reads))
+	return violations
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/client"
+)
+
+// arrangeCalls gives the operations one name, and consecutive intervals unless they have their own.
+func arrangeCalls(calls ...operation) []operation {
+	for index := range calls {
+		if calls[index].Name = "name"; calls[index].End == 0 {
+			calls[index].interval = interval{time.Duration(10*index + 1), time.Duration(10*index + 5)}
+		}
+	}
+	return calls
+}
+
+func newCall(kind operationKind, result outcome, digest string, version client.Version) operation {
+	return operation{Kind: kind, Outcome: result, Digest: digest, Version: version}
+}
+
+func addPrecondition(version client.Version, call operation) operation {
+	call.IfVersion = &version
+	return call
+}
+
+func TestLinearizabilityJudgesHistories(t *testing.T) {
+	putA, getA := newCall(kindPut, outcomeOK, "a", 1), newCall(kindGet, outcomeOK, "a", 1)
+	putB, getB := newCall(kindPut, outcomeOK, "b", 2), newCall(kindGet, outcomeOK, "b", 2)
+	unknownB, unknownDelete := newCall(kindPut, outcomeUnknown, "b", 0), newCall(kindDelete, outcomeUnknown, "", 0)
+	remove, notFound := newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeNotFound, "", 0)
+	failedPut := newCall(kindPut, outcomePreconditionFailed, "c", 0)
+	slowPutB := putB
+	slowPutB.interval = interval{11, 100}
+	cases := map[string]struct {
+		isLegal bool
+		calls   []operation
+	}{
+		"sequential":                         {true, []operation{notFound, putA, getA, addPrecondition(1, putB), getB, remove, notFound}},
+		"read during a put":                  {true, []operation{putA, slowPutB, getA, getB}},
+		"unknown put applies late":           {true, []operation{putA, unknownB, getA, getB}},
+		"unknown put fails a precondition":   {true, []operation{putA, unknownB, addPrecondition(1, failedPut), getB}},
+		"unknown delete, then unknown put":   {true, []operation{putA, addPrecondition(0, unknownB), unknownDelete, getB}},
+		"stale read":                         {false, []operation{putA, putB, getA}},
+		"read returns to the old version":    {false, []operation{putA, slowPutB, getB, getA}},
+		"false not found":                    {false, []operation{putA, notFound}},
+		"listing omits a name":               {false, []operation{putA, newCall(kindList, outcomeNotFound, "", 0)}},
+		"wrong contents":                     {false, []operation{putA, newCall(kindGet, outcomeOK, "b", 1)}},
+		"deleted name returns":               {false, []operation{putA, remove, getA}},
+		"refused put applies":                {false, []operation{putA, newCall(kindPut, outcomeRefused, "b", 0), getB}},
+		"refused delete applies":             {false, []operation{putA, newCall(kindDelete, outcomeRefused, "", 0), notFound}},
+		"unknown put applies before it runs": {false, []operation{putA, getB, unknownB}},
+		"unknown delete applies twice":       {false, []operation{putA, unknownDelete, notFound, putB, notFound}},
+		"unknown put ignores precondition":   {false, []operation{putA, addPrecondition(0, unknownB), getB}},
+		"precondition ignored":               {false, []operation{putA, addPrecondition(0, putB)}},
+		"precondition fails wrongly":         {false, []operation{putA, addPrecondition(1, failedPut)}},
+		"version decreases":                  {false, []operation{putB, remove, putA}},
+	}
+	for name, current := range cases {
+		if violations := checkLinearizability(&record{Operations: arrangeCalls(current.calls...)}); (len(violations) == 0) != current.isLegal {
+			t.Errorf("%s: violations are %q, expected legal=%t", name, violations, current.isLegal)
+		}
+	}
+}
+
+// newValidRecord has one intact object, and one that peer 3 lost.
+func newValidRecord() *record {
+	origin := time.Unix(1e9, 0)
+	intact := custodyRecord{"intact", client.ObjectID{1}, 1, "a", 2, 2, 20, origin.Add(95 * time.Second)}
+	lost := custodyRecord{"lost", client.ObjectID{2}, 1, "a", 1, 3, 30, origin}
+	history := &record{
+		Origin: origin, Epoch: 5 * time.Second,
+		Probes: []probe{{Current: intact.getCopy(), IsOnDisk: true, FormerHolder: 1}},
+		Events: []epochEvent{{intact.Object, 1, 1, origin}, {intact.Object, 2, 2, intact.HeldSince}},
+		Faults: []injectedFault{{interval: interval{0, 40 * time.Second}, Kind: "kill", Peers: []client.PeerID{1}}},
+		Evacuations: []evacuation{
+			{Command: "leave", Peer: 1},
+			{Command: "danger", Peer: 3, ExitCode: 1, ListedObjects: []client.ObjectID{lost.Object}},
+		},
+		LostCopies: []diskCopy{lost.getCopy()},
+		Final: finalState{
+			RotatedAt: 100 * time.Second, Rotated: []custodyRecord{intact, lost}, Records: []custodyRecord{intact, lost},
+			Copies: []diskCopy{intact.getCopy()}, StrandedNames: []string{"lost"}, AuditExitCode: 1,
+			Reads: []operation{
+				{Kind: kindGet, Name: "intact", Outcome: outcomeOK, Version: 1},
+				{Kind: kindGet, Name: "lost", Outcome: outcomeRefused, Code: "missing"},
+			},
+		},
+		Operations: arrangeCalls(
+			newCall(kindPut, outcomeOK, "a", 1), newCall(kindStat, outcomeOK, "a", 1), newCall(kindList, outcomeOK, "a", 1),
+			newCall(kindGet, outcomeOK, "a", 1), newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeRefused, "", 0)),
+	}
+	history.Operations[1].Custody, history.Operations[2].Custody = new(intact), new(intact)
+	return history
+}
+
+func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
+	alterations := map[string][]func(*record){
+		"P1 P4 answers are linearizable": {func(r *record) { r.Operations[3].Digest = "b" }},
+		"P1 the holder has the copy": {
+			func(r *record) { r.Probes[0].IsOnDisk = false },
+			func(r *record) { r.Operations[5].Code = "missing" },
+			func(r *record) { r.Operations[5].Code = "corrupt" },
+		},
+		"P2 one holder per epoch": {
+			func(r *record) { r.Events = append(r.Events, epochEvent{client.ObjectID{1}, 2, 4, r.Origin}) },
+			func(r *record) { r.Events[1].Holder = 4 },
+			func(r *record) { r.Operations[2].Custody.Transfer++ },
+			func(r *record) { r.Operations[1].Custody.Epoch++ },
+		},
+		"P2 a former holder does not serve": {func(r *record) { r.Probes[0].WasServed = true }},
+		"P3 exactly one copy at the end": {
+			func(r *record) { r.Final.Copies = nil },
+			func(r *record) { r.Final.Copies = append(r.Final.Copies, r.Final.Copies[0]) },
+			func(r *record) { r.Final.Copies = append(r.Final.Copies, diskCopy{1, client.ObjectID{1}, 10}) },
+		},
+		"P3 every object is readable at the end": {
+			func(r *record) { r.Final.Reads[0].Outcome = outcomeRefused },
+			func(r *record) { r.Final.Reads[1].Outcome = outcomeNotFound },
+			func(r *record) {
+				r.Final.Reads = append(r.Final.Reads, operation{Name: "unlisted", Outcome: outcomeOK})
+			},
+			func(r *record) { r.Final.AuditExitCode = 0 },
+		},
+		"P5 rotation": {
+			func(r *record) { r.Faults[0].End = 29 * time.Second },
+			func(r *record) { r.Faults[0].Peers[0] = 4 },
+			func(r *record) { r.Final.RotatedAt = 161 * time.Second },
+			func(r *record) { r.Final.Rotated = nil },
+		},
+		"lost copies are listed": {
+			func(r *record) { r.Final.StrandedNames = nil },
+			func(r *record) { r.Final.StrandedNames = []string{"lost", "intact"} },
+		},
+		"failures have a documented class": {
+			func(r *record) { r.Operations[5].Outcome = outcomeUnclassified },
+			func(r *record) { r.Operations[5].Outcome = outcomeUnknown },
+		},
+		"a safe peer has an empty disk": {
+			func(r *record) { r.Evacuations[0].CopyCount = 1 },
+			func(r *record) { r.Evacuations[0].CustodyLogSize = 1 },
+			func(r *record) { r.Evacuations[0].ExitCode = 4 },
+			func(r *record) { r.Evacuations[1].ListedObjects[0] = client.ObjectID{1} },
+		},
+		"peers have no plaintext":       {func(r *record) { r.PlaintextFiles = []string{"path"} }},
+		"no process fails":              {func(r *record) { r.ProcessFailures = []string{"panic"} }},
+		"the run exercised the archive": {func(r *record) { r.Operations[4].Outcome = outcomeRefused }, func(r *record) { r.Probes = nil }},
+	}
+	for _, current := range checks {
+		if violations := current.findViolations(newValidRecord()); len(violations) > 0 || len(alterations[current.name]) == 0 {
+			t.Errorf("check %q has no alteration, or rejects the valid record: %q", current.name, violations)
+		}
+		for index, alter := range alterations[current.name] {
+			history := newValidRecord()
+			if alter(history); len(current.findViolations(history)) == 0 {
+				t.Errorf("check %q accepts alteration %d", current.name, index)
+			}
+		}
+	}
+}
+
+func TestFindPlaintextReportsOnlyFilesWithTheMarker(t *testing.T) {
+	directory := t.TempDir()
+	for name, contents := range map[string]string{"sealed": "ciphertext", "unsealed": hotPrefix + "0"} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if paths, err := findPlaintext(directory); err != nil || !slices.Equal(paths, []string{filepath.Join(directory, "unsealed")}) {
+		t.Errorf("findPlaintext returned %q and error %v, expected only the file unsealed", paths, err)
+	}
+}

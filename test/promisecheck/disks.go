@@ -1,0 +1,131 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+
+	"custody/internal/datadir"
+	"custody/internal/testbed"
+)
+
+// crashPattern matches what the Go runtime prints for a panic, a fatal error or a data race.
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// lockDisk keeps an inspection from seeing a data directory that is half replaced.
+func (e *experiment) lockDisk(peer *testbed.Peer) (unlock func()) {
+	stored, _ := e.diskMutexes.LoadOrStore(peer, &sync.Mutex{})
+	mutex := stored.(*sync.Mutex)
+	mutex.Lock()
+	return mutex.Unlock
+}
+
+func (e *experiment) inspectDisk(ctx context.Context, peer *testbed.Peer) ([]diskCopy, error) {
+	defer e.lockDisk(peer)()
+	return e.listCopies(ctx, peer)
+}
+
+func (e *experiment) listCopies(ctx context.Context, peer *testbed.Peer) ([]diskCopy, error) {
+	copies, err := queryRows[diskCopy](ctx, e, "inspect", "--data-dir", peer.DataDirectory)
+	for index := range copies {
+		copies[index].Peer = peer.ID
+	}
+	return copies, err
+}
+
+// damageDisk kills a peer, applies damage to its files, and records the copies that it destroyed.
+func (e *experiment) damageDisk(ctx context.Context, peer *testbed.Peer, damage func() error) error {
+	peer.Kill()
+	defer e.lockDisk(peer)()
+	before, err := e.listCopies(ctx, peer)
+	if err = errors.Join(err, damage()); err != nil {
+		return err
+	}
+	after, err := e.listCopies(ctx, peer)
+	remaining := collectSet(after)
+	for _, found := range before {
+		if !remaining[found] {
+			appendTo(e.history, &e.history.LostCopies, found)
+		}
+	}
+	return err
+}
+
+// replaceTree keeps permissions and holes, and accepts the control socket, unlike os.CopyFS.
+func replaceTree(source, destination string) error {
+	if err := os.RemoveAll(destination); err != nil {
+		return err
+	}
+	if output, err := exec.Command("cp", "-a", source, destination).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy %s: %w: %s", source, err, output)
+	}
+	return nil
+}
+
+// removeStoredData removes a peer's copies and custody logs, and keeps its identity.
+func removeStoredData(peer *testbed.Peer) error {
+	directory, err := datadir.Open(peer.DataDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(directory.GetCopiesPath()), os.RemoveAll(directory.GetWitnessPath()))
+}
+
+func measureCustodyLog(peer *testbed.Peer) (size int64, err error) {
+	directory, err := datadir.Open(peer.DataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	err = visitFiles(directory.GetWitnessPath(), func(_ string, contents []byte) { size += int64(len(contents)) })
+	return size, err
+}
+
+// findPlaintext returns the files under root that contain a name or the contents of a document.
+func findPlaintext(root string) (paths []string, err error) {
+	err = visitFiles(root, func(path string, contents []byte) {
+		if bytes.Contains(contents, []byte(plaintextMarker)) {
+			paths = append(paths, path)
+		}
+	})
+	return paths, err
+}
+
+// scanFiles records plaintext in the files of a stopped peer, and crashes in its log.
+func (e *experiment) scanFiles(peer *testbed.Peer) error {
+	for _, root := range []string{peer.DataDirectory, getBackupPath(peer), peer.LogPath} {
+		paths, err := findPlaintext(root)
+		if err != nil {
+			return err
+		}
+		appendTo(e.history, &e.history.PlaintextFiles, paths...)
+	}
+	return visitFiles(peer.LogPath, func(path string, contents []byte) {
+		if crash := crashPattern.Find(contents); crash != nil {
+			appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("%s: %s", path, crash))
+		}
+	})
+}
+
+func getBackupPath(peer *testbed.Peer) string { return peer.DataDirectory + ".backup" }
+
+// visitFiles reads each regular file under root, which may be absent.
+func visitFiles(root string, visit func(path string, contents []byte)) error {
+	if _, err := os.Stat(root); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		contents, err := os.ReadFile(path)
+		visit(path, contents)
+		return err
+	})
+}

@@ -1,0 +1,283 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/client"
+	"custody/internal/testbed"
+)
+
+const (
+	witnessCount  = 5
+	peersPerGroup = 4
+	// rotationGracePeriod is the 60 s of P5. It also bounds each other wait for the archive after the faults.
+	rotationGracePeriod = time.Minute
+	// hangTimeout, added to the period with faults, ends a run that hangs.
+	hangTimeout = 6 * time.Minute
+
+	commandClientCount = 2
+	proberCount        = 3
+)
+
+// experiment is one run: load, faults under load, and the collection of the final state.
+type experiment struct {
+	options
+	directory string
+	output    io.Writer
+	archive   *testbed.Archive
+	history   *record
+	names     nameSpace
+
+	randomStreamCount uint64
+	hotHolder         atomic.Pointer[testbed.Peer] // A recent holder of a hot name.
+	diskMutexes       sync.Map                     // From *testbed.Peer to *sync.Mutex.
+	retiredPeers      sync.Map                     // Its keys are the *testbed.Peer that were told to leave.
+}
+
+// runExperiment returns the record even if the run failed.
+func runExperiment(ctx context.Context, settings options, directory string, output io.Writer) (*record, error) {
+	ctx, cancel := context.WithTimeout(ctx, settings.faultDuration+hangTimeout)
+	defer cancel()
+	e := &experiment{
+		options: settings, directory: directory, output: output, names: newNameSpace(settings.peerCount),
+		history: &record{Origin: time.Now(), Epoch: settings.epoch},
+	}
+	var err error
+	e.archive, err = testbed.Create(ctx, testbed.Config{
+		Binary: e.binary, Directory: filepath.Join(directory, "archive"), Epoch: e.epoch,
+		PeerCount: e.peerCount, GroupCount: e.peerCount / peersPerGroup, WitnessCount: witnessCount,
+		UsesProxy: !e.usesPacketFilter, UsesPacketFilter: e.usesPacketFilter,
+	})
+	if err != nil {
+		return e.history, err
+	}
+	if err = e.archive.Start(ctx); err == nil {
+		err = e.runPhases(ctx)
+	}
+	err = errors.Join(err, e.archive.Close())
+	for _, peer := range e.archive.GetPeers() {
+		err = errors.Join(err, e.scanFiles(peer))
+	}
+	return e.history, err
+}
+
+func (e *experiment) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(e.output, "%6.1f s  %s\n", e.history.getNow().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// newRandom returns the next stream of the seed. Only the goroutine of runPhases calls it.
+func (e *experiment) newRandom() *rand.Rand {
+	e.randomStreamCount++
+	return rand.New(rand.NewPCG(e.seed, e.randomStreamCount))
+}
+
+func (e *experiment) openClient(ctx context.Context) (*client.Client, error) {
+	return client.Open(ctx, e.archive.GetClientProfilePath(), client.Options{Timeout: clientTimeout, SpoolDirectory: e.directory})
+}
+
+// newWorker accepts a nil random for a worker that only reads given names.
+func (e *experiment) newWorker(random *rand.Rand, connection *client.Client, repeatsUnknownWrites bool) *worker {
+	return &worker{e, random, connection, newLibraryDriver(connection, repeatsUnknownWrites), map[string]client.Version{}}
+}
+
+// openWorkers returns workers that share a few connections, so that the client also merges concurrent writes.
+func (e *experiment) openWorkers(ctx context.Context, count int) (workers []*worker, err error) {
+	const workersPerConnection = 4
+	var connection *client.Client
+	for index := range count {
+		if index%workersPerConnection == 0 {
+			if connection, err = e.openClient(ctx); err != nil {
+				return workers, err
+			}
+		}
+		workers = append(workers, e.newWorker(e.newRandom(), connection, index%2 == 0))
+	}
+	return workers, nil
+}
+
+// visitNames divides names among the workers.
+func visitNames(workers []*worker, names []string, visit func(*worker, string) error) error {
+	var tasks errgroup.Group
+	for first, assigned := range workers {
+		tasks.Go(func() (err error) {
+			for index := first; index < len(names) && err == nil; index += len(workers) {
+				err = visit(assigned, names[index])
+			}
+			return err
+		})
+	}
+	return tasks.Wait()
+}
+
+func (e *experiment) runPhases(ctx context.Context) error {
+	workers, err := e.openWorkers(ctx, e.clientCount+commandClientCount+proberCount+1)
+	for _, opened := range workers {
+		defer opened.connection.Close()
+	}
+	if err != nil {
+		return err
+	}
+	libraryWorkers, connection := workers[:e.clientCount], workers[0].connection
+	if err := visitNames(libraryWorkers, e.names.all, func(w *worker, name string) error { return w.storeInitially(ctx, name) }); err != nil {
+		return err
+	}
+	e.printProgress("stored %d documents; faults begin", len(e.names.all))
+
+	stopEvents, err := e.followEvents(ctx, connection)
+	if err != nil {
+		return err
+	}
+	defer stopEvents()
+	stopLoad := e.startLoad(ctx, workers)
+	defer stopLoad()
+	period, endPeriod := context.WithTimeout(ctx, e.faultDuration)
+	defer endPeriod()
+	var hotGroups []client.GroupID
+	for _, name := range e.names.hot {
+		hotGroups = append(hotGroups, connection.GetGroup(name))
+	}
+	if err := e.injectFaults(ctx, period, hotGroups); err != nil {
+		return err
+	}
+	e.history.FaultsEndedAt = e.history.getNow()
+	e.printProgress("every fault is reverted")
+
+	e.waitForRotation(ctx)
+	stopLoad()
+	return e.collectFinalState(ctx, libraryWorkers)
+}
+
+// startLoad gives each worker its role. The returned function lets the running operations finish.
+func (e *experiment) startLoad(ctx context.Context, workers []*worker) (stop func()) {
+	var isStopped atomic.Bool
+	var tasks sync.WaitGroup
+	for index, assigned := range workers {
+		step := assigned.performRandomOperation
+		switch extra := index - e.clientCount; {
+		case extra >= commandClientCount+proberCount:
+			step = assigned.performListing
+		case extra >= commandClientCount:
+			step = assigned.performProbe
+		case extra >= 0:
+			assigned.drive = e.newCommandDriver(filepath.Join(e.directory, fmt.Sprintf("output-%d", index)))
+		}
+		tasks.Go(func() {
+			for !isStopped.Load() && ctx.Err() == nil {
+				step(ctx)
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		tasks.Wait()
+	}
+}
+
+// followEvents records the epochs of the static names, whose epoch numbers no write restarts.
+func (e *experiment) followEvents(ctx context.Context, connection *client.Client) (stop func(), err error) {
+	isStatic := map[client.ObjectID]bool{}
+	for _, name := range e.names.static {
+		isStatic[connection.GetObjectID(name)] = true
+	}
+	command := e.newCommand(ctx, "events", "--follow")
+	stdout, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		// The kill may truncate the last line.
+		_ = decodeRows(stdout, func(event epochEvent) {
+			if isStatic[event.Object] {
+				appendTo(e.history, &e.history.Events, event)
+			}
+		})
+	})
+	return func() {
+		_ = command.Process.Kill()
+		reader.Wait()
+		if _ = command.Wait(); command.ProcessState.Exited() {
+			appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("events --follow ended early: %s", command.ProcessState))
+		}
+	}, nil
+}
+
+func (e *experiment) expectRunning(peer *testbed.Peer) {
+	if _, isRetired := e.retiredPeers.Load(peer); !isRetired && !peer.IsRunning() {
+		appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("peer %s exited by itself; see %s", peer.ID, peer.LogPath))
+	}
+}
+
+// waitForRotation lists the archive until every object has changed holder since the faults, or P5's bound has passed.
+func (e *experiment) waitForRotation(ctx context.Context) {
+	final, lost := &e.history.Final, e.history.getLostCopies()
+	faultsEndedAt := e.history.Origin.Add(e.history.FaultsEndedAt)
+	isWaiting := func(found custodyRecord) bool { return found.HeldSince.Before(faultsEndedAt) && !lost[found.getCopy()] }
+	for ; ctx.Err() == nil; sleepFor(ctx, listingPause) {
+		var err error
+		final.RotatedAt = e.history.getNow()
+		final.Rotated, err = queryRows[custodyRecord](ctx, e, "ls", "--timeout", "5s")
+		if err == nil && !slices.ContainsFunc(final.Rotated, isWaiting) {
+			e.printProgress("every object has changed holder since then")
+			return
+		} else if final.RotatedAt > e.history.FaultsEndedAt+e.epoch+rotationGracePeriod {
+			e.printProgress("rotation is incomplete; error of the last listing: %v", err)
+			return
+		}
+	}
+}
+
+// collectFinalState pauses rotation, and reads the records and the disks until they agree or the grace period ends.
+func (e *experiment) collectFinalState(ctx context.Context, workers []*worker) error {
+	if err := e.runCommand(ctx, nil, "settings", "set", "rotation=paused").getFailure(); err != nil {
+		return fmt.Errorf("pause rotation: %w", err)
+	}
+	final := &e.history.Final
+	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
+		err := e.readRecordsAndDisks(ctx)
+		if err == nil && len(checkSingleCopies(e.history))+len(checkStrandedList(e.history)) == 0 {
+			e.printProgress("disks and records agree")
+			break
+		} else if time.Now().After(deadline) || ctx.Err() != nil {
+			e.printProgress("disks and records disagree; error of the last scan: %v", err)
+			break
+		}
+	}
+	for _, peer := range e.archive.GetPeers() {
+		e.expectRunning(peer)
+	}
+	final.AuditExitCode = e.runCommand(ctx, nil, "audit").exitCode
+	return visitNames(workers, e.names.all, func(w *worker, name string) error {
+		appendTo(e.history, &final.Reads, w.performOperation(ctx, operation{Kind: kindGet, Name: name}))
+		return nil
+	})
+}
+
+func (e *experiment) readRecordsAndDisks(ctx context.Context) (err error) {
+	final := &e.history.Final
+	final.Copies, final.StrandedNames = nil, nil
+	final.Records, err = queryRows[custodyRecord](ctx, e, "ls", "--timeout", "5s")
+	stranded, strandedErr := queryRows[custodyRecord](ctx, e, "ls", "--stranded", "--timeout", "5s")
+	for _, found := range stranded {
+		final.StrandedNames = append(final.StrandedNames, found.Name)
+	}
+	return errors.Join(err, strandedErr, visitPeers(e.archive.GetPeers(), func(peer *testbed.Peer) error {
+		copies, err := e.inspectDisk(ctx, peer)
+		appendTo(e.history, &final.Copies, copies...)
+		return err
+	}))
+}

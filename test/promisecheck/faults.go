@@ -1,0 +1,275 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/client"
+	"custody/internal/testbed"
+)
+
+// faultKind is one way to disturb peers. Its inject function returns when it has reverted the fault.
+type faultKind struct {
+	name         string
+	inject       func(*fault, context.Context) error
+	countTargets func(random *rand.Rand, peerCount int) int
+
+	isNetwork, isWidespread, losesDisk bool
+	// targetsLeader prefers the leader of a hot name, and lasts until it has a successor.
+	targetsLeader bool
+	// occursOnce marks a fault whose repetition would leave the groups too little time with a majority.
+	occursOnce bool
+	// needsIntactDisk excludes peers that may have lost a copy, and so cannot report an empty disk.
+	needsIntactDisk bool
+}
+
+var faultKinds = []faultKind{
+	{name: "kill", inject: (*fault).killPeers, countTargets: countFew},
+	{name: "kill", inject: (*fault).killPeers, countTargets: countOne},
+	{name: "kill all", inject: (*fault).killPeersBriefly, countTargets: countPercentage(100), isWidespread: true, occursOnce: true},
+	{name: "pause", inject: (*fault).pausePeers, countTargets: countFew},
+	{name: "pause leader", inject: (*fault).pausePeers, countTargets: countOne, targetsLeader: true},
+	{name: "pause leader", inject: (*fault).pausePeers, countTargets: countOne, targetsLeader: true},
+	{name: "sigterm", inject: (*fault).terminatePeers, countTargets: countFew},
+	{name: "cut off", inject: (*fault).cutOffPeers, countTargets: countFew, isNetwork: true},
+	{name: "isolate", inject: (*fault).splitPeers, countTargets: countFew, isNetwork: true},
+	{name: "split", inject: (*fault).splitPeers, countTargets: countPercentage(40), isNetwork: true, isWidespread: true},
+	{name: "old disk", inject: (*fault).restoreOldDisk, countTargets: countOne, losesDisk: true},
+	{name: "empty disk", inject: (*fault).emptyDisk, countTargets: countOne, losesDisk: true},
+	{name: "danger", inject: (*fault).reportDanger, countTargets: countOne},
+	{name: "alert", inject: (*fault).alertPeers, countTargets: countPercentage(17), needsIntactDisk: true},
+	{name: "leave", inject: (*fault).replacePeer, countTargets: countOne, needsIntactDisk: true},
+}
+
+func countOne(*rand.Rand, int) int { return 1 }
+
+// countFew may reach a majority of one group.
+func countFew(random *rand.Rand, _ int) int { return 1 + random.IntN(3) }
+
+func countPercentage(percentage int) func(*rand.Rand, int) int {
+	return func(_ *rand.Rand, peerCount int) int { return peerCount * percentage / 100 }
+}
+
+// fault is one occurrence of a faultKind.
+type fault struct {
+	*scheduler
+	faultKind
+	period          context.Context // Ends when faults must stop.
+	random          *rand.Rand
+	peers           []*testbed.Peer
+	hasRetiredPeers bool
+}
+
+// waitForRevert draws a duration below the election timeout, above it, or above the 30 s after which a witness is replaced.
+func (f *fault) waitForRevert() {
+	switch draw := f.random.IntN(10); {
+	case f.targetsLeader:
+		f.waitBetween(6*time.Second, 10*time.Second)
+	case draw < 3:
+		f.waitBetween(0, 2*time.Second)
+	case draw < 9 || f.isWidespread:
+		f.waitBetween(3*time.Second, 12*time.Second)
+	default:
+		f.waitBetween(31*time.Second, 40*time.Second)
+	}
+}
+
+func (f *fault) waitBetween(shortest, longest time.Duration) {
+	sleepFor(f.period, shortest+time.Duration(f.random.Int64N(int64(longest-shortest))))
+}
+
+func visitPeers(peers []*testbed.Peer, visit func(*testbed.Peer) error) error {
+	var tasks errgroup.Group
+	for _, peer := range peers {
+		tasks.Go(func() error { return visit(peer) })
+	}
+	return tasks.Wait()
+}
+
+// killTargets records a target that has exited by itself.
+func (f *fault) killTargets() {
+	_ = visitPeers(f.peers, func(peer *testbed.Peer) error {
+		f.expectRunning(peer)
+		peer.Kill()
+		return nil
+	})
+}
+
+func (f *fault) startTargets(ctx context.Context) error {
+	return visitPeers(f.peers, func(peer *testbed.Peer) error { return peer.Start(ctx) })
+}
+
+func (f *fault) killPeers(ctx context.Context) error {
+	f.killTargets()
+	f.waitForRevert()
+	return f.startTargets(ctx)
+}
+
+func (f *fault) killPeersBriefly(ctx context.Context) error {
+	f.killTargets()
+	f.waitBetween(0, time.Second)
+	return f.startTargets(ctx)
+}
+
+// pausePeers keeps one client idle during the pause, so that it still has the former leaders and holders
+// in its cache. Its reads wait in the sockets of the peers, which handle them first when they resume.
+func (f *fault) pausePeers(ctx context.Context) error {
+	const sendDelay = 100 * time.Millisecond
+	sendSignal := func(signal os.Signal) error {
+		return visitPeers(f.peers, func(peer *testbed.Peer) error { return peer.SendSignal(signal) })
+	}
+	var reads sync.WaitGroup
+	startReads := func() {}
+	if connection, err := f.openClient(ctx); err == nil { // Other faults may have stopped its contacts.
+		defer connection.Close()
+		startReads = func() { f.startHotReads(ctx, connection, &reads) }
+	}
+	startReads()
+	reads.Wait()
+	err := sendSignal(testbed.PauseSignal)
+	f.waitForRevert()
+	startReads()
+	defer reads.Wait()
+	sleepFor(ctx, sendDelay)
+	return errors.Join(err, sendSignal(testbed.ResumeSignal))
+}
+
+func (f *fault) startHotReads(ctx context.Context, connection *client.Client, reads *sync.WaitGroup) {
+	for _, name := range f.names.hot {
+		for _, kind := range []operationKind{kindStat, kindGet} {
+			reader := f.newWorker(nil, connection, false)
+			reads.Go(func() { reader.performOperation(ctx, operation{Kind: kind, Name: name}) })
+		}
+	}
+}
+
+func (f *fault) terminatePeers(ctx context.Context) error {
+	if err := visitPeers(f.peers, func(peer *testbed.Peer) error { return peer.Stop(ctx) }); err != nil {
+		appendTo(f.history, &f.history.ProcessFailures, fmt.Sprintf("SIGTERM: %v", err))
+	}
+	f.waitBetween(0, 5*time.Second)
+	return f.startTargets(ctx)
+}
+
+func (f *fault) cutOffPeers(context.Context) error {
+	f.archive.CutOff(f.peers...)
+	f.waitForRevert()
+	f.archive.Heal()
+	return nil
+}
+
+// splitPeers lets clients reach both sides, so that they can ask deposed leaders and former holders.
+func (f *fault) splitPeers(context.Context) error {
+	f.archive.Partition(f.peers...)
+	f.waitForRevert()
+	f.archive.Heal()
+	return nil
+}
+
+func (f *fault) restoreOldDisk(ctx context.Context) error {
+	peer := f.peers[0]
+	f.killTargets()
+	if err := errors.Join(replaceTree(peer.DataDirectory, getBackupPath(peer)), peer.Start(ctx)); err != nil {
+		return err
+	}
+	f.waitBetween(time.Second, 12*time.Second)
+	err := f.damageDisk(ctx, peer, func() error { return replaceTree(getBackupPath(peer), peer.DataDirectory) })
+	return errors.Join(err, peer.Start(ctx))
+}
+
+func (f *fault) emptyDisk(ctx context.Context) error {
+	peer := f.peers[0]
+	err := f.damageDisk(ctx, peer, func() error { return removeStoredData(peer) })
+	f.waitBetween(0, 3*time.Second)
+	return errors.Join(err, peer.Start(ctx))
+}
+
+// evacuateTargets runs a command that waits for empty disks. It then kills the peers, as a volunteer
+// who switches off does, and records their disks. The timeout ends one rotation bound after the faults.
+func (f *fault) evacuateTargets(ctx context.Context, arguments ...string) error {
+	deadline, _ := f.period.Deadline()
+	timeout := time.Until(deadline) + f.epoch + rotationGracePeriod
+	start := f.history.getNow()
+	result := f.runCommand(ctx, nil, append(arguments, "--timeout", timeout.String())...)
+	var report struct {
+		Damaged []struct {
+			Object client.ObjectID `json:"object_id"`
+		}
+	}
+	_ = json.Unmarshal(result.stdout, &report) // Without a list, only exit code 0 passes the check.
+	return visitPeers(f.peers, func(peer *testbed.Peer) error {
+		peer.Kill()
+		entry := evacuation{interval: interval{start, f.history.getNow()}, Command: arguments[0], Peer: peer.ID, ExitCode: result.exitCode}
+		if err := result.getFailure(); err != nil {
+			entry.Output = err.Error()
+		}
+		for _, damaged := range report.Damaged {
+			entry.ListedObjects = append(entry.ListedObjects, damaged.Object)
+		}
+		copies, inspectErr := f.inspectDisk(ctx, peer)
+		logSize, err := measureCustodyLog(peer)
+		entry.CopyCount, entry.CustodyLogSize = len(copies), logSize
+		appendTo(f.history, &f.history.Evacuations, entry)
+		return errors.Join(inspectErr, err)
+	})
+}
+
+func (f *fault) reportDanger(ctx context.Context) error {
+	peer := f.peers[0]
+	if f.random.IntN(2) == 0 { // A crash interrupts the evacuation.
+		err := f.runCommand(ctx, nil, "danger", "--data-dir", peer.DataDirectory).getFailure()
+		f.waitBetween(0, 300*time.Millisecond)
+		if err = errors.Join(err, peer.Restart(ctx)); err != nil {
+			return err
+		}
+	}
+	if err := f.evacuateTargets(ctx, "danger", "--wait", "--data-dir", peer.DataDirectory); err != nil {
+		return err
+	}
+	f.waitBetween(0, 5*time.Second)
+	return errors.Join(f.runCommand(ctx, nil, "danger", "--clear", "--data-dir", peer.DataDirectory).getFailure(), peer.Start(ctx))
+}
+
+func (f *fault) alertPeers(ctx context.Context) error {
+	var lines strings.Builder
+	for _, peer := range f.peers {
+		fmt.Fprintln(&lines, peer.ID)
+	}
+	listPath := f.peers[0].DataDirectory + ".alert"
+	if err := os.WriteFile(listPath, []byte(lines.String()), 0o600); err != nil {
+		return err
+	}
+	if err := f.evacuateTargets(ctx, "alert", "--wait", "--peers", listPath); err != nil {
+		return err
+	}
+	f.waitBetween(0, 5*time.Second)
+	if err := f.startTargets(ctx); err != nil {
+		return err
+	}
+	return testbed.WaitUntil(ctx, func() error { return f.runCommand(ctx, nil, "alert", "--clear", "--peers", listPath).getFailure() })
+}
+
+// replacePeer retires a peer for good, and lets a new one join.
+func (f *fault) replacePeer(ctx context.Context) error {
+	f.hasRetiredPeers = true
+	f.retiredPeers.Store(f.peers[0], true)
+	if err := f.evacuateTargets(ctx, "leave", "--data-dir", f.peers[0].DataDirectory); err != nil {
+		return err
+	}
+	f.mutex.Lock() // No fault may claim the new peer before it runs.
+	defer f.mutex.Unlock()
+	joined, err := f.archive.InvitePeer()
+	if err != nil {
+		return err
+	}
+	return joined.Start(ctx)
+}

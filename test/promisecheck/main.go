@@ -1,0 +1,122 @@
+// Command promisecheck runs an archive of real peer processes under load and faults, records
+// what clients and disks show, and checks the record against the promises of docs/promises.md.
+//
+// It observes the archive only through the executable, the client package and the peers' files.
+// The exit code is 0 if every promise held, 1 for a violation and 2 if the run itself failed.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"time"
+
+	"custody/internal/testbed"
+)
+
+const (
+	// maxProxiedPeerCount bounds the proxy, which needs two file descriptors for each pair of peers.
+	maxProxiedPeerCount = 40
+	// namespaceVariable is set in the process that runs inside the private network namespace.
+	namespaceVariable = "PROMISECHECK_IN_NAMESPACE"
+)
+
+var errViolation = errors.New("a promise was violated")
+
+type options struct {
+	seed             uint64
+	peerCount        int
+	clientCount      int
+	faultDuration    time.Duration
+	epoch            time.Duration
+	binary           string
+	usesPacketFilter bool
+}
+
+func main() {
+	var settings options
+	flag.Uint64Var(&settings.seed, "seed", rand.Uint64N(1e9), "seed of the workload and the fault schedule (default: random)")
+	flag.IntVar(&settings.peerCount, "peers", 24, "number of peer processes, at least 12")
+	flag.IntVar(&settings.clientCount, "clients", 24, "number of concurrent clients")
+	flag.DurationVar(&settings.faultDuration, "duration", time.Minute, "length of the period with faults")
+	flag.DurationVar(&settings.epoch, "epoch", 4*time.Second, "epoch of the archive")
+	flag.StringVar(&settings.binary, "binary", "", "custody executable (default: build it)")
+	flag.BoolVar(&settings.usesPacketFilter, "packet-filter", false,
+		fmt.Sprintf("drop packets in a private network namespace instead of using a proxy; implied above %d peers", maxProxiedPeerCount))
+	recordPath := flag.String("record", "", "check this record of an earlier run, and start no archive")
+	flag.Parse()
+	settings.usesPacketFilter = settings.usesPacketFilter || settings.peerCount > maxProxiedPeerCount
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	var err error
+	switch {
+	case settings.peerCount < 12 || settings.clientCount < 1:
+		err = fmt.Errorf("-peers is %d and -clients is %d, expected at least 12 and 1", settings.peerCount, settings.clientCount)
+	case *recordPath != "":
+		err = checkSavedRecord(*recordPath, os.Stdout)
+	case settings.usesPacketFilter && os.Getenv(namespaceVariable) == "":
+		err = runInNamespace()
+	default:
+		err = runAndCheck(ctx, settings, os.Stdout)
+	}
+	stop()
+	if exited, isChild := err.(*exec.ExitError); isChild { //nolint:errorlint // Only runInNamespace returns it unwrapped.
+		os.Exit(exited.ExitCode())
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "promisecheck:", err)
+		if errors.Is(err, errViolation) {
+			os.Exit(1)
+		}
+		os.Exit(2)
+	}
+}
+
+func runInNamespace() error {
+	command := exec.Command("sh", append([]string{"-c", "exec " + testbed.PacketFilterCommand + ` "$0" "$@"`}, os.Args...)...)
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return command.Run()
+}
+
+// runAndCheck keeps the archive, the peers' logs and the record unless every promise held.
+func runAndCheck(ctx context.Context, settings options, output io.Writer) error {
+	fmt.Fprintf(output, "promisecheck -seed %d -peers %d -clients %d -duration %s -epoch %s -packet-filter=%t\n",
+		settings.seed, settings.peerCount, settings.clientCount, settings.faultDuration, settings.epoch, settings.usesPacketFilter)
+	directory, err := os.MkdirTemp("", "promisecheck-")
+	if err != nil {
+		return err
+	}
+	if settings.binary == "" {
+		settings.binary = filepath.Join(directory, "custody")
+		if text, err := exec.CommandContext(ctx, "go", "build", "-o", settings.binary, "custody/cmd/custody").CombinedOutput(); err != nil {
+			return errors.Join(fmt.Errorf("go build: %w\n%s", err, text), os.RemoveAll(directory))
+		}
+	}
+	// Clients save their directory of peers in the user's cache directory.
+	if err := os.Setenv("XDG_CACHE_HOME", filepath.Join(directory, "cache")); err != nil {
+		return err
+	}
+	history, err := runExperiment(ctx, settings, directory, output)
+	if err == nil {
+		err = reportChecks(history, output)
+	}
+	if err == nil {
+		return os.RemoveAll(directory)
+	}
+	return errors.Join(fmt.Errorf("seed %d: %w; see %s", settings.seed, err, directory), history.saveTo(filepath.Join(directory, "record.json")))
+}
+
+func checkSavedRecord(path string, output io.Writer) error {
+	history, err := loadRecord(path)
+	if err != nil {
+		return err
+	}
+	return reportChecks(history, output)
+}

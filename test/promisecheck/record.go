@@ -1,0 +1,197 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"custody/client"
+)
+
+// interval is a period relative to the start of the run.
+type interval struct{ Start, End time.Duration }
+
+func (i interval) overlapsWith(other interval) bool {
+	return i.Start <= other.End && other.Start <= i.End
+}
+
+func (i interval) formatBounds() string {
+	return fmt.Sprintf("[%.3f s, %.3f s]", i.Start.Seconds(), i.End.Seconds())
+}
+
+type operationKind string
+
+const (
+	kindPut    operationKind = "put"
+	kindDelete operationKind = "rm"
+	kindGet    operationKind = "get"
+	kindStat   operationKind = "stat"
+	kindList   operationKind = "ls" // What one listing said about one name.
+)
+
+type outcome string
+
+const (
+	outcomeOK                 outcome = "ok"
+	outcomeNotFound           outcome = "not_found"
+	outcomePreconditionFailed outcome = "precondition_failed"
+	outcomeRefused            outcome = "refused"
+	outcomeUnknown            outcome = "unknown"
+	outcomeUnclassified       outcome = "unclassified" // A failure outside the documented classes.
+)
+
+// custodyRecord is a row of "custody stat --json".
+type custodyRecord struct {
+	Name      string            `json:"name"`
+	Object    client.ObjectID   `json:"object_id"`
+	Version   client.Version    `json:"version"`
+	Digest    string            `json:"etag"`
+	Epoch     uint64            `json:"epoch"`
+	Holder    client.PeerID     `json:"holder"`
+	Transfer  client.TransferID `json:"transfer_id"`
+	HeldSince time.Time         `json:"held_since"`
+}
+
+func (c custodyRecord) getCopy() diskCopy { return diskCopy{c.Holder, c.Object, c.Transfer} }
+
+// diskCopy is a row of "custody inspect --json", and the peer whose disk has it.
+type diskCopy struct {
+	Peer     client.PeerID     `json:"peer"`
+	Object   client.ObjectID   `json:"object_id"`
+	Transfer client.TransferID `json:"transfer_id"`
+}
+
+// operation is one request of a client and its answer.
+type operation struct {
+	interval
+	Kind      operationKind
+	Name      string
+	Object    client.ObjectID
+	IfVersion *client.Version `json:",omitempty"` // The precondition. Zero requires absence.
+	ViaPeer   client.PeerID   `json:",omitempty"`
+	Outcome   outcome
+	Code      string         `json:",omitempty"`
+	Error     string         `json:",omitempty"`
+	Digest    string         `json:",omitempty"` // MD5 of the contents that were sent, received or described.
+	Version   client.Version `json:",omitempty"`
+	Custody   *custodyRecord `json:",omitempty"` // Of a successful stat or ls.
+}
+
+func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }
+
+func (o *operation) describeCall() string {
+	text := fmt.Sprintf("%s %s %s", o.formatBounds(), o.Kind, o.Name)
+	if o.IfVersion != nil {
+		text += fmt.Sprintf(" if version %d", *o.IfVersion)
+	}
+	return fmt.Sprintf("%s: %s, version %d, digest %.8q %s", text, o.Outcome, o.Version, o.Digest, o.Error)
+}
+
+// probe is two observations between two stats that showed the same current copy.
+type probe struct {
+	interval
+	Current      diskCopy
+	IsOnDisk     bool          // Whether the holder's disk had the copy.
+	FormerHolder client.PeerID // Another peer, which was asked for the object.
+	WasServed    bool          // Whether FormerHolder sent it.
+}
+
+// epochEvent is a row of "custody events --json".
+type epochEvent struct {
+	Object      client.ObjectID `json:"object_id"`
+	Epoch       uint64          `json:"epoch"`
+	Holder      client.PeerID   `json:"holder"`
+	CommittedAt time.Time       `json:"committed_at"`
+}
+
+// injectedFault covers the time from before a fault until its peers are running and connected again.
+type injectedFault struct {
+	interval
+	Kind  string
+	Peers []client.PeerID
+	// IsWidespread says that the fault may have separated any holder from its witnesses.
+	IsWidespread bool
+}
+
+// evacuation is the result of "danger --wait", "leave" or "alert --wait" for one peer, and its disk just afterwards.
+type evacuation struct {
+	interval
+	Command        string
+	Peer           client.PeerID
+	ExitCode       int
+	Output         string            `json:",omitempty"`
+	ListedObjects  []client.ObjectID // Those that the command reported as missing or corrupt.
+	CopyCount      int
+	CustodyLogSize int64
+}
+
+// finalState describes the archive after the faults have stopped.
+type finalState struct {
+	RotatedAt     time.Duration   // When the listing Rotated began.
+	Rotated       []custodyRecord // The last listing before rotation was paused.
+	Records       []custodyRecord
+	Copies        []diskCopy
+	StrandedNames []string
+	Reads         []operation // One get of every name of the workload.
+	AuditExitCode int
+}
+
+// record is everything that a run observed. The checks read nothing else.
+type record struct {
+	mutex sync.Mutex
+
+	Origin          time.Time
+	Epoch           time.Duration
+	FaultsEndedAt   time.Duration
+	Operations      []operation
+	Probes          []probe
+	Events          []epochEvent // Of the objects that are written only once.
+	Faults          []injectedFault
+	Evacuations     []evacuation
+	LostCopies      []diskCopy // Copies that the checker destroyed with an old or empty disk.
+	PlaintextFiles  []string
+	ProcessFailures []string
+	Final           finalState
+}
+
+func (r *record) getNow() time.Duration { return time.Since(r.Origin) }
+
+// appendTo appends to one of the record's lists, and is safe for concurrent use.
+func appendTo[Row any](r *record, list *[]Row, rows ...Row) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*list = append(*list, rows...)
+}
+
+func (r *record) getLostCopies() map[diskCopy]bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return collectSet(r.LostCopies)
+}
+
+func (r *record) saveTo(path string) error {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
+}
+
+func loadRecord(path string) (*record, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &record{}
+	return loaded, json.Unmarshal(encoded, loaded)
+}
+
+func collectSet[Element comparable](elements []Element) map[Element]bool {
+	set := make(map[Element]bool, len(elements))
+	for _, element := range elements {
+		set[element] = true
+	}
+	return set
+}

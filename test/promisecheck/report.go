@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+const maxPrintedViolationCount = 5
+
+// reportChecks prints the size of the record and the result of each check. It returns errViolation if one failed.
+func reportChecks(history *record, output io.Writer) (err error) {
+	printSummary(history, output)
+	for _, current := range checks {
+		violations := current.findViolations(history)
+		if len(violations) == 0 {
+			fmt.Fprintf(output, "ok    %s\n", current.name)
+			continue
+		}
+		err = errViolation
+		fmt.Fprintf(output, "FAIL  %s: %d violations\n", current.name, len(violations))
+		for _, violation := range violations[:min(len(violations), maxPrintedViolationCount)] {
+			fmt.Fprintf(output, "    %s\n", violation)
+		}
+	}
+	return err
+}
+
+func printSummary(history *record, output io.Writer) {
+	outcomeCounts, faultCounts := map[operationKind]map[outcome]int{}, map[string]int{}
+	for _, call := range history.Operations {
+		if outcomeCounts[call.Kind] == nil {
+			outcomeCounts[call.Kind] = map[outcome]int{}
+		}
+		outcomeCounts[call.Kind][call.Outcome]++
+	}
+	faults := sortFaults(history)
+	for _, entry := range faults {
+		faultCounts[entry.Kind]++
+	}
+	var longestTenure time.Duration
+	for _, held := range listTenures(history) {
+		longestTenure = max(longestTenure, measureUndisturbedTime(held, faults))
+	}
+	fmt.Fprintf(output, "%d operations: %v\n", len(history.Operations), outcomeCounts)
+	fmt.Fprintf(output, "%d faults: %v\n", len(faults), faultCounts)
+	fmt.Fprintf(output, "%d epochs of static names, %d probes, %d evacuated disks, %d destroyed copies, %d objects lost at the end\n",
+		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(findLostNames(history)))
+	fmt.Fprintf(output, "longest tenure without a fault: %.1f s of %s\n", longestTenure.Seconds(), history.Epoch+rotationGracePeriod)
+}
