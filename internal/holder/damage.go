@@ -59,8 +59,12 @@ func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {
 }
 
 func (h *Holder) handleRemind(request reactor.Request, reminder *protocol.Remind) {
-	if _, isWitness := h.table.GetRoute(reminder.Group).FindPeer(request.Caller.ID); !isWitness || len(reminder.Copies) > protocol.MaxCopyRefCount {
+	if _, isWitness := h.table.GetRoute(reminder.Group).FindPeer(request.Caller.ID); !isWitness {
 		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, reminder.Group))
+		return
+	}
+	if count := len(reminder.Copies); count > protocol.MaxCopyRefCount {
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "reminder names %d copies, expected at most %d", count, protocol.MaxCopyRefCount))
 		return
 	}
 	for _, ref := range reminder.Copies {

@@ -131,7 +131,7 @@ func (f *fixture) expectCodes(reply protocol.Message, expected ...protocol.Code)
 func (f *fixture) expectVerdict(name string, transfer, version protocol.TransferID, expected protocol.Verdict) {
 	f.t.Helper()
 	ref := protocol.CopyRef{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
-	if verdict := f.CheckCopy(ref); verdict != expected {
+	if verdict := f.CheckCopies([]protocol.CopyRef{ref}).Verdicts[0]; verdict != expected {
 		f.t.Fatalf("verdict on %q of transfer %d is %d, expected %d", name, transfer, verdict, expected)
 	}
 }

@@ -80,11 +80,6 @@ func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.Verdicts {
 	return &protocol.Verdicts{Verdicts: verdicts}
 }
 
-// CheckCopy returns the verdict on one copy.
-func (l *Ledger) CheckCopy(ref protocol.CopyRef) protocol.Verdict {
-	return l.getVerdict(ref, l.findObject(ref.Object))
-}
-
 // getVerdict compares ref with its object, which is nil if it has no record.
 func (l *Ledger) getVerdict(ref protocol.CopyRef, current *object) protocol.Verdict {
 	if protocol.Position(ref.Transfer) > l.applied || l.isAdoptable(ref, current) {

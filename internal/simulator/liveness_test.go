@@ -184,7 +184,7 @@ func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 			writer.process.Run(overwrite)
 		}
 		start := c.GetNow()
-		for range 5 {
+		for range 10 {
 			c.assertResult(c.readFirstObject(), resultOK)
 		}
 		storeRate := float64(c.counts["store committed"]) / (c.GetNow() - start).Seconds()

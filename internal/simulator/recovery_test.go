@@ -193,7 +193,7 @@ func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 		c.finishRecovery(c.recoverGroup(founders[1]))
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		c.endFaults()
-		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return !abandoned.node.Witness.HasSeat(0) })
+		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
 		c.assertFirstObjectIs(stored.value)
 	})
 }

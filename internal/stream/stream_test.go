@@ -210,3 +210,17 @@ func FuzzBodies(f *testing.F) {
 		}
 	})
 }
+
+func TestVersion1BodiesAreReadable(t *testing.T) {
+	// The first body has two chunks. The second ends early with CodeMissing.
+	const encoded = "\x00\x00\x00\x02ab" + "\x00\x00\x00\x01c" + "\x00\x00\x00\x01d" + "\x80\x00\x00\x0f"
+	exchange := createExchange()
+	exchange.input.data.WriteString(encoded)
+	reader := ReceiveBatch(exchange, &protocol.StreamHeader{Labels: []protocol.Label{{Size: 3}, {Size: 3}}})
+	if body, err := io.ReadAll(reader.NextObject()); string(body) != "abc" || err != nil {
+		t.Errorf("the first body is %q with error %v, expected \"abc\"", body, err)
+	}
+	if body, err := io.ReadAll(reader.NextObject()); string(body) != "d" || protocol.GetCode(err) != protocol.CodeMissing {
+		t.Errorf("the second body is %q with error %v, expected \"d\" with code missing", body, err)
+	}
+}

@@ -166,12 +166,21 @@ func TestRevocationClosesAndDenies(t *testing.T) {
 	peer.revokedIDs.Store(protocol.PeerID(2), true)
 	peer.CloseRevoked(peer.isRevoked)
 	requireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
-	requireCode(t, receiveValue(t, peer.disconnects), protocol.CodeUnreachable)
+	requireRevokedRemote(t, receiveValue(t, peer.disconnects))
 	requireCode(t, client.callEcho(1), protocol.CodeDenied)
 	requireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
 	requireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
-	requireCode(t, peer.callEcho(2), protocol.CodeUnreachable)
-	requireCode(t, peer.exchangeEcho(t, 2, 10), protocol.CodeUnreachable)
+	requireRevokedRemote(t, peer.callEcho(2))
+	requireRevokedRemote(t, peer.exchangeEcho(t, 2, 10))
+}
+
+// requireRevokedRemote also checks the cause, because every other connection failure has the same code.
+func requireRevokedRemote(t *testing.T, err error) {
+	t.Helper()
+	requireCode(t, err, protocol.CodeUnreachable)
+	if !strings.HasSuffix(err.Error(), "is revoked") {
+		t.Fatalf("error is %v, expected one that names the revocation", err)
+	}
 }
 
 func TestForeignArchiveIsDenied(t *testing.T) {

@@ -39,7 +39,7 @@ func listFixtureCommands() []protocol.Command {
 	}
 	adopted := protocol.Label{Object: protocol.ObjectID{9}, Transfer: 7, Version: 6, Size: 3}
 	return []protocol.Command{
-		newStore(1), newCommit(0, 1), newStore(2), newCommit(2, 2), newStore(3), newCommit(4, 3),
+		newStore(1), newCommit(0, 1), newStore(2), newCommit(2, 2), newStore(3), &protocol.Commit{Transfer: getTransfer(4), IsVerified: true},
 		newStore(4), &protocol.Abort{Transfer: getTransfer(6)}, newStore(5),
 		&protocol.PrepareHandoff{Receiver: 2, Copies: []protocol.CopyRef{{Object: protocol.ObjectID{1}, Transfer: getTransfer(0)}}},
 		&protocol.Delete{Token: newToken(6), Object: protocol.ObjectID{2}},
