@@ -66,7 +66,7 @@ func (s *Store) CopyRange(destination io.Writer, group protocol.GroupID, ref pro
 
 func (r *Reader) copyRange(destination io.Writer, index int, requested extent, readAheadEnd int64) error {
 	handle := &r.handles[index]
-	if !r.store.isStored(handle) {
+	if !r.store.isReadable(handle) {
 		return describeReadError(r.refs[index], ErrWiped)
 	}
 	if err := r.decoder.cipher.setKey(&handle.key); err != nil {
@@ -75,7 +75,7 @@ func (r *Reader) copyRange(destination io.Writer, index int, requested extent, r
 	for requested.getLength() > 0 {
 		chunk, err := r.decoder.readChunk(&handle.storedCopy, requested.start/chunkSize, readAheadEnd)
 		// The check follows the read: if the copy is still stored, nothing had reused its bytes.
-		if !r.store.isStored(handle) {
+		if !r.store.isReadable(handle) {
 			err = ErrWiped
 		}
 		if err != nil {

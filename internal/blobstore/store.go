@@ -146,6 +146,17 @@ func (s *Store) findCopies(group protocol.GroupID, refs []protocol.CopyRef) []co
 	return handles
 }
 
+// isReadable reports whether the copy is stored and no wipe of it has begun.
+func (s *Store) isReadable(handle *copyHandle) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if handle.batch == nil {
+		return false
+	}
+	index := handle.batch.findCopy(handle.object, handle.index)
+	return index >= 0 && !handle.batch.copies[index].isWiping
+}
+
 // isStored reports whether the copy has not been wiped, and therefore its bytes have not been reused.
 func (s *Store) isStored(handle *copyHandle) bool {
 	s.mutex.RLock()

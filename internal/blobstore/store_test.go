@@ -177,6 +177,17 @@ func TestWipeAndReuseDuringReadIsNotCorruption(t *testing.T) {
 	requireEqual(t, "correctness of the prefix", bytes.HasPrefix(generateContents(labels[0]), received), true)
 }
 
+func TestReadsEndBeforeTheKeyLeavesTheFile(t *testing.T) {
+	afterWrite := func() {}
+	store := openRecordedStore(t, func() { afterWrite() })
+	labels := storeObjects(t, store.Store, 1, 100, 100)
+	var readErr error
+	afterWrite = func() { readErr = readCopy(store.Store, labels[0]) }
+	requireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+	requireErrorIs(t, readErr, ErrWiped)
+	requireReadable(t, store.Store, labels[1])
+}
+
 func TestConcurrentRotationNeverReportsDamage(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})

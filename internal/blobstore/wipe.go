@@ -10,6 +10,7 @@ import (
 // Wipe durably overwrites the keys and labels of the copies, with one fsync, and then frees their bytes.
 // It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
 // After a crash or an error any subset of the copies may remain; repeating the call is safe.
+// Reads of the copies fail with ErrWiped from the start of the call.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	mark := s.labels.beginWrites()
 	handles, err := s.overwriteSlots(group, refs)
@@ -35,11 +36,24 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) 
 	s.wipeMutex.Lock()
 	defer s.wipeMutex.Unlock()
 	handles := slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
+	s.markAsWiping(handles)
 	var slots extentSet
 	for i := range handles {
 		slots.addExtent(handles[i].getSlotExtent())
 	}
 	return handles, s.labels.zeroExtents(slots)
+}
+
+// markAsWiping ends the reads of the copies.
+func (s *Store) markAsWiping(handles []copyHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range handles {
+		handle := &handles[i]
+		if index := handle.batch.findCopy(handle.object, handle.index); index >= 0 {
+			handle.batch.copies[index].isWiping = true
+		}
+	}
 }
 
 // removeCopies unregisters those of the copies that no concurrent Wipe has removed, and returns their extents.
