@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -79,10 +80,15 @@ func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int)
 	}
 	ctx, monitor := s.client.monitorPeer(ctx, peer, failureCount, s.retrier.getCallTimeout())
 	header, body, err := s.client.requestRead(ctx, peer, s.request)
-	release(monitor.explainError(nil) != nil)
+	silence := monitor.explainError(nil)
+	// Before its reply a holder waits for its group, and may do so for longer than this attempt has left.
+	if GetCode(cmp.Or(silence, err)) == CodeUnreachable && monitor.isPeerBlocked() {
+		silence = protocol.NewError(CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", peer, s.group)
+	}
+	release(silence)
 	if err != nil {
 		defer monitor.release()
-		return nil, nil, monitor.explainError(err)
+		return nil, nil, cmp.Or(silence, err)
 	}
 	monitor.stopProbes()
 	monitored := &monitoredBody{ReadCloser: body, monitor: monitor}

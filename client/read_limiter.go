@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -27,29 +28,30 @@ type readDestination struct {
 type readQueue struct {
 	slots     chan struct{}
 	failed    chan struct{} // Closed when the queue is retired because the peer is silent.
+	silence   error         // Set before failed is closed.
 	userCount int           // Reads that have a slot or wait for one. Guarded by the limiter's mutex.
 }
 
 // acquireSlot waits in FIFO order. After success the caller must call release.
-// If it passes isSilent, the waiting reads fail too, instead of each waiting for the peer in turn.
+// If it passes an error that explains the peer's silence, the waiting reads fail with it, instead of each waiting for the peer in turn.
 func (l *readLimiter) acquireSlot(
 	ctx context.Context, destination readDestination, timeout time.Duration,
-) (release func(isSilent bool), err error) {
+) (release func(silence error), err error) {
 	queue := l.joinQueue(destination)
 	select {
 	case queue.slots <- struct{}{}:
-		return func(isSilent bool) {
-			l.leaveQueue(destination, queue, isSilent)
-			if !isSilent {
+		return func(silence error) {
+			l.leaveQueue(destination, queue, silence)
+			if silence == nil {
 				<-queue.slots
 			}
 		}, nil
 	case <-queue.failed:
-		return nil, protocol.NewError(CodeUnreachable, "peer %s did not reply to an earlier read", destination.peer)
+		return nil, fmt.Errorf("an earlier read got no reply: %w", queue.silence)
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
-	l.leaveQueue(destination, queue, false)
+	l.leaveQueue(destination, queue, nil)
 	return nil, protocol.NewError(CodeOverloaded, "%d earlier reads of group %d are waiting for peer %s",
 		maxPendingReadCount, destination.group, destination.peer)
 }
@@ -66,16 +68,17 @@ func (l *readLimiter) joinQueue(destination readDestination) *readQueue {
 	return queue
 }
 
-func (l *readLimiter) leaveQueue(destination readDestination, queue *readQueue, isSilent bool) {
+func (l *readLimiter) leaveQueue(destination readDestination, queue *readQueue, silence error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queues[destination] != queue {
 		return
 	}
-	if isSilent {
+	if silence != nil {
+		queue.silence = silence
 		close(queue.failed)
 	}
-	if queue.userCount--; queue.userCount == 0 || isSilent {
+	if queue.userCount--; queue.userCount == 0 || silence != nil {
 		delete(l.queues, destination)
 	}
 }

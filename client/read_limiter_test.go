@@ -4,12 +4,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"custody/internal/protocol"
 )
 
 func TestReadLimiterBoundsEachDestination(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := readLimiter{queues: map[readDestination]*readQueue{}}
-		var releases []func(bool)
+		var releases []func(error)
 		expectCode := func(group GroupID, expected Code) {
 			t.Helper()
 			release, err := limiter.acquireSlot(t.Context(), readDestination{peer: 1, group: group}, time.Second)
@@ -25,13 +27,13 @@ func TestReadLimiterBoundsEachDestination(t *testing.T) {
 		}
 		expectCode(0, CodeOverloaded)
 		expectCode(1, CodeOK)
-		time.AfterFunc(time.Millisecond, func() { releases[0](false) })
+		time.AfterFunc(time.Millisecond, func() { releases[0](nil) })
 		expectCode(0, CodeOK)
-		time.AfterFunc(time.Millisecond, func() { releases[1](true) })
+		time.AfterFunc(time.Millisecond, func() { releases[1](protocol.NewError(CodeUnreachable, "no reply")) })
 		expectCode(0, CodeUnreachable)
 		expectCode(0, CodeOK)
 		for _, release := range releases[2:] {
-			release(false)
+			release(nil)
 		}
 		if count := len(limiter.queues); count != 0 {
 			t.Errorf("%d queues remain, expected 0", count)

@@ -47,6 +47,23 @@ func TestClientWithUnreachableHolder(t *testing.T) {
 	}
 }
 
+// The client reaches every peer. Each timeout ends while the holder is still waiting for its group.
+func TestClientTellsAHolderWithoutMajorityFromAnUnreachableOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})
+	const name = "split/document"
+	documents := testcluster.Documents{name: []byte("contents")}
+	cluster.PutDocuments(documents)
+	cluster.Partition(cluster.GetHolder(name))
+	for _, timeout := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: timeout})
+		_, err := archive.Get(t.Context(), name, client.GetOptions{})
+		expectClientCode(t, err, client.CodeNoMajority)
+	}
+	cluster.Heal()
+	cluster.ExpectDocuments(documents)
+}
+
 func TestClientReadsViaOnePeer(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
