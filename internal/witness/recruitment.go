@@ -68,7 +68,7 @@ func (l *leadership) recruitWitness(replaced protocol.Member, reason defect) {
 	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
 	probe := &protocol.ProbeSeat{Group: l.group, RoutePosition: l.getRoute().Position}
 	for _, candidate := range candidates {
-		reactor.Call(l.reactor, candidate, probe, recruitmentTimeout, func(seats *protocol.SeatCount, err error) {
+		reactor.Call(l.reactor, candidate, probe, l.reactor.ScaleTimeout(recruitmentTimeout), func(seats *protocol.SeatCount, err error) {
 			pendingCount--
 			if acceptedCount >= requiredCount || !l.isCurrent() {
 				return
@@ -93,7 +93,7 @@ func (l *leadership) recruitWitness(replaced protocol.Member, reason defect) {
 
 func (l *leadership) addLearner(peer protocol.PeerID, replaced protocol.Member, reason defect) {
 	request := &protocol.CreateReplica{Group: l.group, RoutePosition: l.getRoute().Position}
-	reactor.Call(l.reactor, peer, request, recruitmentTimeout, func(created *protocol.Member, err error) {
+	reactor.Call(l.reactor, peer, request, l.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
 		if !l.isCurrent() {
 			return
 		}
