@@ -44,6 +44,32 @@ func (h *Holder) reportDamage(g *group, copies []*heldCopy) {
 	}
 }
 
+// verifyDamagedCopies returns to rotation the damaged copies that are readable again, as after a transient disk error.
+func (h *Holder) verifyDamagedCopies() {
+	var refs []protocol.CopyRef
+	for _, b := range h.inventory.batches {
+		for _, held := range b.copies {
+			if held.state == stateDamaged && !held.isAbsent {
+				refs = append(refs, held.label.GetRef())
+			}
+		}
+	}
+	if len(refs) == 0 || h.isVerifying {
+		return
+	}
+	h.isVerifying = true
+	h.store.FindReadable(refs, func(readable []protocol.CopyRef) {
+		h.isVerifying = false
+		for _, ref := range readable {
+			if held := h.inventory.findCopy(ref.Object.GetGroup(h.table.GetArchive().GroupCount), ref); held != nil && held.state == stateDamaged {
+				held.setState(stateUnconfirmed)
+				held.damage, held.isReported = protocol.CodeOK, false
+				h.requestCheck(held.batch, 0)
+			}
+		}
+	})
+}
+
 // addAbsentCopy records a copy that the group may list on this peer although the disk has no trace of it.
 // It then goes through reconciliation like any damaged copy, which discards it if the listing was stale.
 func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {

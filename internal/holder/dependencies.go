@@ -14,6 +14,8 @@ type Store interface {
 	GetAvailableBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
 	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))
+	// FindReadable reads every byte of the copies, and passes those that are present and authentic to done.
+	FindReadable(copies []protocol.CopyRef, done func(readable []protocol.CopyRef))
 }
 
 // StoredBatch is what the disk holds of one transfer when the peer starts.

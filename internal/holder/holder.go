@@ -55,6 +55,7 @@ type Holder struct {
 	uplink    uplinkEstimate
 
 	isStopping      bool
+	isVerifying     bool // A call of Store.FindReadable is running.
 	lastAttempt     uint64
 	counters        Status
 	handoffObserver func(CompletedHandoff)

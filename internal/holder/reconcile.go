@@ -22,6 +22,7 @@ func (h *Holder) scheduleSweep() {
 		for _, b := range h.inventory.batches {
 			h.requestCheck(b, 0)
 		}
+		h.verifyDamagedCopies()
 		h.scheduleSweep()
 	})
 }

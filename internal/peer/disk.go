@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -125,4 +126,16 @@ func (s copyStore) GetAvailableBytes() int64 { return s.peer.disk.store.GetAvail
 
 func (s copyStore) Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.store.Wipe(group, copies)) }, done)
+}
+
+func (s copyStore) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
+	var readable []protocol.CopyRef
+	s.peer.runInBackground(func() error {
+		for _, ref := range copies {
+			if s.peer.lifetime.Err() == nil && s.peer.disk.store.CopyRange(io.Discard, s.peer.getGroup(ref.Object), ref, 0, -1) == nil {
+				readable = append(readable, ref)
+			}
+		}
+		return nil
+	}, func(error) { done(readable) })
 }

@@ -141,6 +141,20 @@ func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
 	})
 }
 
+func TestCopyMovesAgainAfterTransientReadError(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		fleeing := c.getHolder(c.objects[0])
+		key := fleeing.disk.listCopyKeys()[0]
+		intact := fleeing.disk.copies[key]
+		fleeing.disk.corruptCopy(key)
+		fleeing.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "the copy is listed as damaged", func() bool { return len(fleeing.node.Holder.GetStatus().Damaged) == 1 })
+		fleeing.disk.copies[key] = intact
+		c.waitForCondition(4*time.Minute, "the copy has moved", func() bool { return len(fleeing.disk.copies) == 0 })
+		c.assertFirstObjectIs(1)
+	})
+}
+
 func TestStaleHolderNeverServesAndWipesOnReturn(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		stale := c.getHolder(c.objects[0])

@@ -121,6 +121,16 @@ func (d *disk) writeLog(effect func(), done func(error)) {
 // GetAvailableBytes implements holder.Store.
 func (d *disk) GetAvailableBytes() int64 { return diskCapacity }
 
+// FindReadable implements holder.Store.
+func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
+	d.host.process.Post(0, func() {
+		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool {
+			stored, exists := d.copies[getCopyKey(ref)]
+			return !exists || stored.isCorrupt
+		}))
+	})
+}
+
 // Wipe implements holder.Store.
 func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	var effects []func()

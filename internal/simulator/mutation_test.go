@@ -118,6 +118,10 @@ var mutations = []mutation{
 		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
 	},
 	{
+		name: "damaged copies never read again", file: "holder/reconcile.go", tests: "TransientReadError",
+		original: "h.verifyDamagedCopies()", replacement: "",
+	},
+	{
 		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},
