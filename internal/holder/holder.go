@@ -7,7 +7,8 @@
 // One handoff, in the order of the code:
 //
 //	schedule.go   picks the copies with the earliest deadline
-//	offer.go      finds a receiver that reserves space
+//	offer.go      finds a receiver
+//	admission.go  (on the receiver) reserves space, or refuses
 //	handoff.go    prepares the transfer at the group, and streams the copies
 //	receive.go    (on the receiver) stores them durably, and commits
 //	reconcile.go  (on the sender) learns the outcome, and wipes
@@ -49,7 +50,7 @@ type Holder struct {
 	streamer Streamer
 
 	inventory inventory
-	intake    intake
+	admission admission
 	scheduler scheduler
 	contacts  contactQueue
 	uplink    uplinkEstimate
@@ -66,7 +67,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	h := &Holder{
 		reactor: config.Reactor, table: config.Table, router: config.Router, store: config.Store, streamer: config.Streamer,
 		inventory: inventory{groups: map[protocol.GroupID]*group{}},
-		intake:    intake{streams: map[transferKey]bool{}},
+		admission: admission{streams: map[transferKey]bool{}},
 		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
 	}
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}

@@ -75,7 +75,7 @@ func (s *receiverSearch) widenSearch() {
 func (s *receiverSearch) sendNextOffer() {
 	if len(s.queue) == 0 {
 		if s.pendingCount == 0 {
-			s.finish(0)
+			s.finishSearch(0)
 		}
 		return
 	}
@@ -92,7 +92,7 @@ func (s *receiverSearch) sendNextOffer() {
 		switch {
 		case s.done == nil:
 		case err == nil:
-			s.finish(candidate)
+			s.finishSearch(candidate)
 		default:
 			// Balance is a preference, so a loaded candidate is asked again once the limit is lifted.
 			if protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != 0 {
@@ -103,7 +103,7 @@ func (s *receiverSearch) sendNextOffer() {
 	})
 }
 
-func (s *receiverSearch) finish(receiver protocol.PeerID) {
+func (s *receiverSearch) finishSearch(receiver protocol.PeerID) {
 	done := s.done
 	s.done = nil
 	s.timer.Stop()

@@ -5,8 +5,8 @@ import (
 	"custody/internal/routing"
 )
 
-// receipt is the receiver's side of one transfer.
-type receipt struct {
+// incomingTransfer is the receiver's side of one transfer.
+type incomingTransfer struct {
 	transferKey
 	sender  protocol.PeerID
 	purpose protocol.Purpose
@@ -20,13 +20,13 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		stream.Finish(err)
 		return
 	}
-	r := &receipt{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
-	h.intake.streams[r.transferKey] = true
-	h.intake.streamed.objectCount += incoming.objectCount
-	h.intake.streamed.byteCount += incoming.byteCount
+	r := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
+	h.admission.streams[r.transferKey] = true
+	h.admission.streamed.objectCount += incoming.objectCount
+	h.admission.streamed.byteCount += incoming.byteCount
 	stream.ReceiveBytes(func(verified []protocol.Label, err error) {
-		h.intake.streamed.objectCount -= incoming.objectCount
-		h.intake.streamed.byteCount -= incoming.byteCount
+		h.admission.streamed.objectCount -= incoming.objectCount
+		h.admission.streamed.byteCount -= incoming.byteCount
 		if err == nil && len(verified) == 0 {
 			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", r.transfer)
 		}
@@ -35,7 +35,7 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		}
 		if err != nil {
 			// No key has reached the disk, so the bytes are not a copy.
-			h.finishReceipt(r, protocol.ConvertError(err))
+			h.finishIncoming(r, protocol.ConvertError(err))
 			h.abortTransfer(r.group, r.transfer, func() {})
 			return
 		}
@@ -56,10 +56,10 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 		return load{}, err
 	}
 	// A finished copy is never replaced: its Commit may be in flight.
-	if h.intake.streams[transferKey{header.Group, header.Transfer}] || h.inventory.findBatch(header.Group, header.Transfer) != nil {
+	if h.admission.streams[transferKey{header.Group, header.Transfer}] || h.inventory.findBatch(header.Group, header.Transfer) != nil {
 		return load{}, protocol.NewError(protocol.CodeSuperseded, "peer %s has already received transfer %d", h.reactor.Self, header.Transfer)
 	}
-	if h.intake.releaseReservation(caller.ID, header.Group, incoming.byteCount) {
+	if h.admission.releaseReservation(caller.ID, header.Group, incoming.byteCount) {
 		return incoming, h.checkEligibility(header.Group)
 	}
 	return incoming, h.checkCapacity(&protocol.Offer{
@@ -86,7 +86,7 @@ func (h *Holder) validateLabels(header *protocol.StreamHeader) (load, *protocol.
 }
 
 // storeKeys turns the received bytes into copies. From here on only a verdict removes them.
-func (h *Holder) storeKeys(r *receipt, verified []protocol.Label) {
+func (h *Holder) storeKeys(r *incomingTransfer, verified []protocol.Label) {
 	tenure := h.drawTenure()
 	if r.purpose != protocol.PurposeRotation {
 		tenure = h.drawFirstTenure(r.group)
@@ -107,11 +107,11 @@ func (h *Holder) storeKeys(r *receipt, verified []protocol.Label) {
 	})
 }
 
-func (h *Holder) finishCommit(r *receipt, b *batch, outcome *protocol.Outcome, err error) {
+func (h *Holder) finishCommit(r *incomingTransfer, b *batch, outcome *protocol.Outcome, err error) {
 	b.isCommitting = false
 	if err != nil {
 		h.requestCheck(b, 0)
-		h.finishReceipt(r, protocol.ConvertError(err))
+		h.finishIncoming(r, protocol.ConvertError(err))
 		return
 	}
 	committedCount := 0
@@ -136,10 +136,10 @@ func (h *Holder) finishCommit(r *receipt, b *batch, outcome *protocol.Outcome, e
 		h.expediteBatch(b)
 	}
 	h.requestScheduling()
-	h.finishReceipt(r, outcome)
+	h.finishIncoming(r, outcome)
 }
 
-func (h *Holder) finishReceipt(r *receipt, reply protocol.Message) {
-	delete(h.intake.streams, r.transferKey)
+func (h *Holder) finishIncoming(r *incomingTransfer, reply protocol.Message) {
+	delete(h.admission.streams, r.transferKey)
 	r.stream.Finish(reply)
 }

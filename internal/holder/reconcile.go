@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// recheckInterval is the pause between checks of a copy whose fate is open.
+	// recheckInterval is the pause between checks of a copy whose outcome is undecided.
 	recheckInterval = time.Second
 	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost.
 	sweepInterval  = 3 * time.Minute

@@ -32,7 +32,7 @@ type scheduler struct {
 	handoffBytes int64
 }
 
-// drawTenure returns the time until a handoff should start: slightly less than an epoch, with jitter that dissolves waves.
+// drawTenure returns the time until a handoff should start: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
 func (h *Holder) drawTenure() time.Duration {
 	return time.Duration(float64(h.scheduler.epoch) * (0.98 - 0.02*h.reactor.Random.Float64()))
 }

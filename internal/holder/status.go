@@ -67,11 +67,13 @@ func (h *Holder) GetStatus() Status {
 }
 
 // IsEmpty reports whether the peer has no copy, has lost none, and is receiving none.
-func (h *Holder) IsEmpty() bool { return len(h.inventory.batches) == 0 && len(h.intake.streams) == 0 }
+func (h *Holder) IsEmpty() bool {
+	return len(h.inventory.batches) == 0 && len(h.admission.streams) == 0
+}
 
 // IsDrained reports whether an evacuation has moved everything that can move now.
 func (h *Holder) IsDrained() bool {
-	if len(h.intake.streams) > 0 {
+	if len(h.admission.streams) > 0 {
 		return false
 	}
 	for _, b := range h.inventory.batches {

@@ -12,20 +12,20 @@ const (
 	monitorInterval = 4 * time.Second
 	// minSampleSize is the smallest stream whose duration says more about bandwidth than about latency.
 	minSampleSize = 256 << 10
-	// slowReceiverRatio is how far below its share of the uplink a stream must run for the receiver to be blamed.
+	// slowReceiverRatio is how far below its share of the uplink a stream must run for the receiver to count as slow.
 	slowReceiverRatio    = 4
 	maxSlowReceiverCount = 16
-	// maxBlindAbortCount bounds the slow streams that are aborted before the uplink's rate is known.
-	maxBlindAbortCount = 4
+	// maxUncalibratedAbortCount bounds the slow streams that are aborted before the uplink's rate is known.
+	maxUncalibratedAbortCount = 4
 )
 
 // uplinkEstimate tracks how fast this peer can send. Rates are in bytes per second.
 type uplinkEstimate struct {
-	limit           int64 // Configured; 0 for none.
-	rate            int64 // Measured; 0 until the first sample.
-	streamCount     int
-	blindAbortCount int
-	slowReceivers   []protocol.PeerID // Oldest first.
+	limit                  int64 // Configured; 0 for none.
+	rate                   int64 // Measured; 0 until the first sample.
+	streamCount            int
+	uncalibratedAbortCount int
+	slowReceivers          []protocol.PeerID // Oldest first.
 }
 
 // getRate returns the lower of the configured and the measured rate, or 0 if there is neither.
@@ -52,17 +52,17 @@ func (u *uplinkEstimate) isSlowReceiver(peer protocol.PeerID) bool {
 	return slices.Contains(u.slowReceivers, peer)
 }
 
-// blameReceiver reports whether a stream at the given rate is limited by its receiver, and if so avoids that receiver.
+// detectSlowReceiver reports whether a stream at the given rate is limited by its receiver, and if so avoids that receiver.
 // A wrong guess corrects itself, because each one lowers the estimate.
-func (u *uplinkEstimate) blameReceiver(receiver protocol.PeerID, rate int64) bool {
-	if u.rate == 0 && u.blindAbortCount == maxBlindAbortCount {
+func (u *uplinkEstimate) detectSlowReceiver(receiver protocol.PeerID, rate int64) bool {
+	if u.rate == 0 && u.uncalibratedAbortCount == maxUncalibratedAbortCount {
 		return false
 	}
 	if known := u.getRate(); known > 0 && rate*int64(u.streamCount)*slowReceiverRatio >= known {
 		return false
 	}
 	if u.rate == 0 {
-		u.blindAbortCount++
+		u.uncalibratedAbortCount++
 	}
 	u.rate -= u.rate / 4
 	u.slowReceivers = append(u.slowReceivers[max(0, len(u.slowReceivers)+1-maxSlowReceiverCount):], receiver)
@@ -94,7 +94,7 @@ func (m *streamMonitor) checkProgress() {
 	remainingSeconds := float64(m.handoff.size-sent) / rate
 	// The other half of the grace period is left for a second attempt.
 	allowedSeconds := max(m.handoff.deadline+protocol.GracePeriod/2-now, monitorInterval).Seconds()
-	if remainingSeconds > allowedSeconds && h.uplink.blameReceiver(m.handoff.receiver, int64(rate)) {
+	if remainingSeconds > allowedSeconds && h.uplink.detectSlowReceiver(m.handoff.receiver, int64(rate)) {
 		m.handle.Cancel()
 		return
 	}

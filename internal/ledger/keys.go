@@ -60,6 +60,6 @@ func (l *Ledger) cancelPendingKeys(items []protocol.StoreItem) {
 // recordKey retains the key of an applied item, if it has one.
 func (l *Ledger) recordKey(item *protocol.StoreItem, transfer protocol.TransferID) {
 	if item.Key != (protocol.RequestID{}) {
-		l.keys.record(item.Key, l.applied, &protocol.Outcome{Transfer: transfer})
+		l.keys.recordOutcome(item.Key, l.applied, &protocol.Outcome{Transfer: transfer})
 	}
 }

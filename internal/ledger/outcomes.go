@@ -12,7 +12,7 @@ type outcomeWindow struct {
 func restoreOutcomeWindow(outcomes []protocol.RequestOutcome, horizon protocol.Position) outcomeWindow {
 	w := outcomeWindow{horizon: horizon}
 	for _, recorded := range outcomes {
-		w.record(recorded.Request, recorded.Position, &recorded.Outcome)
+		w.recordOutcome(recorded.Request, recorded.Position, &recorded.Outcome)
 	}
 	return w
 }
@@ -24,7 +24,7 @@ func (w *outcomeWindow) listOutcomes() (outcomes []protocol.RequestOutcome) {
 	return outcomes
 }
 
-func (w *outcomeWindow) record(request protocol.RequestID, position protocol.Position, outcome *protocol.Outcome) {
+func (w *outcomeWindow) recordOutcome(request protocol.RequestID, position protocol.Position, outcome *protocol.Outcome) {
 	if w.byRequest == nil {
 		w.byRequest = map[protocol.RequestID]*protocol.RequestOutcome{}
 	}

@@ -164,7 +164,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		}
 	}
 	if pending.isStore() {
-		l.outcomes.record(pending.Request, l.applied, outcome)
+		l.outcomes.recordOutcome(pending.Request, l.applied, outcome)
 	}
 	return outcome
 }

@@ -117,7 +117,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		}
 	}
 	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}
-	l.outcomes.record(command.Token.Request, l.applied, outcome)
+	l.outcomes.recordOutcome(command.Token.Request, l.applied, outcome)
 	return outcome
 }
 

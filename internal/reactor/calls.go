@@ -52,15 +52,15 @@ func Call[Reply protocol.Message](
 		callback:  func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
 		timer:     r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
-	r.send(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
+	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
 }
 
 // Notify sends a message that has no reply.
 func (r *Reactor) Notify(peer protocol.PeerID, message protocol.Message) {
-	r.send(peer, protocol.Envelope{Body: protocol.Payload{Message: message}})
+	r.sendEnvelope(peer, protocol.Envelope{Body: protocol.Payload{Message: message}})
 }
 
-func (r *Reactor) send(peer protocol.PeerID, envelope protocol.Envelope) {
+func (r *Reactor) sendEnvelope(peer protocol.PeerID, envelope protocol.Envelope) {
 	if peer == r.Self {
 		r.sendToSelf(envelope)
 	} else {

@@ -82,7 +82,7 @@ func (c *groupCall) sendNext() {
 		if c.lastError != nil {
 			err.Message += ": " + c.lastError.Error()
 		}
-		c.finish(nil, err)
+		c.finishCall(nil, err)
 		return
 	}
 	target := c.chooseTarget()
@@ -144,7 +144,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	}
 	switch r := c.router.reactor; protocol.GetCode(err) {
 	case protocol.CodeOK:
-		c.finish(response.Body.Message, nil)
+		c.finishCall(response.Body.Message, nil)
 	case protocol.CodeOverloaded:
 		// Every witness would forward to the same leader, so wait instead of asking the next.
 		c.lastError, c.tried = err, c.tried[:0]
@@ -155,7 +155,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 		c.lastError = err
 		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, c.deadline-r.GetNow()))
 	default:
-		c.finish(nil, err)
+		c.finishCall(nil, err)
 	}
 }
 
@@ -175,7 +175,7 @@ func (r *Router) recordResponse(group protocol.GroupID, response *protocol.Group
 	return nil
 }
 
-func (c *groupCall) finish(message protocol.Message, err error) {
+func (c *groupCall) finishCall(message protocol.Message, err error) {
 	callback := c.callback
 	c.callback = nil
 	c.timer.Stop()

@@ -29,13 +29,13 @@ type connection struct {
 
 // completeHandshake authenticates the remote side and registers the connection. After an error the caller closes s.
 func (e *Endpoint) completeHandshake(ctx context.Context, s *socket, secured *tls.Conn, dialledAddress string) (*connection, error) {
-	if s.handshakeTurns = e.inboundTurns; dialledAddress != "" {
-		s.handshakeTurns = e.outboundTurns
+	if s.handshakeSlots = e.inboundSlots; dialledAddress != "" {
+		s.handshakeSlots = e.outboundSlots
 	}
-	s.handshakeTurns.acquireTurn()
+	s.handshakeSlots.acquireSlot()
 	err := secured.HandshakeContext(ctx)
-	s.handshakeTurns.releaseTurn()
-	if s.handshakeTurns = nil; err != nil {
+	s.handshakeSlots.releaseSlot()
+	if s.handshakeSlots = nil; err != nil {
 		return nil, err
 	}
 	s.isBuffered = true
@@ -77,8 +77,8 @@ func (e *Endpoint) registerConnection(c *connection) error {
 
 func (c *connection) isOutbound() bool { return c.dialledAddress != "" }
 
-// encrypt returns the TLS records for plaintext, which must not be empty, with at most recordSize bytes in each.
-func (c *connection) encrypt(plaintext []byte, recordSize int) (*buffer, error) {
+// encryptRecords returns the TLS records for plaintext, which must not be empty, with at most recordSize bytes in each.
+func (c *connection) encryptRecords(plaintext []byte, recordSize int) (*buffer, error) {
 	for len(plaintext) > 0 {
 		count, err := c.tls.Write(plaintext[:min(recordSize, len(plaintext))])
 		if err != nil {
@@ -89,9 +89,9 @@ func (c *connection) encrypt(plaintext []byte, recordSize int) (*buffer, error) 
 	return c.socket.takeOutput(), nil
 }
 
-// transmit encrypts plaintext, and blocks until the kernel has accepted it.
-func (c *connection) transmit(plaintext []byte, recordSize int) error {
-	records, err := c.encrypt(plaintext, recordSize)
+// transmitBytes encrypts plaintext, and blocks until the kernel has accepted it.
+func (c *connection) transmitBytes(plaintext []byte, recordSize int) error {
+	records, err := c.encryptRecords(plaintext, recordSize)
 	if err != nil {
 		return err
 	}

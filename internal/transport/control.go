@@ -10,15 +10,15 @@ import (
 const (
 	// controlReadSize is the plaintext read buffer of a control connection. The envelopes in it form one event.
 	controlReadSize = 1 << 10
-	// drainTimeout bounds each of the two waits of a graceful close: for replies, and for the remote goodbye.
+	// drainTimeout bounds each of the two waits of a graceful close: for replies, and for the remote frameGoAway.
 	drainTimeout = 30 * time.Second
 )
 
 // controlConnection carries envelopes. It has one goroutine, which reads.
 //
 // A graceful close loses no message. A side retires the connection by sending its new requests
-// elsewhere, and says goodbye once its calls on the connection are answered. A goodbye makes the
-// other side retire too. Each side answers requests until it has both sent and received a goodbye.
+// elsewhere, and sends frameGoAway once its calls on the connection are answered. A frameGoAway makes the
+// other side retire too. Each side answers requests until it has both sent and received a frameGoAway.
 type controlConnection struct {
 	*connection
 	startedAt time.Time
@@ -26,9 +26,9 @@ type controlConnection struct {
 	queue      sendQueue
 	isFlushing bool // The connection is in the flush queue, or a goroutine is writing to it.
 
-	drainTimer         *time.Timer // Not nil once the connection is retired.
-	hasQueuedGoodbye   bool
-	hasReceivedGoodbye bool
+	drainTimer        *time.Timer // Not nil once the connection is retired.
+	hasQueuedGoAway   bool
+	hasReceivedGoAway bool
 }
 
 func startControlLocked(base *connection) *controlConnection {
@@ -86,8 +86,8 @@ func (c *controlConnection) handleSignal(kind frameKind) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	switch {
-	case kind == frameGoodbye:
-		c.hasReceivedGoodbye = true
+	case kind == frameGoAway:
+		c.hasReceivedGoAway = true
 		c.retireLocked()
 	case kind != frameServing || c.isOutbound() || c.remote.Role != protocol.RolePeer:
 		return newUnexpectedFrameError(kind)
@@ -142,11 +142,11 @@ func (c *controlConnection) detachLocked() bool {
 }
 
 func (c *controlConnection) advanceCloseLocked() {
-	if c.isRetired() && !c.hasQueuedGoodbye && c.queue.callCount == 0 {
-		c.hasQueuedGoodbye = true
-		c.sendSignalLocked(frameGoodbye)
+	if c.isRetired() && !c.hasQueuedGoAway && c.queue.callCount == 0 {
+		c.hasQueuedGoAway = true
+		c.sendSignalLocked(frameGoAway)
 	}
-	if c.hasQueuedGoodbye && c.hasReceivedGoodbye && !c.isFlushing {
+	if c.hasQueuedGoAway && c.hasReceivedGoAway && !c.isFlushing {
 		c.closeLocked(errClosed)
 	}
 }
@@ -155,7 +155,7 @@ func (c *controlConnection) handleDrainTimeout() {
 	defer c.endpoint.Flush()
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
-	if c.hasQueuedGoodbye || c.closeCause != nil {
+	if c.hasQueuedGoAway || c.closeCause != nil {
 		c.closeLocked(errClosed)
 		return
 	}

@@ -79,8 +79,8 @@ type Endpoint struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	traffic    trafficCounters
-	// Separate limiters let this peer dial while others crowd it.
-	inboundTurns, outboundTurns turnLimiter
+	// Separate semaphores let this peer dial during a burst of inbound handshakes.
+	inboundSlots, outboundSlots slotSemaphore
 
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
 	listener              net.Listener
@@ -103,8 +103,8 @@ func New(config Config) *Endpoint {
 		config:        config,
 		lifetime:      lifetime,
 		cancel:        cancel,
-		inboundTurns:  newTurnLimiter(),
-		outboundTurns: newTurnLimiter(),
+		inboundSlots:  newSlotSemaphore(),
+		outboundSlots: newSlotSemaphore(),
 		connections:   map[*connection]struct{}{},
 		links:         map[protocol.PeerID]*link{},
 		idlePools:     map[protocol.PeerID][]*connection{},

@@ -11,7 +11,7 @@ const controlRecordSize = 4 << 10
 func (e *Endpoint) Flush() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	// The count is fixed, so that the envelopes of other goroutines cannot detain the caller.
+	// The count is fixed, so that the envelopes of other goroutines cannot delay the caller indefinitely.
 	for count := len(e.flushQueue); count > 0 && len(e.flushQueue) > 0; count-- {
 		c := e.flushQueue[0]
 		e.flushQueue[0] = nil
@@ -32,7 +32,7 @@ func (c *controlConnection) flushWithoutBlockingLocked() {
 	e := c.endpoint
 	frames := c.takeFramesLocked()
 	e.mutex.Unlock()
-	records, err := c.encrypt(frames.bytes, controlRecordSize)
+	records, err := c.encryptRecords(frames.bytes, controlRecordSize)
 	frames.release()
 	var unwritten []byte
 	if err == nil {
@@ -57,7 +57,7 @@ func (c *controlConnection) writeBacklog(records *buffer, unwritten []byte) {
 	for err == nil && !c.queue.isEmpty() {
 		frames := c.takeFramesLocked()
 		e.mutex.Unlock()
-		err = c.transmit(frames.bytes, controlRecordSize)
+		err = c.transmitBytes(frames.bytes, controlRecordSize)
 		frames.release()
 		e.mutex.Lock()
 	}
@@ -76,7 +76,7 @@ func (c *controlConnection) finishFlushLocked(err error) {
 		return
 	}
 	c.isFlushing = false
-	if c.hasQueuedGoodbye {
+	if c.hasQueuedGoAway {
 		c.advanceCloseLocked()
 	}
 }

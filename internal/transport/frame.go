@@ -27,8 +27,8 @@ const (
 	// frameServing tells the acceptor of a control connection that the dialler serves requests on it.
 	// A diagnostic command that uses a peer's certificate does not send it.
 	frameServing
-	// frameGoodbye states that its sender sends no more requests on the control connection and awaits no reply.
-	frameGoodbye
+	// frameGoAway states that its sender sends no more requests on the control connection and awaits no reply.
+	frameGoAway
 	// frameProbe precedes an exchange on a data connection. The acceptor echoes it at once.
 	frameProbe
 )

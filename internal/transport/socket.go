@@ -28,7 +28,7 @@ type socket struct {
 	input  *buffer
 	unread []byte // The part of input that Read has not returned.
 
-	handshakeTurns turnLimiter // Nil after the handshake.
+	handshakeSlots slotSemaphore // Nil after the handshake.
 
 	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
 	outputMutex sync.Mutex // crypto/tls also writes from its Read method.
@@ -45,9 +45,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 		if s.stallTimeout > 0 {
 			_ = s.SetReadDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the read fails too.
 		}
-		s.handshakeTurns.releaseTurn()
+		s.handshakeSlots.releaseSlot()
 		input, err := s.receiveBytes()
-		s.handshakeTurns.acquireTurn()
+		s.handshakeSlots.acquireSlot()
 		if err != nil {
 			return 0, err
 		}

@@ -55,7 +55,7 @@ func (s *Stream) SetStallTimeout(timeout time.Duration) {
 // After a failed write it still returns a refusal that the remote side sent before it closed.
 func (s *Stream) ReadMessage() (protocol.Message, error) {
 	var payload protocol.Payload
-	err := s.receive(func() error { return s.readExpectedFrame(frameMessage, &payload) })
+	err := s.receiveInput(func() error { return s.readExpectedFrame(frameMessage, &payload) })
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (s *Stream) ReadMessage() (protocol.Message, error) {
 
 // Read reads raw bytes. It never returns io.EOF, because the reader knows how many bytes to expect.
 func (s *Stream) Read(destination []byte) (count int, err error) {
-	err = s.receive(func() error {
+	err = s.receiveInput(func() error {
 		if count, err = s.connection.tls.Read(destination); count > 0 {
 			return nil // crypto/tls returns the error again.
 		}
@@ -73,8 +73,8 @@ func (s *Stream) Read(destination []byte) (count int, err error) {
 	return count, err
 }
 
-// receive sends the buffered output and then runs read, once more if the connection proves stale.
-func (s *Stream) receive(read func() error) error {
+// receiveInput sends the buffered output and then runs read, once more if the connection proves stale.
+func (s *Stream) receiveInput(read func() error) error {
 	if s.isReleased {
 		return errClosed
 	}

@@ -90,7 +90,7 @@ func (s *Stream) sendOutput() error {
 				return protocol.NewError(protocol.CodeUnreachable, "wait for the upload limit: %v", err)
 			}
 		}
-		if err := s.connection.transmit(chunk, maxRecordSize); err != nil {
+		if err := s.connection.transmitBytes(chunk, maxRecordSize); err != nil {
 			return err
 		}
 		s.sentLength += len(chunk)

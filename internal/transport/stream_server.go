@@ -46,7 +46,7 @@ func awaitRequest(c *connection) (protocol.Message, error) {
 		case kind != frameProbe:
 			return nil, newUnexpectedFrameError(kind)
 		}
-		if err := c.transmit(appendSignal(nil, frameProbe), maxRecordSize); err != nil {
+		if err := c.transmitBytes(appendSignal(nil, frameProbe), maxRecordSize); err != nil {
 			return nil, err
 		}
 	}

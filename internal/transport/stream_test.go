@@ -138,7 +138,7 @@ func TestUploadLimiterCountsEveryByte(t *testing.T) {
 
 func FuzzReadFrame(f *testing.F) {
 	f.Add(requireValue(appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: &protocol.ReadRequest{}}})))
-	f.Add(appendSignal(nil, frameGoodbye))
+	f.Add(appendSignal(nil, frameGoAway))
 	f.Add([]byte{0, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := bytes.NewReader(input)

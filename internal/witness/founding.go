@@ -21,7 +21,7 @@ func newReplicaID(random *rand.Rand) protocol.ReplicaID {
 // PlanFoundingRoutes assigns seats evenly to peers, in distinct failure domains where that keeps them even.
 // It requires at least witnessCount peers.
 func PlanFoundingRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.Route {
-	// Seats are dealt from a shuffled queue, so seat counts differ by at most one.
+	// Seats are assigned from a shuffled queue, so seat counts differ by at most one.
 	var queue []protocol.PeerRecord
 	routes := make([]protocol.Route, groupCount)
 	for group := range routes {

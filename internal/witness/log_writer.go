@@ -15,7 +15,7 @@ const (
 	// deletionDelay lets one checkpoint remove several deleted replicas.
 	deletionDelay   = 2 * time.Second
 	writeRetryDelay = time.Second
-	// stallTimeout is how long a write may take before the replicas fall silent, so that others lead and replace them.
+	// stallTimeout is how long a write may take before the replicas stop answering, so that others lead and replace them.
 	stallTimeout = 10 * time.Second
 )
 

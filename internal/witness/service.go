@@ -124,7 +124,7 @@ func (s *Service) BeginStop() {
 func (s *Service) addReplica(state *replicaState) *replica {
 	added := newReplica(s, state)
 	s.replicas[state.group], s.ordered = added, append(s.ordered, added)
-	added.watermarks.merge(s.monitored[state.group])
+	added.watermarks.mergeMarks(s.monitored[state.group])
 	delete(s.monitored, state.group)
 	s.tickTimer.RunWithin(s.reactor.AddJitter(tickInterval))
 	return added

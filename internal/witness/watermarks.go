@@ -18,7 +18,7 @@ const (
 // watermarkSet has the highest known watermark of each replica, least recently added first.
 type watermarkSet []protocol.Watermark
 
-func (s *watermarkSet) merge(marks []protocol.Watermark) {
+func (s *watermarkSet) mergeMarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if index := slices.IndexFunc(*s, func(known protocol.Watermark) bool { return known.Replica == mark.Replica }); index >= 0 {
 			(*s)[index].Sequence = max((*s)[index].Sequence, mark.Sequence)
@@ -51,7 +51,7 @@ func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
 			r.retireReplica("another peer remembers a write that the local log lacks")
 		}
 	}
-	r.watermarks.merge(marks)
+	r.watermarks.mergeMarks(marks)
 }
 
 func (s *Service) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
@@ -61,7 +61,7 @@ func (s *Service) handleRecordWatermarks(request reactor.Request, message *proto
 	case seat == nil && s.isValidGroup(message.Group):
 		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
 		known := s.monitored[message.Group]
-		known.merge(message.Watermarks)
+		known.mergeMarks(message.Watermarks)
 		s.monitored[message.Group] = known
 	}
 }

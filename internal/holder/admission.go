@@ -38,8 +38,8 @@ type reservation struct {
 	expiresAt reactor.Instant
 }
 
-// intake is the capacity that is promised to incoming transfers.
-type intake struct {
+// admission is the capacity that is promised to incoming transfers.
+type admission struct {
 	reservations []reservation
 	streams      map[transferKey]bool // From the header until the final reply.
 	streamed     load                 // Of the streams that are not yet in the inventory.
@@ -50,7 +50,7 @@ func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
 		request.Reply(err)
 		return
 	}
-	h.intake.reservations = append(h.intake.reservations, reservation{
+	h.admission.reservations = append(h.admission.reservations, reservation{
 		load: load{offer.ObjectCount, offer.ByteCount}, sender: request.Caller.ID, group: offer.Group,
 		expiresAt: h.reactor.GetNow() + reservationLifetime,
 	})
@@ -58,10 +58,10 @@ func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
 }
 
 // releaseReservation reports whether the sender had a reservation for at least size bytes.
-func (i *intake) releaseReservation(sender protocol.PeerID, id protocol.GroupID, size int64) bool {
-	index := slices.IndexFunc(i.reservations, func(r reservation) bool { return r.sender == sender && r.group == id && r.byteCount >= size })
+func (a *admission) releaseReservation(sender protocol.PeerID, id protocol.GroupID, size int64) bool {
+	index := slices.IndexFunc(a.reservations, func(r reservation) bool { return r.sender == sender && r.group == id && r.byteCount >= size })
 	if index >= 0 {
-		i.reservations = slices.Delete(i.reservations, index, index+1)
+		a.reservations = slices.Delete(a.reservations, index, index+1)
 	}
 	return index >= 0
 }
@@ -87,13 +87,13 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 		return err
 	}
 	now, self := h.reactor.GetNow(), h.reactor.Self
-	h.intake.reservations = slices.DeleteFunc(h.intake.reservations, func(r reservation) bool { return r.expiresAt <= now })
-	incoming := load{h.intake.streamed.objectCount + offer.ObjectCount, h.intake.streamed.byteCount + offer.ByteCount}
-	for _, r := range h.intake.reservations {
+	h.admission.reservations = slices.DeleteFunc(h.admission.reservations, func(r reservation) bool { return r.expiresAt <= now })
+	incoming := load{h.admission.streamed.objectCount + offer.ObjectCount, h.admission.streamed.byteCount + offer.ByteCount}
+	for _, r := range h.admission.reservations {
 		incoming.objectCount, incoming.byteCount = incoming.objectCount+r.objectCount, incoming.byteCount+r.byteCount
 	}
 	rotatableBytes := maxUploadShare * float64(h.uplink.limit) * h.scheduler.epoch.Seconds()
-	switch transferCount := len(h.intake.reservations) + len(h.intake.streams); {
+	switch transferCount := len(h.admission.reservations) + len(h.admission.streams); {
 	case incoming.byteCount > h.store.GetAvailableBytes():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
 	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incoming.byteCount) > rotatableBytes:
@@ -108,7 +108,7 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 }
 
 func (h *Holder) handleProbeTransfer(request reactor.Request, probe *protocol.ProbeTransfer) {
-	if h.intake.streams[transferKey{probe.Group, probe.Transfer}] {
+	if h.admission.streams[transferKey{probe.Group, probe.Transfer}] {
 		request.Reply(&protocol.Done{})
 	} else {
 		request.Reply(protocol.NewError(protocol.CodeMissing, "peer %s is not receiving transfer %d", h.reactor.Self, probe.Transfer))
