@@ -42,7 +42,7 @@ func (b *batch) isFull() bool {
 func (c *Client) storeBatch(writes []*write) {
 	retrier := c.newRetrier()
 	for len(writes) > 0 {
-		outcome, err := c.newStoreRequest(writes).execute(retrier)
+		outcome, err := c.newStoreRequest(writes).runAttempts(retrier)
 		var remaining []*write
 		for index, w := range writes {
 			if err != nil {
@@ -51,13 +51,13 @@ func (c *Client) storeBatch(writes []*write) {
 				remaining = append(remaining, w)
 				continue
 			}
-			w.finish()
+			w.finishWrite()
 		}
 		if writes = remaining; len(writes) > 0 && !retrier.waitForBackoff(c.lifetime) {
 			break
 		}
 	}
 	for _, w := range writes {
-		w.finish()
+		w.finishWrite()
 	}
 }

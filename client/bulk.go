@@ -137,7 +137,7 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 	weight := min(ready.getSize(), maxBulkTransferWeight)
 	if b.capacity.Acquire(b.ctx, weight) != nil {
 		for _, w := range ready.writes {
-			w.finish()
+			w.finishWrite()
 		}
 		ready.reportResults()
 		return

@@ -138,7 +138,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) error {
 		request.Objects[index] = read.object.id
 	}
 	ctx, monitor := c.monitorPeer(b.ctx, holder, 0, c.options.Timeout)
-	defer monitor.release()
+	defer monitor.releaseContext()
 	exchange, err := c.openStream(ctx, holder)
 	if err == nil {
 		err = stream.RequestReadBatch(exchange, request, func(index int, header *protocol.ReadHeader, body []byte) {

@@ -87,7 +87,7 @@ func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int)
 	}
 	release(silence)
 	if err != nil {
-		defer monitor.release()
+		defer monitor.releaseContext()
 		return nil, nil, cmp.Or(silence, err)
 	}
 	monitor.stopProbes()
@@ -171,6 +171,6 @@ type monitoredBody struct {
 }
 
 func (b *monitoredBody) Close() error {
-	defer b.monitor.release()
+	defer b.monitor.releaseContext()
 	return b.ReadCloser.Close()
 }

@@ -33,10 +33,10 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 	if token == nil {
 		token = NewToken()
 	}
-	if err := token.acquire(ctx, object.name); err != nil {
+	if err := token.acquireLock(ctx, object.name); err != nil {
 		return err
 	}
-	defer token.release()
+	defer token.releaseLock()
 	isRepeated := token.deletion != nil
 	if !isRepeated {
 		command, err := c.prepareDeletion(ctx, object, options.Precondition.value, token)

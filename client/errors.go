@@ -29,7 +29,7 @@ const (
 	CodeSuperseded         = protocol.CodeSuperseded         // Concurrent writes replaced the version.
 	CodeMissing            = protocol.CodeMissing            // The recognized holder does not have the copy.
 	CodeCorrupt            = protocol.CodeCorrupt            // The copy failed verification.
-	CodeUnrecovered        = protocol.CodeUnrecovered        // The group was rebuilt and cannot vouch for the name.
+	CodeUnrecovered        = protocol.CodeUnrecovered        // The group was rebuilt and cannot confirm the state of the name.
 	CodeNotHolder          = protocol.CodeNotHolder          // GetOptions.ViaPeer is not the holder.
 )
 

@@ -32,7 +32,7 @@ type peerMonitor struct {
 }
 
 // monitorPeer returns a context that ends if there is no progress and the peer does not answer a
-// ping, or if there is no progress within stallTimeout. The caller must call release.
+// ping, or if there is no progress within stallTimeout. The caller must call releaseContext.
 func (c *Client) monitorPeer(ctx context.Context, peer PeerID, failureCount int, stallTimeout time.Duration) (context.Context, *peerMonitor) {
 	m := &peerMonitor{startedAt: time.Now(), stallTimeout: stallTimeout}
 	m.ctx, m.cancel = context.WithCancelCause(ctx)
@@ -100,8 +100,8 @@ func (m *peerMonitor) stopProbes() {
 	m.timer.Stop()
 }
 
-// release ends the monitoring and the context.
-func (m *peerMonitor) release() {
+// releaseContext ends the monitoring and the context.
+func (m *peerMonitor) releaseContext() {
 	m.stopProbes()
 	m.cancel(nil)
 }

@@ -47,10 +47,10 @@ func (c *Client) putObject(ctx context.Context, name string, body io.Reader, opt
 	if token == nil {
 		token = NewToken()
 	}
-	if err := token.acquire(ctx, name); err != nil {
+	if err := token.acquireLock(ctx, name); err != nil {
 		return Info{}, err
 	}
-	defer token.release()
+	defer token.releaseLock()
 	if token.store != nil {
 		if info, isApplied, err := token.store.resolveOutcome(ctx); isApplied || err != nil {
 			return info, err

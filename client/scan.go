@@ -175,7 +175,7 @@ func (s *scan) acquireCapacity(ctx context.Context) (weight int64, err error) {
 }
 
 func newRecoveringError(group GroupID) error {
-	return protocol.NewError(CodeUnrecovered, "group %d was rebuilt and cannot vouch for all of its names", group)
+	return protocol.NewError(CodeUnrecovered, "group %d was rebuilt and cannot confirm that its list of names is complete", group)
 }
 
 func newInterruptedError(group GroupID, cause error) error {

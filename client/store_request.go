@@ -38,8 +38,8 @@ func (c *Client) newStoreRequest(writes []*write) *storeRequest {
 	return request
 }
 
-// execute returns one code per write. After an error, the writes that may have been applied are in doubt.
-func (r *storeRequest) execute(retrier *retrier) (*protocol.Outcome, error) {
+// runAttempts returns one code per write. After an error, the writes that may have been applied are in doubt.
+func (r *storeRequest) runAttempts(retrier *retrier) (*protocol.Outcome, error) {
 	ctx := r.client.lifetime
 	var streamErr error
 	for {
@@ -163,7 +163,7 @@ func (r *storeRequest) prepareTransfer(ctx context.Context, timeout time.Duratio
 	return prepared, nil, err
 }
 
-// cancelTransfer returns the outcome of a request whose execute has returned, or nil if it can no longer commit.
+// cancelTransfer returns the outcome of a request whose runAttempts has returned, or nil if it can no longer commit.
 func (r *storeRequest) cancelTransfer(ctx context.Context) (*protocol.Outcome, error) {
 	prepared, outcome, err := r.prepareTransfer(ctx, r.client.options.Timeout)
 	if err == nil && outcome == nil {
@@ -190,7 +190,7 @@ func (r *storeRequest) sendObjects(ctx context.Context, prepared *protocol.Prepa
 		}
 	}
 	ctx, monitor := r.client.monitorPeer(ctx, prepared.Receiver, r.failureCount, retrier.getCallTimeout())
-	defer monitor.release()
+	defer monitor.releaseContext()
 	outcome, err := r.client.sendBatch(ctx, prepared.Receiver, stream.Batch{
 		Header: header,
 		WriteObject: func(destination io.Writer, index int) error {

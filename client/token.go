@@ -28,7 +28,7 @@ func NewToken() *Token { return NewKeyedToken("") }
 // key must be unique to the write.
 func NewKeyedToken(key string) *Token { return &Token{key: key, lock: make(chan struct{}, 1)} }
 
-func (t *Token) acquire(ctx context.Context, name string) error {
+func (t *Token) acquireLock(ctx context.Context, name string) error {
 	select {
 	case t.lock <- struct{}{}:
 	default:
@@ -39,14 +39,14 @@ func (t *Token) acquire(ctx context.Context, name string) error {
 		}
 	}
 	if t.name != "" && t.name != name {
-		t.release()
+		t.releaseLock()
 		return protocol.NewError(CodeInvalid, "the token belongs to a write of another name")
 	}
 	t.name = name
 	return nil
 }
 
-func (t *Token) release() { <-t.lock }
+func (t *Token) releaseLock() { <-t.lock }
 
 // idDomain separates the IDs that a store and a delete derive from one key.
 type idDomain byte

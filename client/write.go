@@ -14,7 +14,7 @@ type write struct {
 	ctx    context.Context
 	object *sealedObject
 	onSent func(byteCount int64)
-	done   chan struct{} // Closed by finish.
+	done   chan struct{} // Closed by finishWrite.
 
 	mutex sync.Mutex
 	// doubt is set from the moment that a stream may carry the object until the group reports the result.
@@ -101,7 +101,7 @@ func (w *write) getDoubt() *doubt {
 	return w.doubt
 }
 
-func (w *write) finish() {
+func (w *write) finishWrite() {
 	w.object.body.discardContents()
 	close(w.done)
 }

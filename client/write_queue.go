@@ -52,7 +52,7 @@ func (q *writeQueue) takeBatch() []*write {
 	var remaining []*write
 	for _, w := range q.waiting {
 		if w.isAbandoned() {
-			w.finish()
+			w.finishWrite()
 		} else if !taken.tryAdd(w) {
 			remaining = append(remaining, w)
 		}

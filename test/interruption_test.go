@@ -108,11 +108,11 @@ func (i *interruption) expectRecovery() {
 func runMatrix(t *testing.T, steps []breakpoint.Step, parties []party, test func(*interruption, breakpoint.Step, party, peerFault)) {
 	t.Parallel()
 	for _, step := range steps {
-		for _, victim := range parties {
+		for _, target := range parties {
 			for _, fault := range peerFaults {
-				t.Run(fmt.Sprintf("%s/%s/%s", step, victim, fault.name), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s/%s/%s", step, target, fault.name), func(t *testing.T) {
 					t.Parallel()
-					test(startInterruption(t), step, victim, fault)
+					test(startInterruption(t), step, target, fault)
 				})
 			}
 		}
@@ -124,9 +124,9 @@ func TestInterruptedHandoff(t *testing.T) {
 		breakpoint.SenderPrepares, breakpoint.LeaderReportsPrepared, breakpoint.SenderStreams, breakpoint.ReceiverWritesKeys,
 		breakpoint.ReceiverCommits, breakpoint.LeaderReportsOutcome, breakpoint.ReceiverReplies, breakpoint.HolderWipes,
 	}
-	runMatrix(t, steps, []party{partyHolder, partyReceiver, partyLeader}, func(i *interruption, step breakpoint.Step, victim party, fault peerFault) {
+	runMatrix(t, steps, []party{partyHolder, partyReceiver, partyLeader}, func(i *interruption, step breakpoint.Step, target party, fault peerFault) {
 		i.stopAt(step, i.ResumeRotation)
-		peer := i.parties[victim]
+		peer := i.parties[target]
 		fault.inject(i.Cluster, peer)
 		i.releaseStep()
 		i.waitForProgressWithout(peer)
@@ -155,17 +155,17 @@ func TestInterruptedStore(t *testing.T) {
 		breakpoint.LeaderProposesStore, breakpoint.LeaderReportsPrepared, breakpoint.ReceiverWritesKeys,
 		breakpoint.ReceiverCommits, breakpoint.LeaderReportsOutcome, breakpoint.ReceiverReplies,
 	}
-	runMatrix(t, steps, []party{partyClient, partyReceiver, partyLeader}, func(i *interruption, step breakpoint.Step, victim party, fault peerFault) {
+	runMatrix(t, steps, []party{partyClient, partyReceiver, partyLeader}, func(i *interruption, step breakpoint.Step, target party, fault peerFault) {
 		command := i.NewCommand("put", interruptedName, "-", "--timeout", writeTimeout)
 		command.Stdin = strings.NewReader(makeValue("second"))
-		i.interruptWrite(command, i.recorder.BeginPut(interruptedName, makeValue("second")), step, victim, fault)
+		i.interruptWrite(command, i.recorder.BeginPut(interruptedName, makeValue("second")), step, target, fault)
 	})
 }
 
 func TestInterruptedDelete(t *testing.T) {
 	steps := []breakpoint.Step{breakpoint.LeaderProposesDelete, breakpoint.LeaderReportsOutcome, breakpoint.HolderWipes}
-	runMatrix(t, steps, []party{partyClient, partyHolder, partyLeader}, func(i *interruption, step breakpoint.Step, victim party, fault peerFault) {
-		i.interruptWrite(i.NewCommand("rm", interruptedName, "--timeout", writeTimeout), i.recorder.BeginDelete(interruptedName), step, victim, fault)
+	runMatrix(t, steps, []party{partyClient, partyHolder, partyLeader}, func(i *interruption, step breakpoint.Step, target party, fault peerFault) {
+		i.interruptWrite(i.NewCommand("rm", interruptedName, "--timeout", writeTimeout), i.recorder.BeginDelete(interruptedName), step, target, fault)
 	})
 }
 
@@ -173,16 +173,16 @@ func TestInterruptedDelete(t *testing.T) {
 const writeTimeout = "8s"
 
 // interruptWrite injects a fault at a step of the write that command makes, until the write has ended.
-func (i *interruption) interruptWrite(command *testcluster.Command, recordResult func(error), step breakpoint.Step, victim party, fault peerFault) {
+func (i *interruption) interruptWrite(command *testcluster.Command, recordResult func(error), step breakpoint.Step, target party, fault peerFault) {
 	i.stopAt(step, func() { testcluster.ExpectNoError(i.t, command.Start()) })
-	if victim == partyClient {
+	if target == partyClient {
 		recordResult(getWriteError(i.interruptClient(command, fault)))
 	} else {
-		fault.inject(i.Cluster, i.parties[victim])
+		fault.inject(i.Cluster, i.parties[target])
 		i.releaseStep()
 		recordResult(getWriteError(command.WaitForOutput()))
-		i.waitForTransfersWithout(i.parties[victim])
-		fault.revert(i.Cluster, i.parties[victim])
+		i.waitForTransfersWithout(i.parties[target])
+		fault.revert(i.Cluster, i.parties[target])
 	}
 	i.expectRecovery()
 }

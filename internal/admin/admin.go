@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/directory"
 	"custody/internal/identity"
 	"custody/internal/profile"
@@ -130,7 +131,7 @@ func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protoc
 		switch code := protocol.GetCode(err); {
 		case code == protocol.CodeUnreachable && !hasReconnected && ctx.Err() == nil:
 			hasReconnected = true
-		case code != protocol.CodeOverloaded || sleepFor(ctx, minPollInterval) != nil:
+		case code != protocol.CodeOverloaded || concurrency.SleepFor(ctx, minPollInterval) != nil:
 			return reply, err
 		}
 	}
@@ -178,17 +179,8 @@ func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		if err := sleepFor(ctx, delay); err != nil {
+		if err := concurrency.SleepFor(ctx, delay); err != nil {
 			return err
 		}
-	}
-}
-
-func sleepFor(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/roster"
 )
@@ -67,13 +68,13 @@ func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, 
 		return result, err
 	}
 	var unreachable concurrentSet[protocol.PeerID]
-	err = runConcurrently(ctx,
+	err = concurrency.RunTasks(ctx,
 		func(context.Context) error { return a.spreadOrder(ctx, order, signed) },
 		func(context.Context) error {
 			// A failure to reach other peers must not cancel these pushes, so they use the outer context.
-			return visitConcurrently(ctx, result.Peers, peerConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
+			return concurrency.VisitItems(ctx, result.Peers, peerConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
 				if a.pushOrder(ctx, peer, signed) != nil {
-					unreachable.add(peer)
+					unreachable.addElement(peer)
 				}
 				return nil
 			})
@@ -108,7 +109,7 @@ func (a *Admin) WaitUntilEmpty(ctx context.Context, peers []protocol.PeerID, obs
 	err := pollUntil(ctx, func() (bool, error) {
 		polled := progress.RemainingPeers
 		statuses := make([]*protocol.PeerStatus, len(polled))
-		err := visitConcurrently(ctx, polled, peerConcurrency, func(ctx context.Context, index int, peer protocol.PeerID) error {
+		err := concurrency.VisitItems(ctx, polled, peerConcurrency, func(ctx context.Context, index int, peer protocol.PeerID) error {
 			statuses[index], _ = a.GetPeerStatus(ctx, peer, protocol.GetPeerStatus{})
 			return nil
 		})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -120,16 +121,16 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool {
 		return peer.State.IsRetired() || !options.Shard.containsKey(uint64(peer.ID))
 	})
-	if err := runConcurrently(ctx, run.probePeers, run.probeGroups); err != nil {
+	if err := concurrency.RunTasks(ctx, run.probePeers, run.probeGroups); err != nil {
 		return nil, err
 	}
 	run.admin = new(*a)
 	run.admin.replyTimeout *= loadedTimeoutFactor
-	err := runConcurrently(ctx,
+	err := concurrency.RunTasks(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
 	if err == nil {
-		err = visitConcurrently(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
+		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
 	}
 	if err != nil {
 		return nil, err
@@ -155,9 +156,9 @@ type audit struct {
 
 // probePeers finds the silent peers within one timeout, before the audit puts load on any.
 func (r *audit) probePeers(ctx context.Context) error {
-	return visitConcurrently(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+	return concurrency.VisitItems(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		if _, err := callPeer[*protocol.Done](ctx, r.admin, peer.ID, &protocol.Ping{}); err != nil {
-			r.failedPeers.add(peer.ID)
+			r.failedPeers.addElement(peer.ID)
 		}
 		return nil
 	})
@@ -165,7 +166,7 @@ func (r *audit) probePeers(ctx context.Context) error {
 
 // probeGroups likewise finds the groups without a majority. An empty page is the cheapest answer that needs one.
 func (r *audit) probeGroups(ctx context.Context) error {
-	return visitConcurrently(ctx, r.admin.listGroupIDs(), groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+	return concurrency.VisitItems(ctx, r.admin.listGroupIDs(), groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
 		_, _ = callAuditedGroup[*protocol.RecordPage](ctx, r, group, &protocol.ListRecords{Start: maxObjectID})
 		return nil
 	})
@@ -210,11 +211,11 @@ func (r *audit) finishReport() *AuditReport {
 
 // callAuditedGroup is callGroup, but fails at once for a group that has already shown no majority.
 func callAuditedGroup[Reply protocol.Message](ctx context.Context, r *audit, group protocol.GroupID, body protocol.Message) (reply Reply, err error) {
-	if r.failedGroups.contains(group) {
+	if r.failedGroups.hasElement(group) {
 		return reply, protocol.NewError(protocol.CodeNoMajority, "group %d had no majority earlier in the audit", group)
 	}
 	if reply, err = callGroup[Reply](ctx, r.admin, group, body); protocol.GetCode(err) == protocol.CodeNoMajority {
-		r.failedGroups.add(group)
+		r.failedGroups.addElement(group)
 	}
 	return reply, err
 }
@@ -222,12 +223,12 @@ func callAuditedGroup[Reply protocol.Message](ctx context.Context, r *audit, gro
 // findAbsentCopies returns those of the copies that are not on a peer's disk. isAnswered is false if the peer does not reply.
 func (r *audit) findAbsentCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (absent []protocol.CopyRef, isAnswered bool) {
 	for chunk := range slices.Chunk(copies, protocol.MaxCopyRefCount) {
-		if r.failedPeers.contains(peer) {
+		if r.failedPeers.hasElement(peer) {
 			return nil, false
 		}
 		reply, err := callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
 		if err != nil {
-			r.failedPeers.add(peer)
+			r.failedPeers.addElement(peer)
 			return nil, false
 		}
 		absent = append(absent, reply.Copies...)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -19,20 +20,20 @@ const (
 
 // checkDisks asks the witnesses about every copy on the peers' disks.
 func (r *audit) checkDisks(ctx context.Context, peers []Peer) error {
-	return visitConcurrently(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+	return concurrency.VisitItems(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		return r.checkDisk(ctx, peer.ID)
 	})
 }
 
 func (r *audit) checkDisk(ctx context.Context, peer protocol.PeerID) error {
-	if r.failedPeers.contains(peer) {
-		r.unlistedPeers.add(peer)
+	if r.failedPeers.hasElement(peer) {
+		r.unlistedPeers.addElement(peer)
 		return nil
 	}
 	for copies, err := range r.admin.listCopies(ctx, peer, protocol.ListCopies{}) {
 		if err != nil {
-			r.failedPeers.add(peer)
-			r.unlistedPeers.add(peer)
+			r.failedPeers.addElement(peer)
+			r.unlistedPeers.addElement(peer)
 			return nil
 		}
 		r.addChecked(0, len(copies))
@@ -59,7 +60,7 @@ func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies 
 		isFinal := time.Until(getDeadline()) < 0
 		absent, isAnswered := r.findAbsentCopies(ctx, peer, slices.Collect(maps.Keys(suspects)))
 		if !isAnswered {
-			r.unlistedPeers.add(peer)
+			r.unlistedPeers.addElement(peer)
 			return true, nil
 		}
 		for _, ref := range absent {
@@ -86,7 +87,7 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 	}
 	groups := slices.Collect(maps.Keys(copiesByGroup))
 	verdicts := make([][]protocol.Verdict, len(groups))
-	err := visitConcurrently(ctx, groups, verdictConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
+	err := concurrency.VisitItems(ctx, groups, verdictConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
 		verdicts[index], err = r.getVerdicts(ctx, group, peer, copiesByGroup[group])
 		return r.absorbMajorityLoss(group, err)
 	})

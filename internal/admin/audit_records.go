@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/sealing"
 )
@@ -32,7 +33,7 @@ type expectedCopies struct {
 
 // checkGroups compares the records of the groups with their holders' disks.
 func (r *audit) checkGroups(ctx context.Context, groups []protocol.GroupID) error {
-	return visitConcurrently(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+	return concurrency.VisitItems(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
 		return r.absorbMajorityLoss(group, r.checkGroup(ctx, group))
 	})
 }
@@ -40,7 +41,7 @@ func (r *audit) checkGroups(ctx context.Context, groups []protocol.GroupID) erro
 // absorbMajorityLoss turns an error with CodeNoMajority into an entry of the report, and returns any other error.
 func (r *audit) absorbMajorityLoss(group protocol.GroupID, err error) error {
 	if protocol.GetCode(err) == protocol.CodeNoMajority {
-		r.incompleteGroups.add(group)
+		r.incompleteGroups.addElement(group)
 		return nil
 	}
 	return err
@@ -59,7 +60,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			return err
 		}
 		if page.Incomplete {
-			r.incompleteGroups.add(group)
+			r.incompleteGroups.addElement(group)
 		}
 		documentCount := 0
 		for index := range page.Records {
@@ -102,7 +103,7 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 
 func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window recordWindow) error {
 	holders := slices.Collect(maps.Keys(window))
-	return visitConcurrently(ctx, holders, holderConcurrency, func(ctx context.Context, _ int, holder protocol.PeerID) error {
+	return concurrency.VisitItems(ctx, holders, holderConcurrency, func(ctx context.Context, _ int, holder protocol.PeerID) error {
 		expected := window[holder]
 		absent, isAnswered := r.findAbsentCopies(ctx, holder, expected.all)
 		if !isAnswered {
@@ -121,7 +122,7 @@ func (r *audit) followAbsentCopies(
 	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, absent []protocol.CopyRef, remainingFollowCount int,
 ) error {
 	records := make([]*protocol.Record, len(absent))
-	err := visitConcurrently(ctx, absent, holderConcurrency, func(ctx context.Context, index int, ref protocol.CopyRef) (err error) {
+	err := concurrency.VisitItems(ctx, absent, holderConcurrency, func(ctx context.Context, index int, ref protocol.CopyRef) (err error) {
 		records[index], err = r.findRecord(ctx, group, ref.Object)
 		return err
 	})

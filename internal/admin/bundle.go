@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"custody/internal/concurrency"
 	"custody/internal/datadir"
 	"custody/internal/directory"
 	"custody/internal/fsutil"
@@ -208,7 +209,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	if err != nil {
 		return err
 	}
-	return visitConcurrently(ctx, indexes[1:], creationConcurrency, func(_ context.Context, _, index int) error {
+	return concurrency.VisitItems(ctx, indexes[1:], creationConcurrency, func(_ context.Context, _, index int) error {
 		_, err := createDirectory(index, first)
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/directory"
 	"custody/internal/identity"
 	"custody/internal/profile"
@@ -132,7 +133,7 @@ func (i *Issuer) createBundle(ctx context.Context, founders []roster.Founder) (*
 		Founders: make([]bundledFounder, len(founders)),
 	}
 	records := make([]protocol.PeerRecord, len(founders))
-	err := visitConcurrently(ctx, founders, runtime.NumCPU(), func(_ context.Context, index int, founder roster.Founder) error {
+	err := concurrency.VisitItems(ctx, founders, runtime.NumCPU(), func(_ context.Context, index int, founder roster.Founder) error {
 		id, credentials, err := i.issueCredentials(protocol.RolePeer)
 		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: founder.Address, Domain: founder.Domain}
 		contents.Founders[index] = bundledFounder{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}

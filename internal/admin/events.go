@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -33,7 +34,7 @@ func (a *Admin) FollowEvents(ctx context.Context, groups []protocol.GroupID, han
 		groups = a.listGroupIDs()
 	}
 	var mutex sync.Mutex
-	return visitConcurrently(ctx, groups, len(groups), func(ctx context.Context, _ int, group protocol.GroupID) error {
+	return concurrency.VisitItems(ctx, groups, len(groups), func(ctx context.Context, _ int, group protocol.GroupID) error {
 		return a.followGroup(ctx, group, func(events []Event) error {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -63,7 +64,7 @@ func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle 
 			})
 		}
 		if after, hasMissedStart = page.Next, false; len(events) == 0 {
-			err = sleepFor(ctx, eventPollInterval)
+			err = concurrency.SleepFor(ctx, eventPollInterval)
 		} else {
 			err = handle(events)
 		}

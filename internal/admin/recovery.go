@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -117,10 +118,10 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 func (r *recovery) pollReplicas(ctx context.Context) ([]polledReplica, error) {
 	peers := r.admin.listShuffledPeers()
 	answers := make([]polledReplica, len(peers))
-	err := visitConcurrently(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+	err := concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
 		state, err := callPeer[*protocol.ReplicaState](ctx, r.admin, peer.ID, &protocol.PollReplica{Group: r.report.Group})
 		if err != nil {
-			r.silentPeers.add(peer.ID)
+			r.silentPeers.addElement(peer.ID)
 			return nil
 		}
 		answers[index] = polledReplica{peer.ID, state}
@@ -160,13 +161,13 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 	var mutex sync.Mutex
 	candidates := map[protocol.ObjectID][]candidate{}
 	query := protocol.ListCopies{Start: protocol.CopyCursor{Group: r.report.Group}, IsSingleGroup: true}
-	err := visitConcurrently(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		if r.silentPeers.contains(peer.ID) {
+	err := concurrency.VisitItems(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+		if r.silentPeers.hasElement(peer.ID) {
 			return nil
 		}
 		for copies, err := range r.admin.listCopies(ctx, peer.ID, query) {
 			if err != nil {
-				r.silentPeers.add(peer.ID)
+				r.silentPeers.addElement(peer.ID)
 			}
 			mutex.Lock()
 			for _, listed := range copies {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"custody/client"
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/session"
 )
@@ -35,7 +36,7 @@ func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.
 	for len(candidates) > 0 {
 		commands := createAdoptCommands(candidates)
 		outcomes := make([]*protocol.Outcome, len(commands))
-		err := visitConcurrently(ctx, commands, recoveryConcurrency, func(ctx context.Context, index int, command *protocol.Adopt) (err error) {
+		err := concurrency.VisitItems(ctx, commands, recoveryConcurrency, func(ctx context.Context, index int, command *protocol.Adopt) (err error) {
 			outcomes[index], err = commitCommand[*protocol.Outcome](ctx, r, command)
 			return err
 		})
@@ -91,7 +92,7 @@ func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err e
 				nameless = append(nameless, record.Label.Object)
 			}
 		}
-		err = visitConcurrently(ctx, nameless, recoveryConcurrency, func(ctx context.Context, _ int, object protocol.ObjectID) error {
+		err = concurrency.VisitItems(ctx, nameless, recoveryConcurrency, func(ctx context.Context, _ int, object protocol.ObjectID) error {
 			switch protocol.GetCode(r.describeObject(ctx, reader, object)) {
 			case protocol.CodeOK, protocol.CodeNotFound:
 			case protocol.CodeCorrupt, protocol.CodeMissing:

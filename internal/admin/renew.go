@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"custody/internal/concurrency"
 	"custody/internal/datadir"
 	"custody/internal/profile"
 	"custody/internal/protocol"
@@ -21,7 +22,7 @@ type RenewalFailure struct {
 // RenewPeers gives every peer that is not retired a new certificate for its existing key.
 func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount int, failures []RenewalFailure, err error) {
 	var mutex sync.Mutex
-	err = visitConcurrently(ctx, a.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+	err = concurrency.VisitItems(ctx, a.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		cause := a.renewPeer(ctx, issuer, peer.ID)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -8,9 +8,18 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/directory"
 	"custody/internal/protocol"
 	"custody/internal/sealing"
+)
+
+const (
+	// peerConcurrency bounds the calls, and so the dials, in progress during a sweep over peers.
+	// It exceeds 5% of 12,000, so that silent peers cost one timeout in all.
+	peerConcurrency = 1024
+	// groupConcurrency bounds the calls in progress during a sweep over groups.
+	groupConcurrency = 512
 )
 
 // expiryWarningPeriod is how long before a certificate expires the status warns about it.
@@ -24,7 +33,7 @@ func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
 	}
 	var groups *groupSweep
 	var peers []Peer
-	err := runConcurrently(ctx,
+	err := concurrency.RunTasks(ctx,
 		func(ctx context.Context) (err error) {
 			groups, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
 			return err
@@ -106,7 +115,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 
 // pollPeers adds to each peer that is not retired what it says about itself.
 func (a *Admin) pollPeers(ctx context.Context, peers []Peer) ([]Peer, error) {
-	return peers, visitConcurrently(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+	return peers, concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
 		if peer.State.IsRetired() {
 			return nil
 		}
@@ -178,7 +187,7 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
 		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},
 	}
-	err := visitConcurrently(ctx, ids, groupConcurrency, func(ctx context.Context, _ int, id protocol.GroupID) error {
+	err := concurrency.VisitItems(ctx, ids, groupConcurrency, func(ctx context.Context, _ int, id protocol.GroupID) error {
 		group, status, err := a.GetGroupStatus(ctx, id, query)
 		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
 			return err

@@ -38,7 +38,7 @@ type Flows struct {
 	Writes             Operations         `json:"writes,omitzero"`
 }
 
-func (f *Flows) add(other *Flows) {
+func (f *Flows) addTotals(other *Flows) {
 	f.HandoffCount += other.HandoffCount
 	f.HandoffByteCount += other.HandoffByteCount
 	f.DueHandoffCount += other.DueHandoffCount
@@ -51,8 +51,8 @@ func (f *Flows) add(other *Flows) {
 	f.DiskByteCount += other.DiskByteCount
 	f.Tenure.Add(other.Tenure)
 	f.Overlap.Add(other.Overlap)
-	f.Reads.add(&other.Reads)
-	f.Writes.add(&other.Writes)
+	f.Reads.addTotals(&other.Reads)
+	f.Writes.addTotals(&other.Writes)
 }
 
 // Levels holds the state at the end of an Interval. It combines over shards, but not over time.
@@ -79,7 +79,7 @@ type Levels struct {
 	MaxHolderConnectionCount int64 `json:"max_holder_connection_count,omitzero"`
 }
 
-func (l *Levels) add(other *Levels) {
+func (l *Levels) addTotals(other *Levels) {
 	l.ObjectCount += other.ObjectCount
 	l.OverdueCount += other.OverdueCount
 	l.PendingTransferCount += other.PendingTransferCount
@@ -128,7 +128,7 @@ func (o *Operations) addCount(verdict Verdict, count uint64) {
 	o.Counts[verdict] += count
 }
 
-func (o *Operations) add(other *Operations) {
+func (o *Operations) addTotals(other *Operations) {
 	for verdict, count := range other.Counts {
 		o.addCount(verdict, count)
 	}

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"custody/client"
+	"custody/internal/concurrency"
 )
 
 // LoadMode selects how the load phase stores the objects.
@@ -84,7 +84,7 @@ func (b *benchmark) selectLoadedObjects() (indexes []int32) {
 		if b.LoadMode == LoadGroups {
 			owner = uint64(b.client.GetGroup(b.Dataset.GetName(index)))
 		}
-		if b.Shard.owns(owner) {
+		if b.Shard.hasNumber(owner) {
 			indexes = append(indexes, int32(index))
 		}
 	}
@@ -92,7 +92,7 @@ func (b *benchmark) selectLoadedObjects() (indexes []int32) {
 }
 
 func (b *benchmark) storeOneByOne(ctx context.Context, indexes []int32, round *loadRound) {
-	visitConcurrently(ctx, len(indexes), b.Concurrency, func(position int) {
+	concurrency.VisitIndexes(ctx, len(indexes), b.Concurrency, func(position int) {
 		index := int(indexes[position])
 		_, err := b.client.Put(ctx, b.Dataset.GetName(index), b.Dataset.OpenDocument(index, 0), client.PutOptions{})
 		round.recordStore(indexes[position], err)
@@ -110,7 +110,7 @@ func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *
 	groups := rand.Perm(len(indexesByGroup))
 	writer := b.client.NewBulkWriter(ctx)
 	defer writer.Flush()
-	visitConcurrently(ctx, len(groups), runtime.GOMAXPROCS(0), func(position int) {
+	concurrency.VisitIndexes(ctx, len(groups), runtime.GOMAXPROCS(0), func(position int) {
 		for _, index := range indexesByGroup[groups[position]] {
 			if ctx.Err() != nil {
 				return
@@ -125,25 +125,11 @@ func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *
 // fragmentArchive deletes half of the FragmentShare of the objects, and overwrites the other half.
 func (b *benchmark) fragmentArchive(ctx context.Context) *Operations {
 	var counter operationCounter
-	visitConcurrently(ctx, b.objectCount, b.Concurrency, func(rank int) {
+	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
 		index := b.Shard.getIndex(rank)
 		if draw := b.Dataset.drawFraction(index, drawFragmentation); draw < b.FragmentShare {
 			b.measureOperation(time.Now(), func() (Verdict, error) { return b.writeObject(ctx, index, draw < b.FragmentShare/2) }, &counter)
 		}
 	})
 	return counter.takeOperations()
-}
-
-// visitConcurrently calls visit for each number below count, on at most limit goroutines, until ctx ends.
-func visitConcurrently(ctx context.Context, count, limit int, visit func(number int)) {
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(count, limit) {
-		workers.Go(func() {
-			for next := int(taken.Add(1)); next <= count && ctx.Err() == nil; next = int(taken.Add(1)) {
-				visit(next - 1)
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -70,7 +70,7 @@ func WritePlot(output io.Writer, result *Result) error {
 	origin := result.Intervals[0].Start
 	length := result.Intervals[len(result.Intervals)-1].getEnd().Sub(origin)
 	getLeft := func(instant time.Time) int {
-		return int(panelWidth * min(max(divide(instant.Sub(origin), length), 0), 1))
+		return int(panelWidth * min(max(computeRatio(instant.Sub(origin), length), 0), 1))
 	}
 	view := plotView{
 		Width: panelWidth + 2*plotMargin, Height: len(plottedSeries)*panelSpacing + plotMargin,

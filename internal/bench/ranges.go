@@ -13,7 +13,7 @@ type Range struct {
 	End   time.Time `json:"end"`
 }
 
-func (r Range) overlaps(interval *Interval) bool {
+func (r Range) overlapsInterval(interval *Interval) bool {
 	return interval.Start.Before(r.End) && interval.getEnd().After(r.Start)
 }
 

@@ -46,12 +46,12 @@ func NewReport(result *Result) *Report {
 		seconds := load.End.Sub(load.Start).Seconds()
 		report.Load = &LoadSummary{
 			ObjectCount: load.ObjectCount, Seconds: seconds, RetryCount: load.RetryCount,
-			ObjectRate: divide(load.ObjectCount, seconds), ByteRate: divide(load.ByteCount, seconds),
+			ObjectRate: computeRatio(load.ObjectCount, seconds), ByteRate: computeRatio(load.ByteCount, seconds),
 		}
 	}
 	report.Run = summarizeMatching(result, "run", func(interval *Interval) bool { return !interval.IsWarmup })
 	for _, timeRange := range result.Ranges {
-		if summary := summarizeMatching(result, timeRange.Name, timeRange.overlaps); summary != nil {
+		if summary := summarizeMatching(result, timeRange.Name, timeRange.overlapsInterval); summary != nil {
 			report.Ranges = append(report.Ranges, *summary)
 		}
 	}
@@ -78,11 +78,11 @@ func findViolations(result *Result) []string {
 	}
 	var operations Operations
 	var overdueCount int64
-	operations.add(&result.Load.Fragmentation)
-	operations.add(&result.ReadBack)
+	operations.addTotals(&result.Load.Fragmentation)
+	operations.addTotals(&result.ReadBack)
 	for index := range result.Intervals {
-		operations.add(&result.Intervals[index].Flows.Reads)
-		operations.add(&result.Intervals[index].Flows.Writes)
+		operations.addTotals(&result.Intervals[index].Flows.Reads)
+		operations.addTotals(&result.Intervals[index].Flows.Writes)
 		overdueCount = max(overdueCount, result.Intervals[index].Levels.OverdueCount)
 	}
 	addViolation(int64(operations.Counts[VerdictWrong]), "wrong answers")

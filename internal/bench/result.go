@@ -70,14 +70,14 @@ func (r *Result) Merge(other *Result) error {
 		}
 	}
 	r.ExpectsFaults = r.ExpectsFaults || other.ExpectsFaults
-	r.Load.add(&other.Load)
+	r.Load.addTotals(&other.Load)
 	r.Ranges = append(r.Ranges, other.Ranges...)
 	r.Figures = append(r.Figures, other.Figures...)
 	r.ScenarioFailures = append(r.ScenarioFailures, other.ScenarioFailures...)
-	r.ReadBack.add(&other.ReadBack)
+	r.ReadBack.addTotals(&other.ReadBack)
 	if other.Audit != nil {
 		r.Audit = cmp.Or(r.Audit, new(AuditResult))
-		r.Audit.add(other.Audit)
+		r.Audit.addTotals(other.Audit)
 	}
 	for verdict, examples := range other.Examples {
 		for _, example := range examples {
@@ -127,8 +127,8 @@ func (r *Result) mergeInterval(other *Interval) error {
 		return fmt.Errorf("run phase of a shard is given twice for %s", other.Start.Format(time.RFC3339))
 	}
 	interval.IsWarmup = interval.IsWarmup || other.IsWarmup
-	interval.Flows.add(&other.Flows)
-	interval.Levels.add(&other.Levels)
+	interval.Flows.addTotals(&other.Flows)
+	interval.Levels.addTotals(&other.Levels)
 	return nil
 }
 
@@ -141,7 +141,7 @@ func (r *Result) addExample(verdict Verdict, message string) {
 	}
 }
 
-func (a *AuditResult) add(other *AuditResult) {
+func (a *AuditResult) addTotals(other *AuditResult) {
 	a.CheckedCount += other.CheckedCount
 	a.MissingCount += other.MissingCount
 	a.DuplicateCount += other.DuplicateCount
@@ -150,7 +150,7 @@ func (a *AuditResult) add(other *AuditResult) {
 	a.IncompleteGroupCount += other.IncompleteGroupCount
 }
 
-func (l *LoadResult) add(other *LoadResult) {
+func (l *LoadResult) addTotals(other *LoadResult) {
 	if other.Start.IsZero() {
 		return
 	}
@@ -163,7 +163,7 @@ func (l *LoadResult) add(other *LoadResult) {
 	l.ObjectCount += other.ObjectCount
 	l.ByteCount += other.ByteCount
 	l.RetryCount += other.RetryCount
-	l.Fragmentation.add(&other.Fragmentation)
+	l.Fragmentation.addTotals(&other.Fragmentation)
 }
 
 // WriteResult replaces the file at path atomically.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"custody/internal/concurrency"
 )
 
 // runWorkload is the run phase. It begins and ends at the bounds of Intervals.
@@ -18,7 +20,7 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	if now := time.Now(); now.After(start) {
 		start = roundUp(now, b.SamplingPeriod)
 	}
-	if err := sleepUntil(ctx, start); err != nil {
+	if err := concurrency.SleepUntil(ctx, start); err != nil {
 		return err
 	}
 	workload := newTraffic(b)
@@ -27,7 +29,7 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	tasks.Go(func() { workload.generateOperations(ctx, schedule) })
 	var hasScenarioEnded atomic.Bool
 	tasks.Go(func() {
-		if b.Scenario != "" && sleepUntil(schedule, measuredFrom) == nil {
+		if b.Scenario != "" && concurrency.SleepUntil(schedule, measuredFrom) == nil {
 			runScenario(schedule, workload)
 			hasScenarioEnded.Store(true)
 		}
@@ -37,7 +39,7 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	var err error
 	for ; err == nil && schedule.Err() == nil; start = start.Add(b.SamplingPeriod) {
 		interval := Interval{Start: start.UTC(), Length: b.SamplingPeriod, IsWarmup: start.Before(measuredFrom), ShardCount: 1}
-		if sleepUntil(ctx, interval.getEnd()) != nil {
+		if concurrency.SleepUntil(ctx, interval.getEnd()) != nil {
 			break
 		}
 		if hasScenarioEnded.Load() || b.Scenario == "" && interval.getEnd().Sub(measuredFrom) >= b.Duration {
@@ -70,8 +72,8 @@ func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) er
 
 // moveOperations adds the reads and writes that have returned since the previous call.
 func (t *traffic) moveOperations(flows *Flows) {
-	flows.Reads.add(t.reads.takeOperations())
-	flows.Writes.add(t.writes.takeOperations())
+	flows.Reads.addTotals(t.reads.takeOperations())
+	flows.Writes.addTotals(t.writes.takeOperations())
 }
 
 // roundUp returns the first multiple of period that is not before instant.

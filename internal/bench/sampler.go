@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/admin"
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -37,19 +38,19 @@ func (s *sampler) fillInterval(ctx context.Context, interval *Interval) {
 	callContext, cancel := context.WithTimeout(ctx, interval.Length*9/10)
 	defer cancel()
 	peers := slices.DeleteFunc(s.admin.ListKnownPeers(), func(peer admin.Peer) bool {
-		return !s.shard.owns(uint64(peer.ID)) || peer.State.IsRetired()
+		return !s.shard.hasNumber(uint64(peer.ID)) || peer.State.IsRetired()
 	})
 	epoch := s.admin.GetSettings().GetEpoch()
 	var sweeps sync.WaitGroup
 	// After a failed refresh, new peers are found one Interval later.
 	sweeps.Go(func() { _ = s.admin.RefreshDirectory(callContext) })
 	sweeps.Go(func() {
-		visitConcurrently(ctx, len(peers), pollConcurrency, func(index int) {
+		concurrency.VisitIndexes(ctx, len(peers), pollConcurrency, func(index int) {
 			status, _ := s.admin.GetPeerStatus(callContext, peers[index].ID, protocol.GetPeerStatus{IncludeHistograms: true})
 			s.addPeerStatus(interval, peers[index].ID, status)
 		})
 	})
-	visitConcurrently(ctx, s.shard.countShare(s.admin.GetArchive().GroupCount), pollConcurrency, func(rank int) {
+	concurrency.VisitIndexes(ctx, s.shard.countShare(s.admin.GetArchive().GroupCount), pollConcurrency, func(rank int) {
 		group := protocol.GroupID(s.shard.getIndex(rank))
 		_, status, _ := s.admin.GetGroupStatus(callContext, group, protocol.GetGroupStatus{})
 		s.addGroupStatus(interval, group, status, epoch)
@@ -63,7 +64,7 @@ func (s *sampler) addGroupStatus(interval *Interval, group protocol.GroupID, sta
 	defer s.mutex.Unlock()
 	previous := s.groups[group]
 	if previous != nil {
-		interval.Flows.DueHandoffCount += float64(previous.ObjectCount) * divide(interval.Length, epoch)
+		interval.Flows.DueHandoffCount += float64(previous.ObjectCount) * computeRatio(interval.Length, epoch)
 	}
 	if status == nil {
 		interval.Levels.GroupsWithoutMajority++
@@ -79,7 +80,7 @@ func (s *sampler) addGroupStatus(interval *Interval, group protocol.GroupID, sta
 	if status.ObjectCount > 0 {
 		levels.OldestTenure = status.Time.Sub(status.OldestHeldSince)
 	}
-	interval.Levels.add(&levels)
+	interval.Levels.addTotals(&levels)
 }
 
 // addPeerStatus takes a nil status for a peer that did not answer.
@@ -101,8 +102,8 @@ func (s *sampler) addPeerStatus(interval *Interval, peer protocol.PeerID, status
 		previous = new(protocol.PeerStatus)
 		interval.Flows.PeerRestartCount++
 	}
-	interval.Flows.add(getPeerFlows(previous, status))
-	interval.Levels.add(getPeerLevels(status))
+	interval.Flows.addTotals(getPeerFlows(previous, status))
+	interval.Levels.addTotals(getPeerLevels(status))
 }
 
 func getPeerFlows(previous, current *protocol.PeerStatus) *Flows {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"custody/internal/admin"
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/testbed"
 )
@@ -119,7 +120,7 @@ func waitForEach[Item any](
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	durations, failures := make([]time.Duration, len(items)), make([]error, len(items))
-	visitConcurrently(ctx, len(items), len(items), func(index int) {
+	concurrency.VisitIndexes(ctx, len(items), len(items), func(index int) {
 		failures[index] = testbed.WaitUntil(waitContext, func() error { return check(waitContext, items[index]) })
 		durations[index] = time.Since(start)
 	})

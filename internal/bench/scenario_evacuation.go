@@ -18,7 +18,7 @@ func (s *scenario) runStorm(ctx context.Context) error {
 		return err
 	}
 	s.addFigure("storm_peer_count", float64(len(peers)))
-	s.addFigure("storm_objects_per_peer", divide(len(copies), len(peers)))
+	s.addFigure("storm_objects_per_peer", computeRatio(len(copies), len(peers)))
 	return s.measureStage("storm", func() error { return s.evacuatePeers(ctx, peers, recoveryTimeout) })
 }
 
@@ -31,8 +31,8 @@ func (s *scenario) runEvacuation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	idealSeconds := divide(status.Holder.ByteCount, s.UplinkRate)
-	s.addFigure("evacuation_megabytes", divide(status.Holder.ByteCount, 1e6))
+	idealSeconds := computeRatio(status.Holder.ByteCount, s.UplinkRate)
+	s.addFigure("evacuation_megabytes", computeRatio(status.Holder.ByteCount, 1e6))
 	s.addFigure("evacuation_bytes_over_uplink_seconds", idealSeconds)
 	timeout := recoveryTimeout + time.Duration(2*idealSeconds)*time.Second
 	return s.measureStage("evacuation", func() error { return s.evacuatePeers(ctx, []*testbed.Peer{peer}, timeout) })

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/testbed"
 )
@@ -23,7 +24,7 @@ func (s *scenario) runSplit(ctx context.Context) error {
 	defer s.local.Heal()
 	err := s.measureStage("split", func() error {
 		s.local.Partition(minority...)
-		return sleepUntil(ctx, time.Now().Add(s.Duration))
+		return concurrency.SleepUntil(ctx, time.Now().Add(s.Duration))
 	})
 	if err != nil {
 		return err
@@ -52,7 +53,7 @@ func (s *scenario) checkRotationOnBothSides(ctx context.Context, minority []*tes
 		}
 		return nil
 	})
-	s.addFigure("split_objects_with_their_majority_percent", 100*divide(movableCount.Load(), s.objectCount))
+	s.addFigure("split_objects_with_their_majority_percent", 100*computeRatio(movableCount.Load(), s.objectCount))
 	s.addFigure("split_overdue_with_their_majority_count", float64(overdueCount.Load()))
 	if err == nil && overdueCount.Load() > 0 {
 		return fmt.Errorf("%d objects are overdue although their holders reach a witness majority", overdueCount.Load())
@@ -72,10 +73,10 @@ func (s *scenario) runStaleHolder(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		visitConcurrently(ctx, min(len(indexes), maxStaleCount), s.Concurrency, func(position int) {
+		concurrency.VisitIndexes(ctx, min(len(indexes), maxStaleCount), s.Concurrency, func(position int) {
 			s.measureOperation(time.Now(), func() (Verdict, error) { return s.writeObject(ctx, indexes[position], false) }, &s.writes)
 		})
-		return sleepUntil(ctx, end)
+		return concurrency.SleepUntil(ctx, end)
 	})
 	if err != nil {
 		return err

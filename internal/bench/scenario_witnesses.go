@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/internal/admin"
+	"custody/internal/concurrency"
 	"custody/internal/protocol"
 	"custody/internal/testbed"
 )
@@ -78,7 +79,7 @@ func (s *scenario) runChurn(ctx context.Context) error {
 	err := s.measureStage("churn", func() error {
 		var replacements errgroup.Group
 		start := time.Now()
-		for offset := time.Duration(0); offset < s.Duration && sleepUntil(ctx, start.Add(offset)) == nil; offset += period {
+		for offset := time.Duration(0); offset < s.Duration && concurrency.SleepUntil(ctx, start.Add(offset)) == nil; offset += period {
 			peer := s.drawPeers(1)[0]
 			replacements.Go(func() error {
 				durations, err := s.replacePeer(ctx, peer)
@@ -88,7 +89,7 @@ func (s *scenario) runChurn(ctx context.Context) error {
 				return err
 			})
 		}
-		return errors.Join(sleepUntil(ctx, start.Add(s.Duration)), replacements.Wait())
+		return errors.Join(concurrency.SleepUntil(ctx, start.Add(s.Duration)), replacements.Wait())
 	})
 	if err != nil {
 		return err

@@ -71,8 +71,8 @@ func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) S
 	for index := range intervals {
 		interval := &intervals[index]
 		summary.Seconds += interval.Length.Seconds()
-		flows.add(&interval.Flows)
-		levelSum.add(&interval.Levels)
+		flows.addTotals(&interval.Flows)
+		levelSum.addTotals(&interval.Levels)
 		summary.recordMaxima(interval)
 	}
 	summary.recordFlows(&flows)
@@ -80,11 +80,11 @@ func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) S
 	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds, expectsFaults)
 	summary.LongestTenure = max(levelSum.OldestTenure, flows.Tenure.GetQuantile(1)).Seconds()
 	summary.LongestRunningTenure = max(levelSum.OldestRunningTenure, flows.Tenure.GetQuantile(1)).Seconds()
-	summary.PeerCount = divide(levelSum.ReachablePeerCount, len(intervals))
-	summary.PeerCorePercent = 100 * divide(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
-	summary.PeerResidentMegabytes = divide(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
-	summary.MaxResidentMegabytes = divide(levelSum.MaxResidentByteCount, 1e6)
-	summary.PeerConnectionCount = divide(levelSum.ConnectionCount, levelSum.ReachablePeerCount)
+	summary.PeerCount = computeRatio(levelSum.ReachablePeerCount, len(intervals))
+	summary.PeerCorePercent = 100 * computeRatio(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
+	summary.PeerResidentMegabytes = computeRatio(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
+	summary.MaxResidentMegabytes = computeRatio(levelSum.MaxResidentByteCount, 1e6)
+	summary.PeerConnectionCount = computeRatio(levelSum.ConnectionCount, levelSum.ReachablePeerCount)
 	summary.MaxConnectionCount = levelSum.MaxConnectionCount
 	summary.MaxHolderConnectionCount = levelSum.MaxHolderConnectionCount
 	return summary
@@ -92,7 +92,7 @@ func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) S
 
 func (s *Summary) recordMaxima(interval *Interval) {
 	levels := &interval.Levels
-	s.FullestOverMean = max(s.FullestOverMean, divide(levels.MaxCopyCount*levels.ActivePeerCount, levels.CopyCount))
+	s.FullestOverMean = max(s.FullestOverMean, computeRatio(levels.MaxCopyCount*levels.ActivePeerCount, levels.CopyCount))
 	s.MaxOverdueCount = max(s.MaxOverdueCount, levels.OverdueCount)
 	s.MaxPendingTransferCount = max(s.MaxPendingTransferCount, levels.PendingTransferCount)
 	s.MaxGroupsWithoutMajority = max(s.MaxGroupsWithoutMajority, levels.GroupsWithoutMajority)
@@ -105,13 +105,13 @@ func (s *Summary) recordMaxima(interval *Interval) {
 
 func (s *Summary) recordFlows(flows *Flows) {
 	counted := min(float64(flows.HandoffCount), flows.DueHandoffCount)
-	s.RawHandoffRate = divide(flows.HandoffCount, s.Seconds)
-	s.HandoffRate = divide(counted, s.Seconds)
-	s.HandoffByteRate = s.HandoffRate * divide(flows.HandoffByteCount, flows.HandoffCount)
-	s.CPUPerHandoff = divide(flows.CPUTime.Microseconds(), counted)
-	s.CPUPerRawHandoff = divide(flows.CPUTime.Microseconds(), flows.HandoffCount)
-	s.NetworkPerPayload = divide(flows.NetworkByteCount, flows.HandoffByteCount)
-	s.DiskPerPayload = divide(flows.DiskByteCount, flows.HandoffByteCount)
+	s.RawHandoffRate = computeRatio(flows.HandoffCount, s.Seconds)
+	s.HandoffRate = computeRatio(counted, s.Seconds)
+	s.HandoffByteRate = s.HandoffRate * computeRatio(flows.HandoffByteCount, flows.HandoffCount)
+	s.CPUPerHandoff = computeRatio(flows.CPUTime.Microseconds(), counted)
+	s.CPUPerRawHandoff = computeRatio(flows.CPUTime.Microseconds(), flows.HandoffCount)
+	s.NetworkPerPayload = computeRatio(flows.NetworkByteCount, flows.HandoffByteCount)
+	s.DiskPerPayload = computeRatio(flows.DiskByteCount, flows.HandoffByteCount)
 	s.FailedHandoffCount = flows.FailedHandoffCount
 	s.TwoCopyWindowP99 = getMilliseconds(&flows.Overlap, 0.99)
 	s.ElectionCount, s.ReplacementCount, s.PeerRestartCount = flows.ElectionCount, flows.ReplacementCount, flows.PeerRestartCount
@@ -125,9 +125,9 @@ func summarizeOperations(operations *Operations, seconds float64, expectsFaults 
 	}
 	return OperationSummary{
 		Counts:                 counts,
-		AnsweredRate:           divide(answered, seconds),
-		AnsweredPercent:        100 * divide(answered, total),
-		AnsweredWhereUpPercent: 100 * divide(answered, answerable),
+		AnsweredRate:           computeRatio(answered, seconds),
+		AnsweredPercent:        100 * computeRatio(answered, total),
+		AnsweredWhereUpPercent: 100 * computeRatio(answered, answerable),
 		P50:                    getMilliseconds(&operations.Latency, 0.5),
 		P99:                    getMilliseconds(&operations.Latency, 0.99),
 		P999:                   getMilliseconds(&operations.Latency, 0.999),
@@ -136,15 +136,15 @@ func summarizeOperations(operations *Operations, seconds float64, expectsFaults 
 }
 
 func getMilliseconds(histogram *protocol.Histogram, quantile float64) float64 {
-	return divide(histogram.GetQuantile(quantile), time.Millisecond)
+	return computeRatio(histogram.GetQuantile(quantile), time.Millisecond)
 }
 
 type number interface {
 	~int | ~int64 | ~uint64 | ~float64
 }
 
-// divide returns zero if divisor is zero, because JSON has no infinity.
-func divide[Dividend, Divisor number](dividend Dividend, divisor Divisor) float64 {
+// computeRatio returns zero if divisor is zero, because JSON has no infinity.
+func computeRatio[Dividend, Divisor number](dividend Dividend, divisor Divisor) float64 {
 	if divisor == 0 {
 		return 0
 	}

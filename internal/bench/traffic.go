@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"custody/internal/concurrency"
 )
 
 const (
@@ -55,7 +57,7 @@ func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, opera
 	start := time.Now().Add(time.Duration(period * rand.Float64()))
 	for number := 0.0; ; number++ {
 		scheduledAt := start.Add(time.Duration(number * period))
-		if sleepUntil(schedule, scheduledAt) != nil {
+		if concurrency.SleepUntil(schedule, scheduledAt) != nil {
 			return
 		}
 		select {
@@ -91,15 +93,4 @@ func (t *traffic) overwriteObject(ctx context.Context) (verdict Verdict, err err
 		}
 	}
 	return verdict, err
-}
-
-// sleepUntil returns the error of ctx if that ends before deadline, or has ended.
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err()
 }

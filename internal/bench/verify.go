@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/admin"
+	"custody/internal/concurrency"
 )
 
 // readObjectsBack is the verify phase.
@@ -14,7 +15,7 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 		return err
 	}
 	var counter operationCounter
-	visitConcurrently(ctx, b.objectCount, b.Concurrency, func(rank int) {
+	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
 		if index := b.Shard.getIndex(rank); b.oracle.hasWrites(index) || b.Dataset.drawFraction(index, drawReadBack) < b.VerifyShare {
 			b.measureOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) }, &counter)
 		}

@@ -23,7 +23,7 @@ func newRecoverGroupCommand(app *application) *cobra.Command {
 the group's witnesses will never return: during a network split, wait instead.
 
 The exit code is 4 while a peer that may hold copies is unreachable. Until each has returned or is revoked, the
-group refuses what it cannot vouch for. Repeating the command resumes the recovery.`,
+group refuses what it cannot confirm. Repeating the command resumes the recovery.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "report what survives, and change nothing")

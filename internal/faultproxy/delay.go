@@ -64,8 +64,8 @@ func (l *delayLine) enqueueChunk(chunk delayedChunk) error {
 	}
 }
 
-// drain waits until the queued chunks are passed on. No other call may follow it.
-func (l *delayLine) drain() {
+// drainChunks waits until the queued chunks are passed on. No other call may follow it.
+func (l *delayLine) drainChunks() {
 	close(l.chunks)
 	<-l.stopped
 }

@@ -68,7 +68,7 @@ func (f *fixture) connectFrom(host netip.Addr) (caller, callee net.Conn) {
 	return caller, callee
 }
 
-func (f *fixture) send(connection net.Conn, text string) {
+func (f *fixture) sendText(connection net.Conn, text string) {
 	if _, err := io.WriteString(connection, text); err != nil {
 		f.t.Fatal(err)
 	}
@@ -99,8 +99,8 @@ func TestBlockDelaysBothDirectionsUntilHeal(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.connectFrom(callerHost)
 	f.Block(involvesCaller)
-	f.send(caller, "request")
-	f.send(callee, "reply")
+	f.sendText(caller, "request")
+	f.sendText(callee, "reply")
 	f.expectSilence(callee)
 	f.expectSilence(caller)
 	f.Heal()
@@ -126,7 +126,7 @@ func TestBlockStopsNewConnectionsOfMatchingHostsOnly(t *testing.T) {
 	f.Block(involvesCaller)
 	f.expectSilence(f.dialFrom(callerHost))
 	bystander, callee := f.connectFrom(bystanderHost)
-	f.send(bystander, "request")
+	f.sendText(bystander, "request")
 	f.expectText(callee, "request")
 }
 
@@ -135,11 +135,11 @@ func TestLimitUplinkDelaysOnlyWhatTheHostSends(t *testing.T) {
 	f.LimitUplink(callerHost, 1)
 	caller, callee := f.connectFrom(callerHost)
 	burst := string(make([]byte, uplinkBurstSize))
-	f.send(caller, burst)
+	f.sendText(caller, burst)
 	f.expectText(callee, burst)
-	f.send(caller, string(make([]byte, 1000)))
+	f.sendText(caller, string(make([]byte, 1000)))
 	f.expectSilence(callee)
-	f.send(callee, "reply")
+	f.sendText(callee, "reply")
 	f.expectText(caller, "reply")
 }
 
@@ -147,8 +147,8 @@ func TestDelayedConnectionDeliversBytesInOrderAndThenItsEnd(t *testing.T) {
 	f := newFixture(t)
 	f.SetRoundTrip(20 * time.Millisecond)
 	caller, callee := f.connectFrom(callerHost)
-	f.send(caller, "first, ")
-	f.send(caller, "second")
+	f.sendText(caller, "first, ")
+	f.sendText(caller, "second")
 	caller.Close()
 	if received, err := io.ReadAll(callee); err != nil || string(received) != "first, second" {
 		t.Fatalf("received %q and error %v, expected both writes and the end of the connection", received, err)

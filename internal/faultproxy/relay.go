@@ -60,7 +60,7 @@ func (n *Network) relayBytes(ctx context.Context, source, destination endpoint, 
 	var output halfCloser = destination.connection
 	if delay > 0 {
 		line := startDelayLine(destination.connection, delay)
-		defer line.drain()
+		defer line.drainChunks()
 		output = line
 	}
 	uplink := n.getUplink(source.host)

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"custody/internal/concurrency"
 )
 
 // Config holds the settings that all peers of a Launcher share.
@@ -49,14 +49,10 @@ func (l *Launcher) GetPeers() []*Peer {
 // StartAll starts every peer that is not running, two per core at a time, and waits until each is ready.
 // After an error, the peers that have started keep running.
 func (l *Launcher) StartAll(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(2 * runtime.NumCPU())
-	for _, peer := range l.GetPeers() {
-		if !peer.IsRunning() {
-			group.Go(func() error { return peer.Start(groupContext) })
-		}
-	}
-	return group.Wait()
+	stopped := slices.DeleteFunc(l.GetPeers(), (*Peer).IsRunning)
+	return concurrency.VisitItems(ctx, stopped, 2*runtime.NumCPU(), func(ctx context.Context, _ int, peer *Peer) error {
+		return peer.Start(ctx)
+	})
 }
 
 // StopAll calls Stop on every peer at once, and returns when all have exited.

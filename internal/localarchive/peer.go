@@ -19,18 +19,15 @@ type PeerSpec struct {
 	LogPath       string   // Standard output and standard error are appended to this file.
 	Arguments     []string // Appended to Config.Arguments.
 	Environment   []string // Appended to Config.Environment.
-	// CommandPrefix precedes the binary, as in "ip netns exec NAME". It must exec the peer, not fork it.
-	CommandPrefix []string
 }
 
 // Peer controls the successive processes of one data directory. Its methods are safe for concurrent use.
 type Peer struct {
 	PeerSpec
 
-	config         Config
-	mutex          sync.Mutex
-	latest         *process      // Nil before the first start.
-	exitedCPUTotal time.Duration // Of the processes that have exited.
+	config Config
+	mutex  sync.Mutex
+	latest *process // Nil before the first start.
 }
 
 type process struct {
@@ -85,9 +82,8 @@ func (p *Peer) spawnProcess() (*process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat(
-		p.CommandPrefix, []string{p.config.Binary, "peer", "--data-dir", p.DataDirectory}, p.config.Arguments, p.Arguments)
-	command := exec.Command(arguments[0], arguments[1:]...)
+	arguments := slices.Concat([]string{"peer", "--data-dir", p.DataDirectory}, p.config.Arguments, p.Arguments)
+	command := exec.Command(p.config.Binary, arguments...)
 	command.Env = slices.Concat(os.Environ(), p.config.Environment, p.Environment)
 	command.Stdout, command.Stderr = logFile, logFile
 	if err := startDependentProcess(command); err != nil {
@@ -101,11 +97,6 @@ func (p *Peer) spawnProcess() (*process, error) {
 func (p *Peer) reapProcess(command *exec.Cmd, started *process) {
 	if err := command.Wait(); err != nil {
 		started.exitError = fmt.Errorf("peer %s ended with %w: %s", p.DataDirectory, err, readLogTail(p.LogPath, started.logOffset))
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if state := command.ProcessState; state != nil {
-		p.exitedCPUTotal += state.UserTime() + state.SystemTime()
 	}
 	close(started.exited)
 }
@@ -126,13 +117,6 @@ func (p *Peer) GetProcessID() int {
 
 // IsRunning reports whether a process was started and has not exited.
 func (p *Peer) IsRunning() bool { return p.GetProcessID() != 0 }
-
-// GetExitedCPUTime returns the user and system time of this peer's processes that have exited.
-func (p *Peer) GetExitedCPUTime() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.exitedCPUTotal
-}
 
 // SendSignal sends a signal, such as SIGSTOP, to the running process. Without one it returns os.ErrProcessDone.
 func (p *Peer) SendSignal(signal os.Signal) error {
