@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/unicode/norm"
 
 	"custody/internal/admin"
 	"custody/internal/textfile"
@@ -13,7 +14,7 @@ import (
 
 const passphraseVariable = "CUSTODY_PASSPHRASE"
 
-const passphraseHelp = "\n\nThe passphrase comes from --passphrase-file, else from $" + passphraseVariable + ", else from the terminal."
+const passphraseHelp = "\n\nThe passphrase comes from --passphrase-file, else from $" + passphraseVariable + ", else from the terminal.\nWhite space at its ends is ignored."
 
 func newKeysCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "keys", Short: "Back up or restore the archive's keys"}
@@ -78,16 +79,20 @@ func newKeysRestoreCommand(app *application) *cobra.Command {
 	return command
 }
 
-// readPassphrase asks once for each prompt if it reads from the terminal, and requires equal answers.
-func (a *application) readPassphrase(path string, prompts ...string) (string, error) {
+// readPassphrase returns the passphrase in NFC and without surrounding white space, because
+// a difference that the user cannot see would make a backup impossible to restore.
+func (a *application) readPassphrase(path string, prompts ...string) (passphrase string, err error) {
 	if path != "" {
-		text, err := textfile.ReadFile(path)
-		line, _, _ := strings.Cut(text, "\n")
-		return strings.TrimSuffix(line, "\r"), err
+		passphrase, err = textfile.ReadFile(path)
+		passphrase, _, _ = strings.Cut(passphrase, "\n")
+	} else if passphrase = os.Getenv(passphraseVariable); passphrase == "" {
+		passphrase, err = a.promptForPassphrase(prompts)
 	}
-	if passphrase := os.Getenv(passphraseVariable); passphrase != "" {
-		return passphrase, nil
-	}
+	return norm.NFC.String(strings.TrimSpace(passphrase)), err
+}
+
+// promptForPassphrase asks once for each prompt, and requires equal answers.
+func (a *application) promptForPassphrase(prompts []string) (string, error) {
 	terminal, isFile := a.stdin.(*os.File)
 	if !isFile || !term.IsTerminal(int(terminal.Fd())) {
 		return "", newUsageError("no passphrase: pass --passphrase-file, set %s, or run the command in a terminal", passphraseVariable)
