@@ -3,7 +3,7 @@
 ## Problem
 
 One binary must suit two loads. A volunteer's peer moves 5.6 objects a second and may use 0.5% of a core and 40 MB.
-A benchmark peer moves 2,000 a second. With Go's default collector, 12 peers with the Trust's share of objects and
+A benchmark peer moves 2,000 a second. With Go's default collector, 12 peers with a full-scale share of objects and
 seats averaged about 40 MB after a load: 59 MB for a witness of 40,000 records, of which about 19 MB was live heap,
 and 27 MB for a plain holder. About 17 MB of each figure is the binary's file-backed pages, which processes share.
 
