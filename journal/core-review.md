@@ -5,7 +5,7 @@ parts of etcd raft v3.7.0 that they rely on (`raft.go`, `rawnode.go`, `read_only
 
 ## Faults found
 
-Each was first suspected from reading. Faults 1, 2, 3 and 6 were then reproduced by a test that fails without the fix.
+Each was first suspected from reading. The tests of all but fault 4 were also run without the fix, and failed.
 
 | | Fault | Fix | Test |
 |---|---|---|---|
@@ -15,8 +15,9 @@ Each was first suspected from reading. Faults 1, 2, 3 and 6 were then reproduced
 | 4 | **Loss of whole groups.** A peer deleted a witness log that passed its checksums but did not replay. A downgrade or a replay bug hits every replica alike. | Refuse to start. | `TestPeerKeepsAnIntactWitnessLogThatItCannotInterpret` |
 | 5 | **Access.** Any peer could send Raft messages, snapshots and watermarks to any replica, and one message retired it. | Accept only peers in the replica's or the directory's route. | `TestOnlyWitnessesActOnAReplica` |
 | 6 | **Stalled handoff.** One transient read error marked a copy as damaged until the peer restarted. | The sweep reads damaged copies again. | `TestCopyMovesAgainAfterTransientReadError` |
+| 7 | **Data loss.** After a failed wipe the store still listed the copy as intact, although its key was overwritten. A recovery could adopt it, which makes the other copies obsolete. | List it as missing. | `TestCopyIsListedAsMissingAfterItsWipeFailed` |
 
-Three of the six are in recovery, which the random simulator runs never start. Its scripts only recovered from followers.
+Four of the seven need a recovery, which the random simulator runs never start. Only scripts cover it.
 
 ## Options that were rejected
 

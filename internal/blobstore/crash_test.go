@@ -157,6 +157,16 @@ func TestFailedSyncFailsEveryAffectedWriter(t *testing.T) {
 	store.checkCrashStates(t, expectation{labels[0]: true})
 }
 
+func TestCopyIsListedAsMissingAfterItsWipeFailed(t *testing.T) {
+	store := openRecordedStore(t, func() {})
+	labels := storeObjects(t, store.Store, 1, 100)
+	store.labelFile.nextSyncErr = syscall.EIO
+	requireErrorIs(t, store.Wipe(testGroup, getRefs(labels[0])), syscall.EIO)
+	listed, err := store.ListCopies(protocol.CopyRef{}, 1)
+	requireNoError(t, err)
+	requireEqual(t, "damage", listed[0].Damage, protocol.CodeMissing)
+}
+
 func TestFailedKeyWriteAndWipeCanBeWipedAgain(t *testing.T) {
 	store := openRecordedStore(t, func() {})
 	labels := storeObjects(t, store.Store, 1, 100, 100)

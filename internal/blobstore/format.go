@@ -62,7 +62,8 @@ type storedCopy struct {
 	// isOverlapped is set if another label claims some of the same bytes, which a wipe must then not free.
 	isOverlapped bool
 	// isWiping is set before the key is overwritten, so that no byte is read after a scan of the files omits the copy.
-	isWiping bool
+	isWiping      bool
+	hasFailedWipe bool
 }
 
 func (c *storedCopy) getLabel(transfer protocol.TransferID) protocol.Label {

@@ -37,7 +37,8 @@ func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, err
 		for i := range handles {
 			handle := &handles[i]
 			err := checkPresence(&s.objects, &handle.storedCopy)
-			if isFileMissing && handle.size > 0 {
+			// A failed wipe may have destroyed the key on the disk, so a recovery must not adopt the copy.
+			if isFileMissing && handle.size > 0 || handle.hasFailedWipe {
 				err = ErrMissing
 			}
 			if err != nil && !isDamage(err) {

@@ -19,6 +19,7 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 		err = s.labels.syncWrites(mark)
 	}
 	if err != nil {
+		s.updateCopies(handles, func(stored *storedCopy) { stored.hasFailedWipe = true })
 		return fmt.Errorf("wipe %d copies of group %d: %w", len(handles), group, err)
 	}
 	// The copies stay registered until now, so that a concurrent Wipe of them also waits for an fsync.
@@ -36,7 +37,7 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) 
 	s.wipeMutex.Lock()
 	defer s.wipeMutex.Unlock()
 	handles := slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
-	s.markAsWiping(handles)
+	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping = true })
 	var slots extentSet
 	for i := range handles {
 		slots.addExtent(handles[i].getSlotExtent())
@@ -44,14 +45,14 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) 
 	return handles, s.labels.zeroExtents(slots)
 }
 
-// markAsWiping ends the reads of the copies.
-func (s *Store) markAsWiping(handles []copyHandle) {
+// updateCopies applies update to those of the copies that are still stored.
+func (s *Store) updateCopies(handles []copyHandle, update func(*storedCopy)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range handles {
 		handle := &handles[i]
 		if index := handle.batch.findCopy(handle.object, handle.index); index >= 0 {
-			handle.batch.copies[index].isWiping = true
+			update(&handle.batch.copies[index])
 		}
 	}
 }
