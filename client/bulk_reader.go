@@ -76,7 +76,7 @@ func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
 		return
 	}
 	read := &bulkRead{object: b.client.resolveName(record.Name), consume: consume}
-	if oldest := b.addRead(read, readDestination{record.Holder, read.object.group}, record.Size); oldest != nil {
+	if oldest := b.addRead(read, readDestination{peer: record.Holder, group: read.object.group}, record.Size); oldest != nil {
 		b.startFetch(oldest)
 	}
 }

@@ -74,11 +74,12 @@ func (s *copySearch) openCopyAt(ctx context.Context, peer PeerID) (*protocol.Rea
 
 // askPeer returns a nil body with a redirect.
 func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int) (*protocol.ReadHeader, io.ReadCloser, error) {
-	release, err := s.client.reads.acquireSlot(ctx, readDestination{peer, s.group}, s.retrier.getCallTimeout())
+	release, err := s.client.reads.acquireSlot(ctx, readDestination{peer: peer, group: s.group}, s.retrier.getCallTimeout())
 	if err != nil {
 		return nil, nil, err
 	}
 	ctx, monitor := s.client.monitorPeer(ctx, peer, failureCount, s.retrier.getCallTimeout())
+	startedAt := time.Now()
 	header, body, err := s.client.requestRead(ctx, peer, s.request)
 	silence := monitor.explainError(nil)
 	// Before its reply a holder waits for its group, and may do so for longer than this attempt has left.
@@ -90,6 +91,7 @@ func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int)
 		defer monitor.releaseContext()
 		return nil, nil, cmp.Or(silence, err)
 	}
+	s.client.reads.recordReply(time.Since(startedAt))
 	monitor.stopProbes()
 	monitored := &monitoredBody{ReadCloser: body, monitor: monitor}
 	if header.Location.Holder != peer {

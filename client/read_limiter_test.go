@@ -40,3 +40,20 @@ func TestReadLimiterBoundsEachDestination(t *testing.T) {
 		}
 	})
 }
+
+func TestReadLimiterScalesWithTheFastestReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := readLimiter{queues: map[readDestination]*readQueue{}}
+		limiter.recordReply(3 * limitScaleUnit)
+		limiter.recordReply(time.Minute)
+		slotCount := 0
+		for ; ; slotCount++ {
+			if _, err := limiter.acquireSlot(t.Context(), readDestination{peer: 1}, time.Second); err != nil {
+				break
+			}
+		}
+		if slotCount != 3*maxPendingReadCount {
+			t.Errorf("%d reads got a slot, expected %d", slotCount, 3*maxPendingReadCount)
+		}
+	})
+}
