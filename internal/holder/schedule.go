@@ -17,6 +17,10 @@ const (
 	minHandoffCount = 3
 	maxHandoffCount = 16
 	maxHandoffBytes = 8 << 20
+	// An evacuation starts everything at once, so it runs minEvacuationCount handoffs, and more only up to the
+	// bandwidth-delay product at evacuationRate bytes per second. Further ones would only queue ahead of reads.
+	minEvacuationCount = 2
+	evacuationRate     = 50e6
 	// adviceLifetime is how recently a group must have answered for its batches to start.
 	adviceLifetime = 3 * time.Second
 	minRetryDelay  = 100 * time.Millisecond
@@ -68,8 +72,11 @@ func (h *Holder) expediteBatch(b *batch) {
 func (h *Holder) requestScheduling() { h.scheduler.timer.RunWithin(0) }
 
 func (h *Holder) hasFreeSlot() bool {
-	count := h.scheduler.handoffCount
-	return count <= h.reactor.ScaleConcurrency(maxHandoffCount-1) && (count < minHandoffCount || h.scheduler.handoffBytes < maxHandoffBytes)
+	count, minCount, maxBytes := h.scheduler.handoffCount, minHandoffCount, int64(maxHandoffBytes)
+	if h.isEvacuating() {
+		minCount, maxBytes = minEvacuationCount, min(maxBytes, int64(evacuationRate*h.reactor.GetLatency().Seconds()))
+	}
+	return count <= h.reactor.ScaleConcurrency(maxHandoffCount-1) && (count < minCount || h.scheduler.handoffBytes < maxBytes)
 }
 
 // startDueHandoffs starts what is due while slots are free, and sets the timer for the next start.

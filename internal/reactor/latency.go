@@ -21,6 +21,9 @@ func (r *Reactor) recordLatency(sample time.Duration) {
 	r.latency += (min(sample, 2*maxSlowdown*nominalLatency) - r.latency) / 4
 }
 
+// GetLatency returns the moving average of the reply times.
+func (r *Reactor) GetLatency() time.Duration { return r.latency }
+
 // GetSlowdown returns how many times slower than nominal recent replies were, and at least 1.
 // Callers stretch their timeouts and reduce their concurrency by it. Otherwise an overloaded
 // archive would time out, retry and dial more, and so keep itself overloaded.
