@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"io"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"custody/internal/protocol"
@@ -34,9 +34,9 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 	if viaPeer != 0 {
 		return s.openCopyAt(ctx, viaPeer)
 	}
-	peer := s.client.holders.getHolder(s.request.Object)
-	if slices.Contains(s.client.suspects.getPeers(), peer) {
-		peer = 0
+	peer, err := s.confirmHolder(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	for {
 		var err error
@@ -108,7 +108,8 @@ func (s *copySearch) locateHolder(ctx context.Context) (PeerID, error) {
 }
 
 func (s *copySearch) confirmHolder(ctx context.Context) (PeerID, error) {
-	query := &protocol.ConfirmRead{Object: s.request.Object}
+	s.request.Nonce = rand.Uint64()
+	query := &protocol.ConfirmRead{Object: s.request.Object, Nonce: s.request.Nonce}
 	location, err := callGroup[*protocol.Location](ctx, s.client, s.group, query, s.retrier.getCallTimeout())
 	if err != nil {
 		return 0, err

@@ -50,6 +50,7 @@ type Holder struct {
 
 	inventory inventory
 	intake    intake
+	grants    map[grantKey]grant
 	scheduler scheduler
 	contacts  contactQueue
 	uplink    uplinkEstimate
@@ -66,6 +67,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 		reactor: config.Reactor, table: config.Table, router: config.Router, store: config.Store, streamer: config.Streamer,
 		inventory: inventory{groups: map[protocol.GroupID]*group{}},
 		intake:    intake{streams: map[transferKey]bool{}},
+		grants:    map[grantKey]grant{},
 		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
 	}
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
@@ -78,6 +80,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	}
 	h.scheduleSweep()
 	reactor.Handle(h.reactor, h.handleOffer)
+	reactor.Handle(h.reactor, h.handleReadGrant)
 	reactor.Handle(h.reactor, h.handleProbeTransfer)
 	reactor.Handle(h.reactor, h.handleRecheck)
 	reactor.Handle(h.reactor, h.handleRemind)

@@ -48,7 +48,7 @@ func (p *Peer) answerRead(exchange *transport.Stream, request *protocol.ReadRequ
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d reads", p.GetID(), maxReadCount)
 	}
 	for attempt := 1; ; attempt++ {
-		confirmed, err := p.confirmRead(request.Object)
+		confirmed, err := p.confirmRead(exchange.GetRemote().ID, request)
 		if err != nil {
 			return err
 		}
@@ -62,10 +62,14 @@ func (p *Peer) answerRead(exchange *transport.Stream, request *protocol.ReadRequ
 	}
 }
 
-func (p *Peer) confirmRead(object protocol.ObjectID) (confirmedCopy, error) {
+func (p *Peer) confirmRead(reader protocol.PeerID, request *protocol.ReadRequest) (confirmedCopy, error) {
 	return awaitResult(p, func(deliver func(confirmedCopy, error)) {
-		p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-			deliver(confirmedCopy{location, label, p.node.Holder.GetRemainingTenure(location.Copy)}, err)
+		if label, isGranted := p.node.Holder.RedeemGrant(reader, request); isGranted {
+			deliver(confirmedCopy{protocol.Location{Holder: p.GetID(), Copy: label.GetRef()}, label, 0}, nil)
+			return
+		}
+		p.node.Holder.ConfirmRead(request.Object, func(location protocol.Location, label protocol.Label, err error) {
+			deliver(confirmedCopy{location, label, 0}, err)
 		})
 	})
 }

@@ -52,8 +52,16 @@ type StreamHeader struct {
 // ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.
 type ReadRequest struct {
 	Object ObjectID
-	Offset int64 // Within the sealed object; clamped to its size.
-	Length int64 // Negative means to the end; clamped likewise.
+	Offset int64  // Within the sealed object; clamped to its size.
+	Length int64  // Negative means to the end; clamped likewise.
+	Nonce  uint64 // Names a ReadGrant. Without one the holder confirms the copy itself.
+}
+
+// ReadGrant lets a holder answer one ReadRequest of Reader without a ReadIndex round of its own.
+type ReadGrant struct {
+	Reader PeerID
+	Nonce  uint64
+	Copy   CopyRef
 }
 
 // ReadHeader answers a ReadRequest with the majority-confirmed location.

@@ -28,6 +28,8 @@ type Locate struct {
 // ConfirmRead returns an object's Location after a ReadIndex round that began after the request arrived.
 type ConfirmRead struct {
 	Object ObjectID
+	// Nonce, if not zero, makes the leader also send a ReadGrant to the holder.
+	Nonce uint64
 }
 
 // Location names the current copy of an object. Holder is zero if Locate found no record.

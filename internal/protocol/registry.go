@@ -67,6 +67,7 @@ var custodyRegistrations = []registration{
 	register[ReadRequest](54, readerRoles),
 	register[ReadHeader](55, noRoles),
 	register[ProbeTransfer](56, RolePeer),
+	register[ReadGrant](59, RolePeer),
 
 	register[RaftBatch](60, RolePeer),
 	register[SnapshotChunk](61, RolePeer),

@@ -109,7 +109,11 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.ConfirmRead:
 		l.confirmLeadership(reply, func() protocol.Message {
 			l.releaseStores(request.Object)
-			return selectReply(l.locateObject(request.Object))
+			location, err := l.locateObject(request.Object)
+			if err == nil && request.Nonce != 0 {
+				l.reactor.Notify(location.Holder, &protocol.ReadGrant{Reader: caller.ID, Nonce: request.Nonce, Copy: location.Copy})
+			}
+			return selectReply(location, err)
 		})
 	case *protocol.GetRecord:
 		l.confirmLeadership(reply, func() protocol.Message {
