@@ -54,6 +54,9 @@ type Holder struct {
 	contacts  contactQueue
 	uplink    uplinkEstimate
 
+	pool         []protocol.PeerID // Oldest first.
+	poolUseCount int
+
 	isStopping      bool
 	lastAttempt     uint64
 	counters        Status

@@ -50,6 +50,7 @@ func (h *Holder) findReceiver(o *handoff, advice *protocol.HandoffAdvice, done f
 			}
 			return penalty
 		})
+	candidates = append(h.choosePooledReceivers(h.table.GetRoute(o.group.id), previousHolder), candidates...)
 	count, collector := len(o.copies), advice.Collector
 	if count <= advice.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
 		candidates = slices.Insert(candidates, 0, collector)
