@@ -54,6 +54,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 func (l *leadership) isCurrent() bool { return l.leadership == l }
 
 func (l *leadership) tickLeadership() {
+	l.beginBroadcast()
 	l.finishChecks()
 	l.reportWatermarks()
 	l.repairGroup()

@@ -61,6 +61,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if isVoteRequest(message) {
 		r.scheduleElectionRetry()
 	}
+	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && !r.leadership.needsHeartbeat(message.GetTo()) {
+		return
+	}
 	encoded, err := proto.Marshal(message)
 	assertNoError(err)
 	if message.GetType() == raftpb.MsgSnap {
@@ -123,6 +126,9 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {
 		r.leadership.recordContact(message)
+		if message.GetType() == raftpb.MsgHeartbeatResp {
+			r.leadership.recordHeartbeatResponse(message.GetFrom())
+		}
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,6 +38,13 @@ type readQueue struct {
 	rounds      []readRound // Oldest first.
 	lastRoundID uint64
 	count       int
+
+	// quickest lists the followers that first answered the last broadcast. Rounds go only to them.
+	quickest       []uint64
+	isBroadcasting bool
+	fallbackTimer  *reactor.Timer
+	broadcastAt    reactor.Instant
+	roundTrip      time.Duration
 }
 
 // confirmLeadership replies with the result of evaluate once the ledger reflects every entry committed before this call.
@@ -59,6 +67,10 @@ func (l *leadership) startReadRound() {
 	queue.lastRoundID++
 	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, reads: queue.unstarted})
 	queue.unstarted = nil
+	if queue.fallbackTimer == nil {
+		queue.fallbackTimer = l.reactor.NewTimer(l.broadcastReadRound)
+	}
+	queue.fallbackTimer.RunWithin(time.Millisecond + queue.roundTrip*3/2)
 	l.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), queue.lastRoundID))
 }
 
@@ -73,6 +85,12 @@ func (l *leadership) finishReads(states []raft.ReadState) {
 			}
 		}
 	}
+	if last := len(queue.rounds) - 1; len(states) > 0 && last >= 0 {
+		if queue.fallbackTimer.Stop(); !queue.rounds[last].isConfirmed {
+			queue.fallbackTimer.RunWithin(time.Millisecond + queue.roundTrip*3/2)
+		}
+	}
+	queue.isBroadcasting = false
 	for len(queue.rounds) > 0 && queue.rounds[0].isConfirmed && queue.rounds[0].index <= l.getAppliedIndex() {
 		reads := queue.rounds[0].reads
 		queue.rounds, queue.count = queue.rounds[1:], queue.count-len(reads)
@@ -126,4 +144,32 @@ func (l *leadership) deferCommit(caller protocol.Caller, commit *protocol.Commit
 		}
 	}
 	return false
+}
+
+// broadcastReadRound repeats the waiting rounds to every follower. Round 0 has no reads.
+func (l *leadership) broadcastReadRound() {
+	if l.isCurrent() && l.node.BasicStatus().RaftState == raft.StateLeader {
+		l.beginBroadcast()
+		l.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), 0))
+		l.service.markDirty(l.replica)
+	}
+}
+
+func (l *leadership) beginBroadcast() {
+	l.reads.isBroadcasting, l.reads.quickest, l.reads.broadcastAt = true, l.reads.quickest[:0], l.reactor.GetNow()
+}
+
+func (l *leadership) hasQuickestQuorum() bool {
+	return len(l.reads.quickest) >= l.getRoute().CountVoters()/2
+}
+
+func (l *leadership) recordHeartbeatResponse(follower uint64) {
+	member, _ := l.getRoute().FindReplica(protocol.ReplicaID(follower))
+	if !l.hasQuickestQuorum() && !member.IsLearner && !slices.Contains(l.reads.quickest, follower) {
+		l.reads.quickest, l.reads.roundTrip = append(l.reads.quickest, follower), l.reactor.GetNow()-l.reads.broadcastAt
+	}
+}
+
+func (l *leadership) needsHeartbeat(follower uint64) bool {
+	return l.reads.isBroadcasting || !l.hasQuickestQuorum() || slices.Contains(l.reads.quickest, follower)
 }
