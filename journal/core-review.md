@@ -1,6 +1,6 @@
 # Independent review of the core
 
-The reviewer wrote none of the code, and read every package from `protocol` to `peer`, the storage packages, and the
+The review was made by a model that wrote none of the code. It read every package from `protocol` to `peer`, the storage packages, and the
 parts of etcd raft v3.7.0 that they rely on (`raft.go`, `rawnode.go`, `read_only.go`).
 
 ## Faults found

@@ -13,8 +13,8 @@ import (
 
 	"custody/internal/fsutil"
 	"custody/internal/profile"
-	"custody/internal/textfile"
 	"custody/internal/protocol"
+	"custody/internal/textfile"
 )
 
 const (

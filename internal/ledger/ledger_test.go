@@ -98,13 +98,14 @@ func (f *fixture) storeObjects(receiver protocol.PeerID, names ...string) protoc
 	return transfer
 }
 
-func (f *fixture) prepareHandoff(sender, receiver protocol.PeerID, attempt uint64, source protocol.TransferID, names ...string) *protocol.Prepared {
+// prepareHandoff prepares a handoff from peerA.
+func (f *fixture) prepareHandoff(receiver protocol.PeerID, attempt uint64, source protocol.TransferID, names ...string) *protocol.Prepared {
 	f.t.Helper()
 	command := &protocol.PrepareHandoff{Attempt: protocol.Attempt{Number: attempt}, Receiver: receiver}
 	for _, name := range names {
 		command.Copies = append(command.Copies, protocol.CopyRef{Object: getObjectID(name), Transfer: source})
 	}
-	return f.applyCommand(sender, command).(*protocol.Prepared)
+	return f.applyCommand(peerA, command).(*protocol.Prepared)
 }
 
 func (f *fixture) deleteObject(name string) protocol.Message {
@@ -149,7 +150,7 @@ func TestHandoffChangesHolderAtCommit(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
 	f.expectVerdict("a", first+2, first, unknown)
-	second := f.prepareHandoff(peerA, peerB, 1, first, "a").Transfer
+	second := f.prepareHandoff(peerB, 1, first, "a").Transfer
 	f.expectVerdict("a", first, first, leaving)
 	f.expectVerdict("a", second, first, pending)
 	f.expectCodes(f.commitObjects(peerC, second, "a"), protocol.CodeDenied)
@@ -161,21 +162,21 @@ func TestHandoffChangesHolderAtCommit(t *testing.T) {
 		record.HeldSince != f.now || record.Label.Version != protocol.Version(first) {
 		t.Fatalf("record after one handoff is %+v", record)
 	}
-	f.expectCodes(f.prepareHandoff(peerA, peerC, 2, first, "a"), protocol.CodeNotHolder)
-	f.expectCodes(f.prepareHandoff(peerA, peerC, 3, second, "a"), protocol.CodeNotHolder)
+	f.expectCodes(f.prepareHandoff(peerC, 2, first, "a"), protocol.CodeNotHolder)
+	f.expectCodes(f.prepareHandoff(peerC, 3, second, "a"), protocol.CodeNotHolder)
 }
 
 func TestFirstOfAbortAndCommitWins(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
-	aborted := f.prepareHandoff(peerA, peerB, 1, first, "a").Transfer
+	aborted := f.prepareHandoff(peerB, 1, first, "a").Transfer
 	f.expectCodes(f.applyCommand(peerC, &protocol.Abort{Transfer: aborted}), protocol.CodeDenied)
 	f.applyCommand(witnessPeer, &protocol.Abort{Transfer: aborted})
 	f.expectCodes(f.commitObjects(peerB, aborted, "a"), protocol.CodeSuperseded)
 	f.expectVerdict("a", first, first, current)
 	f.expectVerdict("a", aborted, first, obsolete)
 
-	committed := f.prepareHandoff(peerA, peerB, 2, first, "a").Transfer
+	committed := f.prepareHandoff(peerB, 2, first, "a").Transfer
 	f.commitObjects(peerB, committed, "a")
 	f.applyCommand(peerA, &protocol.Abort{Transfer: committed})
 	f.expectVerdict("a", committed, first, current)
@@ -184,7 +185,7 @@ func TestFirstOfAbortAndCommitWins(t *testing.T) {
 func TestEachObjectOfBatchHasItsOwnOutcome(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "moved", "omitted", "altered")
-	second := f.prepareHandoff(peerA, peerB, 1, first, "moved", "omitted", "altered").Transfer
+	second := f.prepareHandoff(peerB, 1, first, "moved", "omitted", "altered").Transfer
 	f.expectCodes(f.applyCommand(peerB, &protocol.Commit{Transfer: second, Objects: []protocol.VerifiedObject{
 		{Object: getObjectID("altered")}, {Object: getObjectID("moved"), Digest: protocol.Digest(getDigest("moved"))},
 	}}), protocol.CodeOK, protocol.CodeCorrupt, protocol.CodeCorrupt)
@@ -198,13 +199,13 @@ func TestEachObjectOfBatchHasItsOwnOutcome(t *testing.T) {
 func TestRepeatedPrepareDoesNotCancelItself(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
-	second := f.prepareHandoff(peerA, peerB, 5, first, "a").Transfer
-	if repeated := f.prepareHandoff(peerA, peerB, 5, first, "a").Transfer; repeated != second {
+	second := f.prepareHandoff(peerB, 5, first, "a").Transfer
+	if repeated := f.prepareHandoff(peerB, 5, first, "a").Transfer; repeated != second {
 		t.Fatalf("repeated Prepare returned transfer %d, expected %d", repeated, second)
 	}
-	f.expectCodes(f.prepareHandoff(peerA, peerC, 4, first, "a"), protocol.CodeSuperseded)
+	f.expectCodes(f.prepareHandoff(peerC, 4, first, "a"), protocol.CodeSuperseded)
 	f.expectVerdict("a", second, first, pending)
-	third := f.prepareHandoff(peerA, peerC, 6, first, "a").Transfer
+	third := f.prepareHandoff(peerC, 6, first, "a").Transfer
 	f.expectVerdict("a", second, first, obsolete)
 	f.expectCodes(f.commitObjects(peerB, second, "a"), protocol.CodeSuperseded)
 	f.expectCodes(f.commitObjects(peerC, third, "a"), protocol.CodeOK)
@@ -213,7 +214,7 @@ func TestRepeatedPrepareDoesNotCancelItself(t *testing.T) {
 func TestDeleteAndStoreCancelPendingHandoff(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "deleted", "overwritten", "kept")
-	second := f.prepareHandoff(peerA, peerB, 1, first, "deleted", "overwritten", "kept").Transfer
+	second := f.prepareHandoff(peerB, 1, first, "deleted", "overwritten", "kept").Transfer
 	f.expectCodes(f.deleteObject("deleted"), protocol.CodeOK)
 	overwrite := f.storeObjects(peerC, "overwritten")
 	f.expectVerdict("deleted", second, first, obsolete)
@@ -377,7 +378,7 @@ func FuzzApplyToSnapshot(f *testing.F) {
 func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a", "b", "c")
-	f.expectCodes(f.prepareHandoff(peerA, peerB, 1, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK)
+	f.expectCodes(f.prepareHandoff(peerB, 1, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK)
 	f.deleteObject("b")
 	second := f.storeObjects(peerA, "b")
 	verdicts := f.CheckCopies([]protocol.CopyRef{
@@ -386,7 +387,7 @@ func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
 	if expected := []protocol.Verdict{leaving, current, leaving}; !slices.Equal(verdicts, expected) {
 		t.Fatalf("verdicts are %v, expected %v", verdicts, expected)
 	}
-	f.expectCodes(f.prepareHandoff(peerA, peerB, 2, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeNotHolder, protocol.CodeOK)
+	f.expectCodes(f.prepareHandoff(peerB, 2, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeNotHolder, protocol.CodeOK)
 }
 
 func TestSecondRecoveryKeepsObjectStoredAfterItsDelete(t *testing.T) {
