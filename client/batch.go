@@ -39,10 +39,11 @@ func (b *batch) isFull() bool {
 
 // storeBatch stores the writes and finishes each of them. It outlives callers that abandon
 // their writes for as long as a stream's result is open, so that a Token can learn that result.
-func (c *Client) storeBatch(writes []*write) {
+// onPrepared runs before each stream.
+func (c *Client) storeBatch(writes []*write, onPrepared func()) {
 	retrier := c.newRetrier()
 	for len(writes) > 0 {
-		outcome, err := c.newStoreRequest(writes).runAttempts(retrier)
+		outcome, err := c.newStoreRequest(writes).runAttempts(retrier, onPrepared)
 		var remaining []*write
 		for index, w := range writes {
 			if err != nil {

@@ -147,7 +147,7 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 		go func() {
 			defer b.capacity.Release(weight)
 			start := time.Now()
-			b.client.storeBatch(ready.writes)
+			b.client.storeBatch(ready.writes, func() {})
 			b.window.releaseSlot(start, time.Now())
 		}()
 		ready.reportResults()

@@ -39,7 +39,7 @@ func (c *Client) newStoreRequest(writes []*write) *storeRequest {
 }
 
 // runAttempts returns one code per write. After an error, the writes that may have been applied are in doubt.
-func (r *storeRequest) runAttempts(retrier *retrier) (*protocol.Outcome, error) {
+func (r *storeRequest) runAttempts(retrier *retrier, onPrepared func()) (*protocol.Outcome, error) {
 	ctx := r.client.lifetime
 	var streamErr error
 	for {
@@ -64,6 +64,7 @@ func (r *storeRequest) runAttempts(retrier *retrier) (*protocol.Outcome, error) 
 			r.abortTransfer(ctx, prepared.Transfer)
 			return nil, newStreamError(streamErr)
 		}
+		onPrepared()
 		if outcome, streamErr = r.sendObjects(ctx, prepared, retrier); streamErr == nil {
 			r.cacheHolder(prepared.Receiver, outcome)
 			return outcome, nil

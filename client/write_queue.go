@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// maxQueueDelay bounds the time for which a write waits behind a slow transfer of its group.
+// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its group.
 const maxQueueDelay = 50 * time.Millisecond
 
 // writeQueue coalesces the concurrent writes of one group. A write to an idle group starts at once.
-// Writes that arrive during a transfer leave together when it ends, or after maxQueueDelay.
+// Writes that arrive while a transfer is being prepared leave together when its stream starts, or after maxQueueDelay.
 // Each waiting write has a blocked caller, which bounds the queue.
 type writeQueue struct {
 	mutex   sync.Mutex
@@ -20,7 +20,7 @@ type writeQueue struct {
 // submitWrite starts a write in the background.
 func (c *Client) submitWrite(w *write) {
 	if w.object.item.Size > maxSpoolMemorySize {
-		go c.storeBatch([]*write{w})
+		go c.storeBatch([]*write{w}, func() {})
 		return
 	}
 	queue := &c.writeQueues[w.object.group]
@@ -29,19 +29,24 @@ func (c *Client) submitWrite(w *write) {
 	queue.waiting = append(queue.waiting, w)
 	if !queue.isBusy {
 		queue.isBusy = true
-		go c.drainQueue(queue)
+		go c.storeNextBatch(queue)
 	}
 }
 
-// drainQueue stores batches until the queue is empty, or until a slow batch has made another goroutine take over.
-func (c *Client) drainQueue(queue *writeQueue) {
-	for writes := queue.takeBatch(); len(writes) > 0; writes = queue.takeBatch() {
-		takeover := time.AfterFunc(maxQueueDelay, func() { c.drainQueue(queue) })
-		c.storeBatch(writes)
-		if !takeover.Stop() {
-			return
+// storeNextBatch stores the oldest waiting writes, and starts its successor as soon as their transfer is prepared.
+func (c *Client) storeNextBatch(queue *writeQueue) {
+	writes := queue.takeBatch()
+	if len(writes) == 0 {
+		return
+	}
+	successor := time.AfterFunc(maxQueueDelay, func() { c.storeNextBatch(queue) })
+	startSuccessor := func() {
+		if successor.Stop() {
+			go c.storeNextBatch(queue)
 		}
 	}
+	c.storeBatch(writes, startSuccessor)
+	startSuccessor()
 }
 
 // takeBatch removes the oldest writes that fit in one transfer. If there are none, the queue becomes idle.
