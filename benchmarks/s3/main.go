@@ -14,6 +14,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -22,7 +23,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const zipfExponent = 1.1
+const (
+	zipfExponent = 1.1
+	// gcPercent keeps the collector of this program, whose live heap is small, from limiting every server to one rate.
+	gcPercent = 2000
+)
 
 // workload stores objects in one new bucket and reads them back.
 type workload struct {
@@ -51,6 +56,7 @@ func main() {
 	flag.IntVar(&load.concurrency, "concurrency", 64, "number of requests in flight")
 	flag.DurationVar(&load.duration, "duration", 3*time.Second, "duration of each phase")
 	flag.Parse()
+	debug.SetGCPercent(gcPercent)
 	if *address == "" || load.concurrency < 1 || load.objectSize < 0 || load.duration <= 0 {
 		log.Fatal("expected -address, a positive -concurrency and -duration, and a non-negative -size")
 	}
