@@ -2,7 +2,11 @@ package test
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -115,4 +119,49 @@ func TestKeyedPutsShareTransfersAndApplyOnceAcrossClients(t *testing.T) {
 	if len(distinctVersions) >= len(names) {
 		t.Errorf("%d documents took %d transfers, expected fewer", len(names), len(distinctVersions))
 	}
+}
+
+// putUntilApplied repeats a conditional write with one key, in turn through each client, and interrupts the first attempts.
+func putUntilApplied(ctx context.Context, clients []*client.Client, name string, contents []byte) (client.Info, error) {
+	for attempt := 0; ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, time.Millisecond<<min(attempt, 14))
+		options := client.PutOptions{Token: client.NewKeyedToken(name), Precondition: client.RequireAbsence()}
+		info, err := clients[attempt%len(clients)].Put(attemptContext, name, bytes.NewReader(contents), options)
+		cancel()
+		if err == nil || errors.Is(err, client.ErrPreconditionFailed) || ctx.Err() != nil {
+			return info, err
+		}
+	}
+}
+
+func TestInterruptedKeyedPutsApplyOnceWhilePeersRestart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	clients := []*client.Client{cluster.Client, cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})}
+	documents := testcluster.Documents{}
+	for round, peer := range cluster.GetPeers() {
+		added := testcluster.GenerateDocuments(fmt.Sprint("round-", round), 100, 100)
+		maps.Copy(documents, added)
+		var workers errgroup.Group
+		var hasProgress sync.Once
+		progress := make(chan struct{})
+		for name, contents := range added {
+			workers.Go(func() error {
+				info, err := putUntilApplied(t.Context(), clients, name, contents)
+				hasProgress.Do(func() { close(progress) })
+				if err != nil {
+					return err
+				}
+				record, err := cluster.Client.Stat(t.Context(), name)
+				if err == nil && record.Version != info.Version {
+					err = fmt.Errorf("%s has version %d, expected %d", name, record.Version, info.Version)
+				}
+				return err
+			})
+		}
+		<-progress
+		cluster.RestartPeer(peer)
+		testcluster.ExpectNoError(t, workers.Wait())
+	}
+	expectBulkReads(t, cluster.Client, listAllRecords(t, cluster.Client), documents, client.CodeOK)
 }
