@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -173,5 +174,35 @@ func TestFindPlaintextReportsOnlyFilesWithTheMarker(t *testing.T) {
 	}
 	if paths, err := findPlaintext(directory); err != nil || !slices.Equal(paths, []string{filepath.Join(directory, "unsealed")}) {
 		t.Errorf("findPlaintext returned %q and error %v, expected only the file unsealed", paths, err)
+	}
+}
+
+func TestLinearizabilityHandlesManyConcurrentCalls(t *testing.T) {
+	const callCount, concurrency = 3000, 150
+	random := rand.New(rand.NewPCG(1, 1))
+	var calls []operation
+	var current, highest client.Version
+	for index := range callCount {
+		call := newCall(pickElement(random, []operationKind{kindPut, kindPut, kindGet, kindGet, kindDelete}), outcomeOK, "", 0)
+		switch {
+		case call.Kind == kindPut && random.IntN(2) == 0:
+			call = addPrecondition(client.Version(callCount+index), newCall(kindPut, outcomePreconditionFailed, "", 0))
+		case call.Kind == kindPut:
+			highest++
+			current, call.Version = highest, highest
+		case current == 0:
+			call.Outcome = outcomeNotFound
+		case call.Kind == kindGet:
+			call.Version = current
+		default:
+			current = 0
+		}
+		point := time.Duration(index) * time.Millisecond
+		drawOffset := func() time.Duration { return 1 + time.Duration(random.Int64N(int64(concurrency*time.Millisecond))) }
+		call.interval = interval{point - drawOffset(), point + drawOffset()}
+		calls = append(calls, call)
+	}
+	if violations := checkLinearizability(&record{Operations: arrangeCalls(calls...)}); len(violations) > 0 {
+		t.Errorf("a legal history has the violations %q", violations)
 	}
 }

@@ -65,11 +65,8 @@ func runExperiment(ctx context.Context, settings options, directory string, outp
 	if err = e.archive.Start(ctx); err == nil {
 		err = e.runPhases(ctx)
 	}
-	err = errors.Join(err, e.archive.Close())
-	for _, peer := range e.archive.GetPeers() {
-		err = errors.Join(err, e.scanFiles(peer))
-	}
-	return e.history, err
+	err = errors.Join(err, ctx.Err(), e.archive.Close())
+	return e.history, errors.Join(err, visitPeers(e.archive.GetPeers(), e.scanFiles))
 }
 
 func (e *experiment) printProgress(format string, arguments ...any) {

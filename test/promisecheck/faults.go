@@ -87,6 +87,7 @@ func (f *fault) waitBetween(shortest, longest time.Duration) {
 	sleepFor(f.period, shortest+time.Duration(f.random.Int64N(int64(longest-shortest))))
 }
 
+// visitPeers visits all peers at once.
 func visitPeers(peers []*testbed.Peer, visit func(*testbed.Peer) error) error {
 	var tasks errgroup.Group
 	for _, peer := range peers {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	searchTimeout = 30 * time.Second
+	searchTimeout = 10 * time.Second
 	// maxOpenWriteChain is how many writes of unknown outcome may explain one answer, as in a delete and then a put that requires absence.
 	maxOpenWriteChain = 3
 )
@@ -141,7 +141,7 @@ func checkLinearizability(history *record) (violations []string) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(callsByName)) {
 		calls := callsByName[name]
-		steps := buildSteps(calls, countReads(calls))
+		steps := narrowIntervals(buildSteps(calls, countReads(calls)))
 		switch porcupine.CheckOperationsTimeout(registerModel, steps, searchTimeout) {
 		case porcupine.Illegal:
 			violation := name + " is not linearizable"

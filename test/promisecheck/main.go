@@ -104,13 +104,13 @@ func runAndCheck(ctx context.Context, settings options, output io.Writer) error 
 		return err
 	}
 	history, err := runExperiment(ctx, settings, directory, output)
-	if err == nil {
+	if err = errors.Join(err, history.saveTo(filepath.Join(directory, "record.json"))); err == nil {
 		err = reportChecks(history, output)
 	}
 	if err == nil {
 		return os.RemoveAll(directory)
 	}
-	return errors.Join(fmt.Errorf("seed %d: %w; see %s", settings.seed, err, directory), history.saveTo(filepath.Join(directory, "record.json")))
+	return fmt.Errorf("seed %d: %w; see %s", settings.seed, err, directory)
 }
 
 func checkSavedRecord(path string, output io.Writer) error {

@@ -128,8 +128,12 @@ func (w *worker) performRandomOperation(ctx context.Context) {
 			call.IfVersion = &version
 		}
 	}
-	if call = w.performOperation(ctx, call); call.Kind == kindStat && call.Outcome == outcomeOK && !strings.HasPrefix(call.Name, staticPrefix) {
+	switch call = w.performOperation(ctx, call); {
+	case call.Kind == kindStat && call.Outcome == outcomeOK && !strings.HasPrefix(call.Name, staticPrefix):
 		w.performOperation(ctx, operation{Kind: kindPut, Name: call.Name, IfVersion: new(call.Version)})
+	case call.isWrite() && call.Outcome == outcomeRefused:
+		// An effect of the refused write would be invisible after the next one.
+		w.performOperation(ctx, operation{Kind: kindStat, Name: call.Name})
 	}
 	sleepFor(ctx, time.Duration(w.random.Int64N(int64(2*meanRequestPause))))
 }
