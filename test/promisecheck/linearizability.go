@@ -106,19 +106,22 @@ func findSuccessors(state modelState, step modelStep) (successors []any) {
 	}
 }
 
-// applyOpenWrites returns each state that one open write leads to. Of the unconditional deletes it tries one, because they are interchangeable.
+// applyOpenWrites returns each state that one open write leads to. Of interchangeable writes it tries one.
 func applyOpenWrites(states []modelState) (results []modelState) {
 	for _, state := range states {
-		hasTriedDelete := false
 		for index, write := range state.openWrites {
-			isPlainDelete := write.Kind == kindDelete && write.IfVersion == nil
-			if next, isLegal := state.applyWrite(write); isLegal && (!isPlainDelete || !hasTriedDelete) {
+			if next, isLegal := state.applyWrite(write); isLegal && !slices.ContainsFunc(state.openWrites[:index], write.isInterchangeable) {
 				results = append(results, modelState{next, slices.Delete(slices.Clone(state.openWrites), index, index+1)})
 			}
-			hasTriedDelete = hasTriedDelete || isPlainDelete
 		}
 	}
 	return results
+}
+
+// isInterchangeable reports whether two operations differ only in their times.
+func (o *operation) isInterchangeable(other *operation) bool {
+	hasSamePrecondition := o.IfVersion == other.IfVersion || o.IfVersion != nil && other.IfVersion != nil && *o.IfVersion == *other.IfVersion
+	return o.Kind == other.Kind && o.Outcome == other.Outcome && o.Digest == other.Digest && o.Version == other.Version && hasSamePrecondition
 }
 
 var registerModel = (&porcupine.NondeterministicModel{
@@ -169,8 +172,16 @@ func countReads(calls []*operation) map[client.Version]int {
 
 func buildSteps(calls []*operation, readCounts map[client.Version]int) (steps []porcupine.Operation) {
 	slices.SortStableFunc(calls, func(first, second *operation) int { return cmp.Compare(first.Version, second.Version) })
+	isRead := map[string]bool{}
+	for _, call := range calls {
+		isRead[call.Digest] = isRead[call.Digest] || !call.isWrite()
+	}
 	var acknowledged client.Version
 	for _, call := range calls {
+		if call.Kind == kindPut && call.Outcome == outcomeUnknown && !isRead[call.Digest] {
+			call = new(*call)
+			call.Digest = "unread" // Contents that no read returned are interchangeable.
+		}
 		step := porcupine.Operation{Input: modelStep{call, acknowledged, readCounts[call.Version]}, Call: int64(call.Start), Return: int64(call.End)}
 		if call.Outcome == outcomeUnknown {
 			step.Return = step.Call

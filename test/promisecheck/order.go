@@ -79,10 +79,13 @@ func (s *orderSearch) tryEachCandidate(state modelState, candidates []int, next 
 	s.visited[key] = true
 	for _, usesOpenWrite := range []bool{false, true} {
 		for position, index := range candidates {
-			if _, isLegal := state.applyAnswer(s.getStep(index)); isLegal == usesOpenWrite {
+			step := s.getStep(index)
+			// Of interchangeable steps, the one that returns first is always the best choice.
+			isDominated := func(earlier int) bool { return step.isInterchangeable(s.getStep(earlier).operation) }
+			if _, isLegal := state.applyAnswer(step); isLegal == usesOpenWrite || slices.ContainsFunc(candidates[:position], isDominated) {
 				continue
 			}
-			for _, successor := range findSuccessors(state, s.getStep(index)) {
+			for _, successor := range findSuccessors(state, step) {
 				s.order = append(s.order, index)
 				if s.extendOrder(successor.(modelState), slices.Delete(slices.Clone(candidates), position, position+1), next) {
 					return true
