@@ -42,6 +42,7 @@ func (c *Client) newStoreRequest(writes []*write) *storeRequest {
 func (r *storeRequest) runAttempts(retrier *retrier, onPrepared func()) (*protocol.Outcome, error) {
 	ctx := r.client.lifetime
 	var streamErr error
+	mayRetry := func() bool { return true }
 	for {
 		if !r.isInDoubt() {
 			r.token.Since = r.client.session.GetApplied(r.group)
@@ -60,7 +61,7 @@ func (r *storeRequest) runAttempts(retrier *retrier, onPrepared func()) (*protoc
 		if !slices.Contains(prepared.Codes, CodeOK) {
 			return &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}, nil
 		}
-		if r.isAbandoned() || streamErr != nil && !retrier.waitForBackoff(ctx) {
+		if r.isAbandoned() || !mayRetry() {
 			r.abortTransfer(ctx, prepared.Transfer)
 			return nil, newStreamError(streamErr)
 		}
@@ -70,7 +71,20 @@ func (r *storeRequest) runAttempts(retrier *retrier, onPrepared func()) (*protoc
 			return outcome, nil
 		}
 		r.recordStreamFailure(prepared.Receiver, streamErr)
+		mayRetry = scheduleBackoff(ctx, retrier, streamErr)
 	}
+}
+
+// scheduleBackoff returns the function that decides, after the next prepare, whether to stream again.
+//
+// That function normally waits, so that the prepare resolves the failed stream at once. A cancelled transfer
+// waits here instead: two requests with one key would otherwise cancel each other during every backoff.
+func scheduleBackoff(ctx context.Context, retrier *retrier, streamErr error) (mayRetry func() bool) {
+	if GetCode(streamErr) != CodeSuperseded {
+		return func() bool { return retrier.waitForBackoff(ctx) }
+	}
+	hasTimeLeft := retrier.waitForBackoff(ctx)
+	return func() bool { return hasTimeLeft }
 }
 
 // recordPrepared records that no earlier transfer of the request can commit, and which keys another request applied.

@@ -12,6 +12,7 @@ It read the clients' write, read and listing paths, the commands, the gateway, a
 | A key backup could be impossible to restore | A trailing space in the passphrase file became part of the passphrase. | Passphrases are trimmed and in NFC, from every source. |
 | A reachable holder was reported as `holder_unreachable` in a split | The holder waits 3 s for its group, and a read's last attempt has 2 s. The client took the silence for a dead peer, although its pings were answered. | A stall with answered pings is `no_majority`. A holder whose disk hangs now gets that code too; the message says only what is known. |
 | `TestClientSlowReaderNeverMixesVersions` failed once in 11 runs | A wipe zeroed the key, ran fsync, and only then ended the reads. Meanwhile a scan showed no copy while the holder still streamed it. With 3 s added before the fsync, the test failed 3 times of 3. The bytes were a correct, complete version. | Reads end before the key is overwritten. With the same delay the unchanged test passed 3 times of 3. |
+| Stores with one key could cancel each other until they timed out | A test failed once with "transfer is not pending". A store backed off between its prepare and its stream, and each prepare cancels the other's. Two clients did not repeat it in 12 runs; six clients with a 2 MiB document failed in 4 of 16. | After a cancellation the store backs off before it prepares. The six clients then passed 16 of 16, in at most 6.4 s. |
 | `join` stated the cost at the epoch of `init` | After a change from 10 minutes to an hour, it would overstate the cost six times. | The invitation carries the current epoch. |
 | `ls --holder` with a mistyped ID, and `export` with a mistyped prefix, succeeded silently | After a raid, an empty list reads as "nothing was on it". | Both warn. |
 

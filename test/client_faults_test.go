@@ -1,10 +1,14 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"custody/client"
 	"custody/test/breakpoint"
@@ -177,5 +181,36 @@ func TestClientTokensApplyOnce(t *testing.T) {
 		}
 		testcluster.ExpectNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
 		cluster.ExpectDocuments(later)
+	}
+}
+
+// Each prepare cancels the other clients' pending stores, so the stores end only if those clients pause.
+func TestClientsWithOneKeyAllSucceed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const name = "keyed/document"
+	documents := testcluster.Documents{name: generateSeededBytes(1, 2<<20)}
+	versions := make([]client.Version, 6)
+	var barrier sync.WaitGroup
+	barrier.Add(len(versions))
+	var workers errgroup.Group
+	for index := range versions {
+		archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
+		workers.Go(func() error {
+			// The barrier makes the first prepares coincide.
+			options := client.PutOptions{Token: client.NewKeyedToken("key"), Finalize: func(*client.Attributes) error {
+				barrier.Done()
+				barrier.Wait()
+				return nil
+			}}
+			info, err := archive.Put(t.Context(), name, bytes.NewReader(documents[name]), options)
+			versions[index] = info.Version
+			return err
+		})
+	}
+	testcluster.ExpectNoError(t, workers.Wait())
+	cluster.ExpectDocuments(documents)
+	if expected := cluster.StatDocument(name).Version; slices.Min(versions) != expected || slices.Max(versions) != expected {
+		t.Errorf("the clients got versions %v, expected %d for each", versions, expected)
 	}
 }
