@@ -118,10 +118,12 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
 	run := &audit{admin: a, options: options, counts: map[FindingKind]int64{}}
 	groups := slices.DeleteFunc(a.listGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.containsKey(uint64(id)) })
-	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool {
+	peers := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool {
 		return peer.State.IsRetired() || !options.Shard.containsKey(uint64(peer.ID))
 	})
-	if err := concurrency.RunTasks(ctx, run.probePeers, run.probeGroups); err != nil {
+	if err := concurrency.RunTasks(ctx,
+		func(ctx context.Context) error { return run.probePeers(ctx, peers) },
+		func(ctx context.Context) error { return run.probeGroups(ctx, groups) }); err != nil {
 		return nil, err
 	}
 	run.admin = new(*a)
@@ -155,8 +157,9 @@ type audit struct {
 }
 
 // probePeers finds the silent peers within one timeout, before the audit puts load on any.
-func (r *audit) probePeers(ctx context.Context) error {
-	return concurrency.VisitItems(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+// It takes only the shard's peers, because N shards that each dial every peer overload the archive.
+func (r *audit) probePeers(ctx context.Context, peers []Peer) error {
+	return concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		if _, err := callPeer[*protocol.Done](ctx, r.admin, peer.ID, &protocol.Ping{}); err != nil {
 			r.failedPeers.addElement(peer.ID)
 		}
@@ -165,8 +168,8 @@ func (r *audit) probePeers(ctx context.Context) error {
 }
 
 // probeGroups likewise finds the groups without a majority. An empty page is the cheapest answer that needs one.
-func (r *audit) probeGroups(ctx context.Context) error {
-	return concurrency.VisitItems(ctx, r.admin.listGroupIDs(), groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+func (r *audit) probeGroups(ctx context.Context, groups []protocol.GroupID) error {
+	return concurrency.VisitItems(ctx, groups, groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
 		_, _ = callAuditedGroup[*protocol.RecordPage](ctx, r, group, &protocol.ListRecords{Start: maxObjectID})
 		return nil
 	})
