@@ -1,0 +1,79 @@
+# Independent check of the promises
+
+`test/promisecheck` was written from the requirements and the documents, as a black box. docs/promises.md lists what it checks.
+All runs used a 4 s epoch, 5 witnesses and dropped packets, on a shared 32-core machine with a load average of 200 to 550.
+Operation counts therefore say nothing about speed. Runs with 24 peers or fewer had at most 8 cores.
+
+## Runs
+
+| Seed | Commit | Peers | Clients | Faults for | Operations | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| 992060322 | aae9026 | 16 | 24 | 25 s | 6,900 | 13 | pass |
+| 402683724 | aae9026 | 100 | 64 | 90 s | 32,389 | 67 | pass |
+| 924634109 | aae9026 | 20 | 40 | 80 s | 10,499 | 27 | **10 lost objects not listed** |
+| 428080907 | aae9026 | 20 | 40 | 80 s | 16,784 | 26 | pass |
+| 480507804 | 2513522 | 100 | 64 | 100 s | 36,606 | 75 | pass |
+| 48259119, 651571358, 140734360 | 2513522 | 16 | 40 | 90 s | 68,789 | 82 | pass |
+| 79861359 | 01d6318 | 100 | 256 | 100 s | 74,253 | 73 | **undecided** for 4 hot names; the other checks pass |
+| 79861359 again | 01d6318 | 100 | 256 | 100 s | 82,297 | 75 | pass, from the saved record with the final search |
+| 852475346 | c7f35d1 | 16 | 200 | 80 s | 24,664 | 23 | pass |
+| 501051510 | 6162308 | 100 | 128 | 90 s | 108,659 | 69 | pass |
+| 447007352 | 6162308 | 24 | 24 | 60 s | 17,661 | 27 | pass |
+| 658532885 | cd7ce0c | 100 | 128 | 90 s | 103,702 | 71 | pass, in 122 s with the build |
+| 924634109 again | cd7ce0c | 20 | 40 | 80 s | 45,304 | 28 | pass |
+
+The longest tenure without a fault of the holder or a widespread one was 20.7 s, against the bound of 64 s.
+
+## Finding: lost copies were not listed
+
+A holder restarted on an old disk while two other peers were paused. A minute later `ls --stranded` still omitted 10 of its
+lost objects. Reads of them were refused correctly.
+
+A holder cannot know what it lost, so each leader lists its objects to it after a restart. That was one unacknowledged message,
+from whoever led when the gossip arrived. The fallback was the scan for overdue objects, which takes an epoch and does not run
+while rotation is paused. The record does not show whether the message or the leader was lost. The simulator reproduces both
+(`TestLostCopyIsListedAlthoughItsReminderIsLost`, which fails without the fix).
+
+| Option | Judgement, not measured |
+|---|---|
+| Every new leader reminds every holder | About 12,000 calls per election at full size. |
+| The restarted holder asks every group | 1,024 calls and ledger scans per restart. |
+| Scan during a pause too | Every object is soon overdue, so every group calls every holder every 15 s. |
+| **Repeat until acknowledged; a new leader covers the restarts of the last 3 minutes** | Chosen. Without faults it adds one reply, and a repetition if the holder is receiving a transfer. |
+
+## The checker's own faults
+
+**Porcupine's search did not finish** with 256 clients, about 100 of them on six names: no verdict in 30 s for 4 names.
+Fewer clients would have hidden that. The record of that run was deleted by mistake, so it stays undecided; the same seed gave
+a second record with the same problem.
+
+| Step | Effect |
+|---|---|
+| A write of unknown outcome applies only when an answer needs it; puts are ordered by version; a version's reads precede the next write | Enough for 64 clients, not for 256. |
+| A greedy search proposes an order, and porcupine judges intervals narrowed to it | 4 of 6 hot names in under 1 s. Two still took over 29 s: 33 open writes, in chains of 3. |
+| Try one of several interchangeable writes | The whole record of 82,297 operations in 1.3 s. |
+
+Narrowing can only reject more histories, and "no verdict" counts as a violation.
+
+**The first workload missed a leader that answers without `ReadIndex`.** Busy clients leave a deposed leader before it can
+answer. Now a client stays idle during each pause, and reads just before the peers resume. That found the planted bug in one run.
+
+## Planted bugs
+
+Each was built with `go build -overlay` and run with `-binary`, seed 7 and 14 peers.
+
+| Bug | Result |
+|---|---|
+| The leader answers reads without `ReadIndex` | Missed at first, see above; then 2 names not linearizable |
+| The commit ignores preconditions | 8 names not linearizable |
+| A lost copy is "not found" | 26 names not linearizable |
+| A peer is empty without seats *or* without copies | 4 safe peers with data on disk |
+| The sender wipes after a failed stream | 1,018 missing copies seen, 38 at the end |
+| A quarter of the peers never hand off | 72 violations of P5 |
+| A quarter of the peers wipe only while they flee | 13 violations of P5 and 3 unfinished evacuations; interrupted before the final scan |
+| Holders schedule no rotation | Not a violation: the leaders' reminders moved every object within 34 s |
+| The sender wipes on the receiver's reply of success | Missed. The reply follows the commit. |
+| A pending copy is judged obsolete | Missed. The simulator catches it (`TestPlantedBugsAreCaught`). |
+| `isInDoubt` in the client is always false | Missed twice. Unknown outcomes were still reported, so the edit may have had little effect. Relabelling the 164 unknown outcomes of a real record as refusals made 19 names fail. |
+
+Bugs that need a fault within one particular millisecond are rarely hit by 70 random faults. The simulator and the breakpoint tests cover those.
