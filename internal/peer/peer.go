@@ -76,6 +76,7 @@ type Peer struct {
 // The peer tunes the Go runtime, so it should be alone in its process.
 func Start(config Config) (*Peer, error) {
 	limitProcessors()
+	setTimerSlack()
 	p := &Peer{config: config, logger: config.Logger, startedAt: protocol.NewTimestamp(time.Now())}
 	p.lifetime, p.stop = context.WithCancelCause(context.Background())
 	if err := p.startServices(); err != nil {
