@@ -2,8 +2,8 @@
 # Usage: benchmarks/handoff/compare.sh [CASE...]
 # Runs custody and its baselines in turn on this machine, with all traffic on loopback. Linux only.
 # Cases: rate (against etcd), cpu and bytes (against the bare move), put, fragment. The default is all.
-# The data is written below TMPDIR, which needs 30 GB. The defaults need 32 cores and 32 GB of memory.
-# Environment: ROUND_COUNT (3), OBJECT_COUNT (2000000), EPOCH (8s).
+# The data is written below TMPDIR, which needs 30 GB. The cases need 32 cores and 32 GB of memory.
+# Environment: ROUND_COUNT (3).
 set -euo pipefail
 cd "$(dirname "$0")"
 programs=$(mktemp -d)
@@ -18,22 +18,21 @@ run_custody() {
 }
 
 run_case() {
-  local small=(--objects "${OBJECT_COUNT:-2000000}" --epoch "${EPOCH:-8s}")
   local quiet=(--reads 0 --writes 0)
-  local three_epochs=(--objects 200000 --epoch 5s --warmup 15s --duration 10s "${quiet[@]}")
+  local three_epochs=(--objects 100000 --epoch 10s --warmup 30s --duration 10s "${quiet[@]}")
   case $1 in
   rate)
     go build -o "$programs/etcd" go.etcd.io/etcd/server/v3
     "$programs/etcdswap" -etcd "$programs/etcd"
-    run_custody "${small[@]}"
+    run_custody --objects 2000000 --epoch 8s
     ;;
   cpu)
     "$programs/baremove" -size 4096 -batch 64
-    run_custody "${small[@]}" "${quiet[@]}"
+    run_custody --objects 1300000 --epoch 5s "${quiet[@]}"
     ;;
   bytes)
     "$programs/baremove" -size 200000 -batch 16
-    run_custody --sizes lognormal --objects 50000 --epoch 5s "${quiet[@]}"
+    run_custody --sizes lognormal --objects 30000 --epoch 3s "${quiet[@]}"
     ;;
   put)
     run_custody "${three_epochs[@]}"
