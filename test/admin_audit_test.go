@@ -166,7 +166,7 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 	t.Parallel()
 	const peerCount = 24
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: peerCount, PausesRotation: true})
-	operator, err := profile.Load(cluster.Layout.GetAdminProfilePath())
+	operator, err := profile.Load(cluster.GetAdminProfilePath())
 	testcluster.ExpectNoError(t, err)
 	auditor, err := admin.Open(t.Context(), operator, admin.Options{})
 	testcluster.ExpectNoError(t, err)
