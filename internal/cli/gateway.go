@@ -35,7 +35,6 @@ It prints a line that starts with "ready", and runs until it is interrupted.
 
 // serveGateway returns nil when ctx ends.
 func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver.Listener) error {
-	defer reserveHeapHeadroom()()
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Client:     c.client,
 		AccessKey:  c.profile.S3AccessKey,
