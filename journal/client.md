@@ -24,7 +24,8 @@ With 24 peers and 64 groups at load average 450, one run each:
 
 Coalescing helps only when concurrency exceeds the group count. A batch has one request ID, so a caller's token cannot be
 that ID. A plain token therefore points at the shared request in memory. A keyed token derives the ID from its key, which
-survives a restart of the gateway, and gives up coalescing.
+survives a restart of the gateway, and at first gave up coalescing;
+[interface-speed.md](interface-speed.md) has the change that restored it, and the batched read.
 
 ## Paused peers
 

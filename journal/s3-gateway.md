@@ -41,7 +41,7 @@ With `If-Match`, a retry finds the ETag that its own first attempt wrote. Rememb
 the gateway. Instead, a request whose ETag does not match is still sent, with its keyed token and a version that cannot exist.
 The group answers with the recorded outcome if there is one, and otherwise refuses. This costs a failed conditional PUT one log entry.
 
-Keyed writes do not share a transfer. The load program sends no invocation ID by default, so its PUTs may share one, while those of boto3
+In the runs below, keyed writes did not share a transfer; [interface-speed.md](interface-speed.md) has the later work. The load program sends no invocation ID by default, so its PUTs may share one, while those of boto3
 and rclone do not. `-invocation-id` selects that case; I have not measured it.
 
 ## Listings
