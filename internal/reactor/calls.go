@@ -106,7 +106,9 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 	delete(r.lastFailure, caller.ID)
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
-			r.recordLatency(r.GetNow() - call.startedAt)
+			if isLatencySample(message) {
+				r.recordLatency(r.GetNow() - call.startedAt)
+			}
 			r.finishCall(envelope.Call, message, nil)
 		}
 		return

@@ -16,6 +16,17 @@ const (
 	lateReplyPeriod = 30 * time.Second
 )
 
+// isLatencySample excludes a witness's reply that its group has no leader or no majority. Such a reply
+// waits for an election timeout, so it would delay the caller's retries just as a new leader takes over.
+func isLatencySample(reply protocol.Message) bool {
+	response, isResponse := reply.(*protocol.GroupResponse)
+	if !isResponse {
+		return true
+	}
+	failure, isError := response.Body.Message.(*protocol.Error)
+	return !isError || failure.Code != protocol.CodeNoMajority
+}
+
 // recordLatency updates the moving average. Only replies count, so dead peers do not look like congestion.
 func (r *Reactor) recordLatency(sample time.Duration) {
 	r.latency += (min(sample, 2*maxSlowdown*nominalLatency) - r.latency) / 4

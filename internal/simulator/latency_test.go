@@ -48,6 +48,22 @@ func TestForwardedRequestFailsWhenTheLeaderChanges(t *testing.T) {
 	})
 }
 
+func TestCallIsAnsweredSoonAfterASilentLeaderIsReplaced(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		c.readFirstObject()
+		leader.process.Pause()
+		cl, isAnswered := c.clients[0], false
+		cl.process.Run(func() {
+			callGroup(cl, c.objects[0], &protocol.Locate{Object: c.objects[0]}, c.GetNow()+time.Minute, func(_ *protocol.Location, err error) {
+				isAnswered = err == nil
+			})
+		})
+		c.waitForCondition(time.Minute, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+		c.waitForCondition(300*time.Millisecond, "the call is answered", func() bool { return isAnswered })
+	})
+}
+
 func TestFailedElectionIsRetriedBeforeTheElectionTimeout(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
