@@ -28,6 +28,7 @@ type copySearch struct {
 	missCount      int
 	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
 	firstFailureAt time.Time
+	blockedHolder  PeerID // The peer whose latest result for this read was CodeNoMajority, or zero.
 }
 
 // openCopy returns the reply of the recognized holder. If viaPeer is not zero, it asks only that peer.
@@ -47,6 +48,9 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 			}
 		}
 		header, body, err := s.askPeer(ctx, peer, s.failureCount)
+		if s.blockedHolder = 0; GetCode(err) == CodeNoMajority {
+			s.blockedHolder = peer
+		}
 		switch {
 		case body != nil:
 			s.client.holders.setHolder(s.request.Object, peer, header.RemainingTenure)
@@ -72,9 +76,18 @@ func (s *copySearch) openCopyAt(ctx context.Context, peer PeerID) (*protocol.Rea
 	return header, body, err
 }
 
+// acquireSlot does not report overload if the reads ahead are waiting for a holder that has no majority.
+func (s *copySearch) acquireSlot(ctx context.Context, peer PeerID) (release func(silence error), err error) {
+	release, err = s.client.reads.acquireSlot(ctx, readDestination{peer: peer, group: s.group}, s.retrier.getCallTimeout())
+	if GetCode(err) == CodeOverloaded && peer == s.blockedHolder {
+		err = classifyError(CodeNoMajority, err, "holder %s could not confirm the previous attempt with group %d", peer, s.group)
+	}
+	return release, err
+}
+
 // askPeer returns a nil body with a redirect.
 func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int) (*protocol.ReadHeader, io.ReadCloser, error) {
-	release, err := s.client.reads.acquireSlot(ctx, readDestination{peer: peer, group: s.group}, s.retrier.getCallTimeout())
+	release, err := s.acquireSlot(ctx, peer)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -85,6 +98,10 @@ func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int)
 	// Before its reply a holder waits for its group, and may do so for longer than this attempt has left.
 	if GetCode(cmp.Or(silence, err)) == CodeUnreachable && monitor.isPeerBlocked() {
 		silence = protocol.NewError(CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", peer, s.group)
+	}
+	// The reads that wait for a slot need the same majority, and each would occupy its slot for as long.
+	if GetCode(err) == CodeNoMajority {
+		silence = cmp.Or(silence, err)
 	}
 	release(silence)
 	if err != nil {

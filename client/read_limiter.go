@@ -35,13 +35,13 @@ type readDestination struct {
 
 type readQueue struct {
 	slots     chan struct{}
-	failed    chan struct{} // Closed when the queue is retired because the peer is silent.
+	failed    chan struct{} // Closed when the queue is retired because the peer is silent or has no majority.
 	silence   error         // Set before failed is closed.
 	userCount int           // Reads that have a slot or wait for one. Guarded by the limiter's mutex.
 }
 
 // acquireSlot waits in FIFO order. After success the caller must call release.
-// If it passes an error that explains the peer's silence, the waiting reads fail with it, instead of each waiting for the peer in turn.
+// If it passes an error that explains why the peer cannot answer, the waiting reads fail with it, instead of each waiting in turn.
 func (l *readLimiter) acquireSlot(
 	ctx context.Context, destination readDestination, timeout time.Duration,
 ) (release func(silence error), err error) {
@@ -56,7 +56,7 @@ func (l *readLimiter) acquireSlot(
 			}
 		}, nil
 	case <-queue.failed:
-		return nil, fmt.Errorf("an earlier read got no reply: %w", queue.silence)
+		return nil, fmt.Errorf("an earlier read failed: %w", queue.silence)
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}

@@ -68,6 +68,25 @@ func TestClientTellsAHolderWithoutMajorityFromAnUnreachableOne(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
+// The reads outnumber the client's slots for one holder and group, so most of them time out in its queue.
+func TestQueuedReadsReportAHolderWithoutMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})
+	const name, readCount = "split/popular", 200
+	cluster.PutDocuments(testcluster.Documents{name: []byte("contents")})
+	archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
+	cluster.Partition(cluster.GetHolder(name))
+	failures := make([]error, readCount)
+	var reads sync.WaitGroup
+	for index := range failures {
+		reads.Go(func() { _, failures[index] = archive.Get(t.Context(), name, client.GetOptions{}) })
+	}
+	reads.Wait()
+	for _, err := range failures {
+		expectClientCode(t, err, client.CodeNoMajority)
+	}
+}
+
 func TestClientReadsViaOnePeer(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
