@@ -58,7 +58,8 @@ func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
 		holder.restartPeer()
 		c.RunFor(400 * time.Millisecond)
 		firstCount := len(askedGroups)
-		c.RunFor(10 * time.Second)
+		// The first requests have not timed out yet, so only the timeout of their slots can start further ones.
+		c.RunFor(2 * time.Second)
 		c.assertTrue(firstCount <= 4 && len(askedGroups) > 8,
 			"the holder asked %d groups at once and %d in all, expected at most 4 and more than 8", firstCount, len(askedGroups))
 	})
