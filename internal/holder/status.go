@@ -8,7 +8,7 @@ import (
 
 // Status describes a holder. The uint64 fields are cumulative since the peer started.
 type Status struct {
-	CopyCount          int // Includes every element of Damaged.
+	CopyCount          int // Includes every element of Damaged, and lost copies whose damage is not yet recorded.
 	ByteCount          int64
 	UnconfirmedCount   int
 	ActiveHandoffCount int
@@ -57,9 +57,9 @@ func (h *Holder) GetStatus() Status {
 				status.UnconfirmedCount++
 			case held.state == stateDamaged && held.isReported:
 				status.Damaged = append(status.Damaged, DamagedCopy{b.group.id, held.label.GetRef(), held.damage})
-				if held.isAbsent {
-					status.CopyCount++
-				}
+			}
+			if held.isAbsent {
+				status.CopyCount++
 			}
 		}
 	}

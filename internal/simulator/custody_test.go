@@ -141,6 +141,20 @@ func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
 	})
 }
 
+// An evacuation lists the damaged copies and ends once they equal CopyCount, so an uncounted copy would be omitted.
+func TestLostCopyIsCountedBeforeItsDamageIsRecorded(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		image := holder.disk.takeImage()
+		clear(image.copies)
+		c.holdMessages(isGroupRequest[*protocol.ReportDamage])
+		holder.restartOnImage(image)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		status := holder.node.Holder.GetStatus()
+		c.assertTrue(status.CopyCount == 1 && len(status.Damaged) == 0, "status is %+v, expected 1 copy and no recorded damage", status)
+	})
+}
+
 func TestCopyMovesAgainAfterTransientReadError(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		fleeing := c.getHolder(c.objects[0])
