@@ -195,6 +195,7 @@ func (i *interruption) interruptClient(command *testcluster.Command, fault peerF
 		i.releaseStep()
 	case pauseFault.name:
 		_ = command.Process.Signal(testbed.PauseSignal)
+		i.WaitForStoppedProcess(command.Process.Pid)
 		i.releaseStep()
 		i.waitForTransfersWithout(nil)
 		_ = command.Process.Signal(testbed.ResumeSignal)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -33,7 +34,7 @@ type Options struct {
 	GroupCount   int           // The default is 4.
 	WitnessCount int           // The default is 3.
 	Epoch        time.Duration // The default is 2 s.
-	// PausesRotation makes Start pause rotation before it returns.
+	// PausesRotation makes Start pause rotation on every peer before it returns.
 	PausesRotation bool
 	// UsesProxy enables CutOff, CutOffClients, Partition, Heal and LimitUplink.
 	UsesProxy bool
@@ -85,9 +86,20 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.StartAllPeers()
 	if options.PausesRotation {
 		c.PauseRotation()
+		c.pushOrdersToAllPeers()
 	}
 	c.Client = c.OpenClient(c.GetClientProfilePath(), client.Options{})
 	return c
+}
+
+// pushOrdersToAllPeers waits until every peer has the administrator's orders. Publishing one waits for only three peers.
+func (c *Cluster) pushOrdersToAllPeers() {
+	c.t.Helper()
+	for _, peer := range c.GetPeers() {
+		c.WaitUntil(fmt.Sprintf("peer %d has every order", peer.Index), func(ctx context.Context) error {
+			return c.Admin.GetSession().Synchronize(ctx, peer.ID)
+		})
+	}
 }
 
 func (c *Cluster) closeArchive() {

@@ -34,10 +34,11 @@ func (c *Cluster) RestartPeer(peer *Peer) {
 	c.runWithTimeout(peer.Restart)
 }
 
-// PausePeer freezes a peer's process. Its connections stay open.
+// PausePeer stops a peer's process, and waits until none of its threads runs. Its connections stay open.
 func (c *Cluster) PausePeer(peer *Peer) {
 	c.t.Helper()
 	ExpectNoError(c.t, peer.SendSignal(testbed.PauseSignal))
+	c.WaitForStoppedProcess(peer.GetProcessID())
 }
 
 // ResumePeer lets a paused peer continue.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"custody/internal/admin"
 	"custody/internal/protocol"
 	"custody/internal/testbed"
@@ -26,6 +28,29 @@ func WaitUntil(t testing.TB, condition string, check func(context.Context) error
 func (c *Cluster) WaitUntil(condition string, check func(context.Context) error) {
 	c.t.Helper()
 	WaitUntil(c.t, condition, check)
+}
+
+// WaitForStoppedProcess waits until each thread of a child process is stopped or has exited.
+// The kernel delivers SIGSTOP to one thread, and the others keep answering requests until that one is scheduled.
+func (c *Cluster) WaitForStoppedProcess(processID int) {
+	c.t.Helper()
+	const stateStopped, stateZombie = "T", "Z"
+	c.WaitUntil(fmt.Sprintf("process %d is stopped", processID), func(context.Context) error {
+		threads, err := procfs.AllThreads(processID)
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			stat, err := thread.Stat()
+			if err != nil {
+				return err
+			}
+			if stat.State != stateStopped && stat.State != stateZombie {
+				return fmt.Errorf("thread %d has state %s", thread.PID, stat.State)
+			}
+		}
+		return nil
+	})
 }
 
 // WaitForGroup waits until a group answers with a majority, and returns its status with holders and transfers.
