@@ -144,9 +144,7 @@ func TestGatewayDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	firstAttempt := make(chan s3Response, 1)
 	go func() { firstAttempt <- gateway.sendRequest(http.MethodPut, "/bucket/key", "hello", headers...) }()
 	cluster.WaitUntil("the store has committed", func(context.Context) error { return cluster.Breakpoints.CheckStopped() })
-	for _, peer := range cluster.GetPeers() {
-		cluster.PausePeer(peer)
-	}
+	cluster.PausePeers(cluster.GetPeers()...)
 	(<-firstAttempt).expectResult(t, http.StatusServiceUnavailable, "OutcomeUnknown")
 	for _, path := range []string{"/bucket/other", "/bucket/absent", "/bucket?list-type=2"} {
 		gateway.sendRequest(http.MethodGet, path, "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")

@@ -44,9 +44,7 @@ func TestReturningHolderWipesReplacedCopies(t *testing.T) {
 				testcluster.ExpectNoError(t, write.apply(t.Context(), recorder, c.Client))
 				// Without its witnesses, the returning holder cannot learn that its copy is obsolete.
 				witnesses := c.GetWitnesses(0)
-				for _, witness := range witnesses {
-					c.PausePeer(witness)
-				}
+				c.PausePeers(witnesses...)
 				fault.revert(c, holder)
 				reader := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
 				if err := recorder.Get(t.Context(), reader, name, client.GetOptions{ViaPeer: holder.ID}); !errors.Is(err, client.ErrRefused) {

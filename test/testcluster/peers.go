@@ -34,11 +34,21 @@ func (c *Cluster) RestartPeer(peer *Peer) {
 	c.runWithTimeout(peer.Restart)
 }
 
-// PausePeer stops a peer's process, and waits until none of its threads runs. Its connections stay open.
+// PausePeer is PausePeers for one peer.
 func (c *Cluster) PausePeer(peer *Peer) {
 	c.t.Helper()
-	ExpectNoError(c.t, peer.SendSignal(testbed.PauseSignal))
-	c.WaitForStoppedProcess(peer.GetProcessID())
+	c.PausePeers(peer)
+}
+
+// PausePeers stops the processes of peers together, and waits until none of their threads runs. Their connections stay open.
+func (c *Cluster) PausePeers(peers ...*Peer) {
+	c.t.Helper()
+	for _, peer := range peers {
+		ExpectNoError(c.t, peer.SendSignal(testbed.PauseSignal))
+	}
+	for _, peer := range peers {
+		c.WaitForStoppedProcess(peer.GetProcessID())
+	}
 }
 
 // ResumePeer lets a paused peer continue.
