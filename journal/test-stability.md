@@ -1,0 +1,25 @@
+# Intermittent test failures
+
+## A paused holder served a read
+
+`TestClientWithUnreachableHolder/paused` once read a document from a holder that had been sent SIGSTOP. There were two
+hypotheses: the process was still running, or the document had moved. A loop paused the holder of six archives on a
+loaded machine, and then alternately read the thread states or read the document.
+
+| `PausePeer` | Pauses | A thread was not stopped | The read was served | The document moved |
+|---|---|---|---|---|
+| Sends the signal | 8,088 | 1,473 of about 4,040 | 134 of about 4,040 | 0 |
+| Also waits for every thread | 2,192 | 0 | 0 | 0 |
+
+The product was correct. The harness now waits until `/proc` shows every thread stopped. The first version waited after
+each signal, which would let the remaining witnesses elect a leader, so `PausePeers` sends all signals first.
+
+The second hypothesis was never observed, but was possible: publishing an order waits for three peers. An archive that
+starts with rotation paused now pushes that order to every peer.
+
+## `danger --wait` omitted a lost document
+
+`TestDangerListsCopiesThatAnEmptiedDiskLost` found a product bug. The command ends when the recorded damage equals the
+copy count, and a copy with no trace on the disk was counted only once its group had recorded the damage. With lost
+copies in two groups, the command could end between the two records. Such a copy is now counted from its discovery.
+`TestLostCopyIsCountedBeforeItsDamageIsRecorded` withholds the record, and fails without the change.
