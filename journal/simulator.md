@@ -94,3 +94,22 @@ Streams do not share bandwidth, and disks never fill. Recovery runs only in scri
 
 Two windows remain by reasoning, and have no test. A rolled-back replica that resumes and then writes can catch up with a lost
 watermark before it hears of it. And a recovery can adopt a copy whose wipe is running at that moment, if the peer still lists it.
+
+## Random recoveries
+
+Four of seven faults in the core review needed a group recovery, which no random seed ran. `TestRecoverySeeds` now destroys a group's majority under
+load and recovers it, with holders away and with interrupted and repeated runs. Writing it exposed these faults. The first six each have a script and a planted bug.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A later generation accepted an earlier run's `Adopt` or `FinishRecovery` | Last copy wiped | Both carry the generation. |
+| The administrator's directory lacked a recent joiner that held the last copy | Last copy wiped | Recovery pulls the directory from every peer. |
+| A survivor had missed a whole generation | An adopted copy became obsolete | See `ledger/recovery.go`. |
+| A copy was adopted after its wipe had been ordered | Record without a copy | `ListCopies.Fence`. |
+| Adoption cleared the report of a corrupt copy | Not listed | It is reported again. |
+| A holder had lost an unrecovered copy | `danger` never ended | See `holder/reconcile.go`. |
+| Two runs could choose one generation number | Two logs | A new generation needs answers from more than half of all peers, which narrows the window. |
+
+37,513 seeds ran before the sixth fix, with no safety violation. Four did not converge: one was that fault, and three were a wrong guard in the scenario.
+
+`TestPopulation` passed with 12,000 peers under two more seeds at commit `6ca2201`, in 14 minutes each.

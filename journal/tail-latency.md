@@ -77,3 +77,15 @@ The gain is about a third, less than the table suggests.
 
 - Encoding checkpoints outside the event loop. By arithmetic a peer at 67,000 handoffs a second stalls for about 30 ms a minute, which is below the 99th percentile.
 - Giving keys and wipes priority over bulk fsyncs. They are already in their own file, and the window is half of its target.
+
+## A frozen leader, again
+
+The reply "lost its leader" arrives after an election's wait and counted as a latency sample, so the router then paused for up to 2 s. Without that sample the
+longest outage in three alternating runs with 100 peers was 2.8, 3.4 and 3.8 s, against 4.3, 3.3 and 4.3 s. In the simulator 11 of 1,000 seeds still exceed 5 s,
+because a repeated call waits 1.5 s on the suspect leader.
+
+**Failed:** hedging at once past a suspect witness cut that to 2 of 1,000, but with it the simulator suite did not finish and its memory grew without
+bound, apparently in a loop of messages to the local replica. It was dropped.
+
+In a split, the reads that were refused "where holder and majority are up" had timed out in the client's limiter behind holders without a majority, and were
+misreported as `overloaded`. They now report `no_majority`. No more reads are answered than before.

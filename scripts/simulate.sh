@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Runs simulator seeds in parallel processes, and prints each failure and the totals.
-# Usage: scripts/simulate.sh [SEED_COUNT [FIRST_SEED [PROCESS_COUNT]]]
+# Usage: scripts/simulate.sh [SEED_COUNT [FIRST_SEED [PROCESS_COUNT [TEST_NAME]]]]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seed_count=${1:-10000}
 first_seed=${2:-1001}
 process_count=${3:-$(getconf _NPROCESSORS_ONLN)}
+test_name=${4:-TestSeeds} # Or TestRecoverySeeds.
 chunk_size=200
 
 work_directory=$(mktemp -d)
@@ -18,8 +19,8 @@ exit_code=0
 for ((seed = first_seed; seed < end_seed; seed += chunk_size)); do
   echo "$seed $((end_seed - seed < chunk_size ? end_seed - seed : chunk_size))"
 done | GOMAXPROCS=1 GOGC=800 xargs -n 2 -P "$process_count" sh -c \
-  '"$0/simulator.test" -test.v -test.run "^TestSeeds$" -first-seed "$1" -seed-count "$2" >"$0/$1.log" 2>&1' \
-  "$work_directory" || exit_code=1
+  '"$0/simulator.test" -test.v -test.run "^$1$" -first-seed "$2" -seed-count "$3" >"$0/$2.log" 2>&1' \
+  "$work_directory" "$test_name" || exit_code=1
 
 cat "$work_directory"/*.log | awk '
   sub(/^ *[a-z_]+\.go:[0-9]+: total /, "") { split($0, fields, ": "); totals[fields[1]] += fields[2]; next }

@@ -122,3 +122,24 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverGroupNeedsAnswersFromMostPeers(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	stopped := cluster.GetWitnesses(0)
+	for _, peer := range cluster.GetPeers() {
+		if len(stopped) < len(cluster.GetPeers())/2 && !slices.Contains(stopped, peer) {
+			stopped = append(stopped, peer)
+		}
+	}
+	for _, peer := range stopped {
+		peer.Kill()
+	}
+	if code := cluster.RunCommand("recover-group", "0", "--json").ExpectExitCode(4).GetErrorCode(); code != "unreachable" {
+		t.Fatalf("a recovery that reaches 5 of 10 peers has the error code %q, expected unreachable", code)
+	}
+	for _, peer := range stopped {
+		cluster.StartPeer(peer)
+	}
+	cluster.ExpectDocuments(documents)
+}

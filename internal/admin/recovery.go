@@ -40,6 +40,9 @@ func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, isDryR
 		return nil, err
 	}
 	run := &recovery{admin: a, report: RecoveryReport{Group: group, IsDryRun: isDryRun, Survivors: []protocol.PeerID{}}}
+	if err := run.discoverPeers(ctx); err != nil {
+		return nil, err
+	}
 	if err := run.establishGeneration(ctx); err != nil {
 		return nil, err
 	}
@@ -52,7 +55,7 @@ func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, isDryR
 	}
 	isRetryable, err := run.describeRecords(ctx)
 	if err == nil && !isRetryable && len(run.report.UnreachablePeers) == 0 {
-		_, err = commitCommand[*protocol.Done](ctx, run, &protocol.FinishRecovery{})
+		_, err = commitCommand[*protocol.Done](ctx, run, &protocol.FinishRecovery{Generation: run.report.Generation})
 		run.report.IsFinished = err == nil
 	}
 	return &run.report, err
@@ -72,6 +75,30 @@ type polledReplica struct {
 	state *protocol.ReplicaState
 }
 
+// discoverPeers pulls the directory from every peer, including those that it learns of on the way.
+// One peer's directory may lack a recent joiner, whose copies the finished recovery would make obsolete.
+func (r *recovery) discoverPeers(ctx context.Context) error {
+	var askedPeers concurrentSet[protocol.PeerID]
+	for {
+		peers := slices.DeleteFunc(r.admin.listShuffledPeers(), func(peer Peer) bool { return askedPeers.hasElement(peer.ID) })
+		if len(peers) == 0 {
+			return nil
+		}
+		err := concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+			ctx, cancel := context.WithTimeout(ctx, r.admin.replyTimeout)
+			defer cancel()
+			askedPeers.addElement(peer.ID)
+			if r.admin.session.Synchronize(ctx, peer.ID) != nil {
+				r.silentPeers.addElement(peer.ID)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // establishGeneration finds the generation that an earlier run created, or else creates the next one.
 func (r *recovery) establishGeneration(ctx context.Context) error {
 	group := r.report.Group
@@ -82,6 +109,7 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
 	route := r.admin.getRoute(group)
 	r.report.Generation = route.Position.GetGeneration()
+	silentPeers := r.silentPeers.listSorted()
 	switch liveCount := countLiveVoters(route, answers); {
 	case err == nil && status.Recovering:
 		r.report.IsResumed = true
@@ -93,8 +121,11 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 	case liveCount > route.CountVoters()/2:
 		return fmt.Errorf("%w: %d of the %d voters of group %d are alive, so wait for their election, and check that they reach each other",
 			ErrGroupIsAlive, liveCount, route.CountVoters(), group)
-	case len(answers) == 0:
-		return protocol.NewError(protocol.CodeUnreachable, "no peer answered a poll about group %d", group)
+	case len(answers) <= len(silentPeers):
+		// A minority may not know the newest generation, and a reused number would make that generation's copies obsolete.
+		return protocol.NewError(protocol.CodeUnreachable,
+			"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
+			len(answers), len(answers)+len(silentPeers), group)
 	}
 	slices.SortStableFunc(answers, compareFreshness)
 	for _, answer := range answers {
@@ -119,6 +150,9 @@ func (r *recovery) pollReplicas(ctx context.Context) ([]polledReplica, error) {
 	peers := r.admin.listShuffledPeers()
 	answers := make([]polledReplica, len(peers))
 	err := concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+		if r.silentPeers.hasElement(peer.ID) {
+			return nil
+		}
 		state, err := callPeer[*protocol.ReplicaState](ctx, r.admin, peer.ID, &protocol.PollReplica{Group: r.report.Group})
 		if err != nil {
 			r.silentPeers.addElement(peer.ID)
@@ -161,6 +195,9 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 	var mutex sync.Mutex
 	candidates := map[protocol.ObjectID][]candidate{}
 	query := protocol.ListCopies{Start: protocol.CopyCursor{Group: r.report.Group}, IsSingleGroup: true}
+	if !r.report.IsDryRun {
+		query.Fence = r.admin.getRoute(r.report.Group)
+	}
 	err := concurrency.VisitItems(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
 		if r.silentPeers.hasElement(peer.ID) {
 			return nil

@@ -34,7 +34,7 @@ func commitCommand[Reply protocol.Message](ctx context.Context, r *recovery, com
 // in between. The ledger refuses a copy that it knows to be obsolete, such as that of an aborted transfer.
 func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.ObjectID][]candidate) error {
 	for len(candidates) > 0 {
-		commands := createAdoptCommands(candidates)
+		commands := createAdoptCommands(r.report.Generation, candidates)
 		outcomes := make([]*protocol.Outcome, len(commands))
 		err := concurrency.VisitItems(ctx, commands, recoveryConcurrency, func(ctx context.Context, index int, command *protocol.Adopt) (err error) {
 			outcomes[index], err = commitCommand[*protocol.Outcome](ctx, r, command)
@@ -57,14 +57,14 @@ func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.
 }
 
 // createAdoptCommands offers the first candidate of each object.
-func createAdoptCommands(candidates map[protocol.ObjectID][]candidate) (commands []*protocol.Adopt) {
+func createAdoptCommands(generation protocol.Generation, candidates map[protocol.ObjectID][]candidate) (commands []*protocol.Adopt) {
 	labelsByHolder := map[protocol.PeerID][]protocol.Label{}
 	for copies := range maps.Values(candidates) {
 		labelsByHolder[copies[0].holder] = append(labelsByHolder[copies[0].holder], copies[0].label)
 	}
 	for holder, labels := range labelsByHolder {
 		for chunk := range slices.Chunk(labels, protocol.MaxBatchCount) {
-			commands = append(commands, &protocol.Adopt{Holder: holder, Labels: chunk})
+			commands = append(commands, &protocol.Adopt{Holder: holder, Labels: chunk, Generation: generation})
 		}
 	}
 	return commands

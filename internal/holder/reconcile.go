@@ -93,7 +93,8 @@ func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*h
 
 // applyVerdicts is the only code that decides to wipe a copy.
 func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol.Verdict) {
-	var obsolete, undecided, pending, unreported []*heldCopy
+	var obsolete, undecided, pending, unreported, unrecoverable []*heldCopy
+	generation := h.table.GetRoute(g.id).Position.GetGeneration()
 	for index, held := range copies {
 		if held.isObsolete() {
 			continue
@@ -116,7 +117,12 @@ func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol
 		case protocol.VerdictPending:
 			pending, undecided = append(pending, held), append(undecided, held)
 		default:
-			undecided = append(undecided, held)
+			// A recovery cannot adopt a copy that is not on the disk, so its verdict would stay unknown for good.
+			if held.isAbsent && protocol.Position(held.label.Transfer).GetGeneration() < generation {
+				unrecoverable = append(unrecoverable, held)
+			} else {
+				undecided = append(undecided, held)
+			}
 		}
 	}
 	for _, b := range getBatches(undecided) {
@@ -126,6 +132,7 @@ func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol
 		// This peer's Commit was lost or never sent. Aborting decides the transfer one way or the other.
 		h.abortTransfer(g.id, b.transfer, func() {})
 	}
+	h.removeCopies(unrecoverable)
 	h.wipeCopies(g.id, obsolete)
 	h.reportDamage(g, unreported)
 	h.requestScheduling()
@@ -162,6 +169,27 @@ func (h *Holder) reopenCopies(copies []*heldCopy) {
 	for _, b := range getBatches(copies) {
 		h.requestCheck(b, wipeRetryDelay)
 	}
+}
+
+// FenceGroup adds the route of a recovering group to the directory, after which the router discards the verdicts
+// of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
+func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool) {
+	h.table.MergeRoute(route)
+	wiping = map[protocol.CopyRef]bool{}
+	if g := h.inventory.groups[route.Group]; g != nil {
+		for _, b := range g.batches {
+			for _, held := range b.copies {
+				if held.isObsolete() {
+					wiping[held.label.GetRef()] = true
+				} else if held.state == stateDamaged {
+					// An adoption clears the damage in the record.
+					held.isReported = false
+					h.requestCheck(b, 0)
+				}
+			}
+		}
+	}
+	return wiping
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {

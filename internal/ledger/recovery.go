@@ -39,6 +39,10 @@ func (l *Ledger) BeginGeneration(route protocol.Route) {
 	if !l.recovery.isActive {
 		l.recovery = newRecoveryState(l.getFirstUndecided())
 	}
+	if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {
+		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
+		l.recovery = newRecoveryState(0)
+	}
 	for len(l.transfers) > 0 {
 		l.closeTransfer(l.transfers[0])
 	}
@@ -48,6 +52,23 @@ func (l *Ledger) BeginGeneration(route protocol.Route) {
 	})
 	l.applied, l.route = route.Position, route
 	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
+}
+
+// CheckGeneration refuses a recovery command that was prepared for another generation.
+// Its listing may lack copies that were made since, and name copies that were wiped since.
+func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
+	var expected protocol.Generation
+	switch command := command.(type) {
+	case *protocol.Adopt:
+		expected = command.Generation
+	case *protocol.FinishRecovery:
+		expected = command.Generation
+	}
+	if actual := l.applied.GetGeneration(); expected != 0 && expected != actual {
+		return protocol.NewError(protocol.CodeSuperseded,
+			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.route.Group, actual, expected)
+	}
+	return nil
 }
 
 // IsRecovering reports whether some peer may hold a copy that the group has not been offered.

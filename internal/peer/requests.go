@@ -15,9 +15,7 @@ func (p *Peer) registerHandlers() {
 	r := p.host.Reactor
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleObserveAddress)
-	reactor.Handle(r, func(request reactor.Request, query *protocol.ListCopies) {
-		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query) })
-	})
+	reactor.Handle(r, p.handleListCopies)
 	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
 	})
@@ -51,7 +49,24 @@ func (p *Peer) answerInBackground(request reactor.Request, answer func() (protoc
 	})
 }
 
-func (p *Peer) listCopies(query *protocol.ListCopies) (*protocol.CopyPage, error) {
+func (p *Peer) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
+	var wiping map[protocol.CopyRef]bool
+	answer := func() {
+		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query, wiping) })
+	}
+	if len(query.Fence.Members) == 0 || p.backgroundRequestCount == maxBackgroundRequestCount {
+		answer()
+		return
+	}
+	wiping = p.node.Holder.FenceGroup(query.Fence)
+	p.backgroundRequestCount++
+	p.tableSaver.runAfterSave(func() {
+		p.backgroundRequestCount--
+		answer()
+	})
+}
+
+func (p *Peer) listCopies(query *protocol.ListCopies, wiping map[protocol.CopyRef]bool) (*protocol.CopyPage, error) {
 	groupCount := p.disk.Invitation.Archive.GroupCount
 	if int64(query.Start.Group) >= int64(groupCount) {
 		return nil, protocol.NewError(protocol.CodeInvalid, "group is %d, expected less than %d", query.Start.Group, groupCount)
@@ -70,7 +85,8 @@ func (p *Peer) listCopies(query *protocol.ListCopies) (*protocol.CopyPage, error
 			page.HasMore = false
 			break
 		}
-		page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: found.Damage == protocol.CodeOK})
+		hasBytes := found.Damage == protocol.CodeOK && !wiping[found.Label.GetRef()]
+		page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: hasBytes})
 		page.Next = protocol.CopyCursor{Group: found.Group, After: found.Label.GetRef()}
 	}
 	return page, nil

@@ -24,6 +24,7 @@ type tableSaver struct {
 	isDirty    bool // Whether the disk may lack a change.
 	isSaving   bool
 	hasFailed  bool
+	waiters    []func() // They wait for the next save.
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
@@ -49,13 +50,21 @@ func (s *tableSaver) handleChange(change directory.Change) {
 	}
 }
 
+// runAfterSave runs done once the table as it is now has been written. It does so
+// also if the write fails, so that a full disk does not block the caller for good.
+func (s *tableSaver) runAfterSave(done func()) {
+	s.waiters = append(s.waiters, done)
+	s.timer.RunWithin(0)
+}
+
 func (s *tableSaver) saveTable() {
 	if s.isSaving {
 		s.timer.Reset(urgentSaveDelay)
 		return
 	}
 	s.isDirty, s.isSaving = false, true
-	encoded := s.peer.table.Encode()
+	encoded, waiters := s.peer.table.Encode(), s.waiters
+	s.waiters = nil
 	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveTable(encoded)) }, func(err error) {
 		if err != nil {
 			s.reportFailure(err)
@@ -63,6 +72,9 @@ func (s *tableSaver) saveTable() {
 			s.timer.RunWithin(minSaveDelay)
 		}
 		s.isSaving, s.hasFailed = false, err != nil
+		for _, done := range waiters {
+			done()
+		}
 	})
 }
 

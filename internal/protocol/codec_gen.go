@@ -163,8 +163,8 @@ func (z *AbsentCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
 	for za0001 := range z.Labels {
@@ -174,6 +174,7 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.Generation))
 	return
 }
 
@@ -219,6 +220,18 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -237,6 +250,7 @@ func (z *Adopt) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -2006,8 +2020,9 @@ func (z *EventPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z FinishRecovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.Generation))
 	return
 }
 
@@ -2020,6 +2035,18 @@ func (z *FinishRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2034,7 +2061,7 @@ func (z *FinishRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FinishRecovery) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.Uint32Size
 	return
 }
 
@@ -3571,14 +3598,19 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsSingleGroup)
+	o, err = z.Fence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
+	}
 	return
 }
 
@@ -3607,6 +3639,14 @@ func (z *ListCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3621,7 +3661,7 @@ func (z *ListCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListCopies) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + msgp.BoolSize
+	s = 1 + z.Start.Msgsize() + msgp.BoolSize + z.Fence.Msgsize()
 	return
 }
 

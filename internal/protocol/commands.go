@@ -125,6 +125,8 @@ type ConfirmWipes struct {
 type Adopt struct {
 	Holder PeerID
 	Labels []Label
+	// Generation, unless zero, is the one for which Labels were listed. Any other refuses the command.
+	Generation Generation
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.
@@ -136,7 +138,10 @@ type Describe struct {
 }
 
 // FinishRecovery declares that the copies of every peer were offered to the group. The reply is Done.
-type FinishRecovery struct{}
+type FinishRecovery struct {
+	// Generation, unless zero, is the one to which the copies were offered. Any other refuses the command.
+	Generation Generation
+}
 
 func (*PrepareHandoff) markCommand() {}
 func (*PrepareStore) markCommand()   {}

@@ -86,6 +86,9 @@ type ListCopies struct {
 	Start CopyCursor
 	// IsSingleGroup restricts the listing to Start.Group.
 	IsSingleGroup bool
+	// Fence, unless zero, is the route of a recovering group. Before it lists, the peer saves it, and so stops
+	// accepting the verdicts of earlier generations. It lists a copy whose wipe has begun as having no bytes.
+	Fence Route
 }
 
 // CopyCursor is the start of a page of copies.

@@ -28,7 +28,10 @@ func (c *cluster) checkConvergence() {
 	c.assertNoError(c.history.checkLinearizable(c.objects))
 }
 
-func (c *cluster) isLost(object *objectState) bool { return c.oracle.lostCopies[object.getCopyKey()] }
+// isLost includes a record for which a recovery found no copy. The oracle checks that none was to be found.
+func (c *cluster) isLost(object *objectState) bool {
+	return c.oracle.lostCopies[object.getCopyKey()] || object.record.Damage == protocol.CodeUnrecovered && !c.oracle.isProtected(object)
+}
 
 // waitForRotation checks P5: every object whose copy survives changes holder within its epoch and the grace period.
 func (c *cluster) waitForRotation() {

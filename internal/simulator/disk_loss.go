@@ -18,7 +18,7 @@ type diskLoss struct {
 }
 
 func (i *injector) loseDisk(victim *host) {
-	if !i.isRepaired(i.diskLoss) {
+	if i.keepsDisks || !i.isRepaired(i.diskLoss) {
 		return
 	}
 	switch draw := i.Random.IntN(5); {

@@ -21,6 +21,8 @@ type injector struct {
 	undoSteps []func()
 	isStopped bool
 	diskLoss  *diskLoss // The last one, until the groups have replaced its replicas.
+	// keepsDisks disables loseDisk, for a scenario that destroys disks itself.
+	keepsDisks bool
 }
 
 // startFaults injects a fault about every meanInterval, and at some protocol steps.

@@ -7,6 +7,7 @@ import (
 	"custody/internal/directory"
 	"custody/internal/node"
 	"custody/internal/protocol"
+	"custody/internal/reactor"
 	"custody/internal/simulator/simnet"
 )
 
@@ -93,8 +94,21 @@ func (h *host) startPeer() {
 		})
 		c.assertNoError(err)
 		h.node = started
+		reactor.Handle(h.process.Reactor, h.handleListCopies)
 		c.oracle.watchReplicas(h)
 	})
+}
+
+// handleListCopies lists the copies of one group in one page, after saving the directory as the peer does for a fence.
+func (h *host) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
+	wiping, page := h.node.Holder.FenceGroup(query.Fence), &protocol.CopyPage{}
+	h.tableFile = h.table.Encode()
+	for _, key := range h.disk.listCopyKeys() {
+		if label := h.disk.copies[key].label; h.cluster.getGroup(key.object) == query.Start.Group {
+			page.Copies = append(page.Copies, protocol.ListedCopy{Label: label, HasBytes: !wiping[label.GetRef()]})
+		}
+	}
+	request.Reply(page)
 }
 
 // crashPeer ends the peer's process. Each write that was not yet durable is kept or lost at random.

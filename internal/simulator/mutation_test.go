@@ -118,6 +118,34 @@ var mutations = []mutation{
 		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
 	},
 	{
+		name: "command of an earlier recovery accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		original: "expected != 0 &&", replacement: "false &&",
+	},
+	{
+		name: "survivor trusted across a skipped generation", file: "ledger/recovery.go", tests: "SkippedGeneration",
+		original: "l.recovery = newRecoveryState(0)", replacement: "",
+	},
+	{
+		name: "copy adopted during its wipe", file: "holder/reconcile.go", tests: "WipeHasBegun",
+		original: "wiping[held.label.GetRef()] = true", replacement: "",
+	},
+	{
+		name: "listing sets no fence", file: "holder/reconcile.go", tests: "LateVerdict",
+		original: "h.table.MergeRoute(route)", replacement: "",
+	},
+	{
+		name: "damage not reported after an adoption", file: "holder/reconcile.go", tests: "AdoptedCorruptCopy",
+		original: "held.isReported = false", replacement: "",
+	},
+	{
+		name: "recovery trusts one peer's directory", file: "simulator/administrator_test.go", tests: "ContactDoesNotKnow",
+		original: "run.discoverPeers()", replacement: "",
+	},
+	{
+		name: "absent copy awaits its adoption", file: "holder/reconcile.go", tests: "UnrecoveredLostCopy",
+		original: "if held.isAbsent && protocol", replacement: "if false && protocol",
+	},
+	{
 		name: "damaged copies never read again", file: "holder/reconcile.go", tests: "TransientReadError",
 		original: "h.verifyDamagedCopies()", replacement: "",
 	},

@@ -54,6 +54,7 @@ type objectState struct {
 	exists     bool
 	observedAt protocol.Position
 	heldSince  time.Duration // The last change of holder.
+	newest     newestCopy
 }
 
 func (s *objectState) getCopyKey() copyKey { return getCopyKey(s.record.Label.GetRef()) }
@@ -97,6 +98,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	if applied.GetApplied() <= state.position {
 		return
 	}
+	isSameGeneration := applied.GetApplied().GetGeneration() == state.route.Position.GetGeneration()
 	state.ledger, state.position = applied, applied.GetApplied()
 	previous := state.objects
 	state.objects = make([]*objectState, 0, len(previous)+1)
@@ -107,7 +109,11 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	for _, object := range previous {
 		if object.observedAt != state.position {
 			object.exists, o.replacedAt[object.getCopyKey()] = false, o.cluster.GetNow()
+			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.IsRecovering()
 		}
+	}
+	if state.position.GetGeneration() > 0 {
+		o.checkRecoveredGroup(state)
 	}
 	for pending := range applied.IterateTransfers() {
 		o.checkPendingTransfer(pending)
@@ -145,6 +151,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
 	}
 	object.record, object.exists = *record, true
+	object.newest.observeRecord(record)
 	return object
 }
 
@@ -202,6 +209,9 @@ func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
 	object := o.objects[ref.Object]
 	if object != nil && object.exists && object.getCopyKey() == getCopyKey(ref) && object.record.Damage != protocol.CodeUnrecovered {
 		o.cluster.failRun("I2: peer %s wipes the current copy %+v", h, ref)
+	}
+	if o.isProtected(object) && object.newest.ref == ref {
+		o.cluster.failRun("peer %s wipes copy %+v, which no generation has superseded", h, ref)
 	}
 	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {
 		if pending.ID == ref.Transfer && includesObject(pending, ref.Object) {

@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 1000, "number of seeds of TestSeeds; -short runs a twentieth")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds and TestRecoverySeeds")
+	seedCount = flag.Uint64("seed-count", 1000, "number of seeds of each of them; -short runs a twentieth")
 	isTraced  = flag.Bool("trace-events", false, "print every fault, commit and message")
 )
 
@@ -29,16 +29,18 @@ func runSeed(t *testing.T, seed uint64) Result {
 	return Run(seed, getTraceOutput())
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, runSeed) }
+
+func runSeeds(t *testing.T, run func(*testing.T, uint64) Result) {
 	count := *seedCount
 	if testing.Short() {
 		count = max(1, count/20)
 	}
 	totals, simulatedTime := map[string]int{}, time.Duration(0)
 	for seed := *firstSeed; seed < *firstSeed+count && !t.Failed(); seed++ {
-		result := runSeed(t, seed)
+		result := run(t, seed)
 		if result.Err != nil {
-			t.Errorf("seed %d: %v\nreproduce with: go test ./internal/simulator -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Err, seed)
+			t.Errorf("seed %d: %v\nreproduce with: go test ./internal/simulator -run %s -first-seed %d -seed-count 1 -trace-events", seed, result.Err, t.Name(), seed)
 		}
 		for name, occurrenceCount := range result.Counts {
 			totals[name] += occurrenceCount

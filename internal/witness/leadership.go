@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -77,7 +78,8 @@ func (l *leadership) failRequests() {
 
 func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Command, reply replyFunc) {
 	groupCount := l.service.table.GetArchive().GroupCount
-	if err := ledger.Validate(caller, command, func(id protocol.ObjectID) bool { return id.GetGroup(groupCount) == l.group }); err != nil {
+	isLocal := func(id protocol.ObjectID) bool { return id.GetGroup(groupCount) == l.group }
+	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.ledger.CheckGeneration(command)); err != nil {
 		reply(err)
 		return
 	}
