@@ -29,7 +29,7 @@ const (
 type pull struct {
 	host  *eventloop.Host
 	table *directory.Table
-	done  func(protocol.PeerID, error) // Nil once the pull has finished.
+	done  func(error) // Nil once the pull has finished.
 	timer *reactor.Timer
 
 	untried         []profile.Contact
@@ -43,8 +43,8 @@ type pull struct {
 	lastDenial   error
 }
 
-// pullDirectory runs done exactly once, with the peer that sent the directory.
-func pullDirectory(host *eventloop.Host, table *directory.Table, candidates []profile.Contact, done func(protocol.PeerID, error)) {
+// pullDirectory runs done exactly once.
+func pullDirectory(host *eventloop.Host, table *directory.Table, candidates []profile.Contact, done func(error)) {
 	p := &pull{host: host, table: table, done: done, untried: candidates}
 	p.timer = host.Reactor.RunAfter(hedgeDelay, func() {
 		if !p.isSynchronizing {
@@ -64,7 +64,7 @@ func (p *pull) advancePull() {
 	case len(p.responsive) > 0:
 		p.synchronizeNext()
 	case !p.pingNext() && len(p.pinging) == 0:
-		p.finishPull(0, p.describeFailure())
+		p.finishPull(p.describeFailure())
 	}
 }
 
@@ -99,7 +99,7 @@ func (p *pull) synchronizeNext() {
 	directory.Synchronize(p.host.Reactor, p.table, peer, func(err error) {
 		p.isSynchronizing = false
 		if err == nil {
-			p.finishPull(peer, nil)
+			p.finishPull(nil)
 			return
 		}
 		p.recordFailure(err)
@@ -127,12 +127,12 @@ func (p *pull) describeFailure() error {
 	}
 }
 
-func (p *pull) finishPull(source protocol.PeerID, err error) {
+func (p *pull) finishPull(err error) {
 	done := p.done
 	p.done = nil
 	p.timer.Stop()
 	for _, peer := range p.pinging {
 		p.host.OverrideAddress(peer, "")
 	}
-	done(source, err)
+	done(err)
 }

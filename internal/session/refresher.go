@@ -30,7 +30,6 @@ type refresher struct {
 	isDue      bool          // Another pull is requested while one is running.
 	waiters    []func(error) // They wait for a pull that has not started.
 	finishedAt reactor.Instant
-	source     protocol.PeerID // The peer that a periodic pull asks first, or zero.
 }
 
 func newRefresher(host *eventloop.Host, table *directory.Table, contacts []profile.Contact, onSuccess func()) *refresher {
@@ -47,9 +46,9 @@ func (r *refresher) refreshNow(done func(error)) {
 	}
 }
 
-// refreshSoon requests a pull within the rate limit. It asks a random peer, because the last source may be stale.
+// refreshSoon requests a pull within the rate limit.
 func (r *refresher) refreshSoon() {
-	r.source, r.isDue = 0, true
+	r.isDue = true
 	if !r.isPulling {
 		r.timer.RunWithin(r.finishedAt + minRefreshInterval - r.host.Reactor.GetNow())
 	}
@@ -69,8 +68,8 @@ func (r *refresher) startPull() {
 	waiters := r.waiters
 	r.timer.Stop()
 	r.isPulling, r.isDue, r.waiters = true, false, nil
-	pullDirectory(r.host, r.table, r.listCandidates(), func(source protocol.PeerID, err error) {
-		r.isPulling, r.source, r.finishedAt = false, source, r.host.Reactor.GetNow()
+	pullDirectory(r.host, r.table, r.listCandidates(), func(err error) {
+		r.isPulling, r.finishedAt = false, r.host.Reactor.GetNow()
 		r.timer.Reset(r.host.Reactor.AddJitter(refreshInterval))
 		if err == nil {
 			r.onSuccess()
@@ -87,6 +86,7 @@ func (r *refresher) startPull() {
 }
 
 // listCandidates alternates between random peers of the table and random contacts, with suspect peers last.
+// Each pull draws again, because a revoked or cut-off peer keeps answering from a stale directory.
 func (r *refresher) listCandidates() []profile.Contact {
 	random := r.host.Reactor.Random
 	var preferred, suspect []profile.Contact
@@ -105,9 +105,6 @@ func (r *refresher) listCandidates() []profile.Contact {
 		if record.State != protocol.PeerLeft {
 			add(profile.Contact{ID: record.ID, Address: record.Address})
 		}
-	}
-	if record, isKnown := r.table.GetPeer(r.source); isKnown {
-		addRecord(record)
 	}
 	peerOrder, contactOrder := random.Perm(r.table.GetPeerCount()), random.Perm(len(r.contacts))
 	for index := 0; index < max(len(peerOrder), len(contactOrder)) && len(preferred) < maxCandidateCount; index++ {

@@ -231,3 +231,24 @@ func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 	_, err = newTestArchive(t).openSession(contact)
 	requireCode(t, err, protocol.CodeDenied)
 }
+
+// A revoked peer hears no more gossip, so a client that kept asking it would never learn of the revocation.
+func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
+	archive := newTestArchive(t)
+	revoked := archive.startPeer(1)
+	opened := requireValue(archive.openSession(revoked.record))
+	defer opened.Close()
+	other := archive.startPeer(2)
+	other.Run(func() {
+		order := protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}}
+		requireValue(other.table.MergeOrder(directory.SignOrder(archive.orderKey, order)))
+	})
+	isKnown := false
+	for attempt := 0; attempt < 100 && !isKnown; attempt++ {
+		requireCode(t, opened.Refresh(t.Context()), protocol.CodeOK)
+		opened.AccessTable(func(table *directory.Table) { isKnown = table.IsRevoked(revoked.record.ID) })
+	}
+	if !isKnown {
+		t.Fatal("100 refreshes did not find the revocation")
+	}
+}
