@@ -77,3 +77,5 @@ Each was built with `go build -overlay` and run with `-binary`, seed 7 and 14 pe
 | `isInDoubt` in the client is always false | Missed twice. Unknown outcomes were still reported, so the edit may have had little effect. Relabelling the 164 unknown outcomes of a real record as refusals made 19 names fail. |
 
 Bugs that need a fault within one particular millisecond are rarely hit by 70 random faults. The simulator and the breakpoint tests cover those.
+
+After the last product change (the random source of directory pulls), seed 939828707 passed every check with 100 peers, 124,047 operations and 69 faults.
