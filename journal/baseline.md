@@ -22,3 +22,8 @@ The first two columns alternated on one machine. The third ran on another of the
 The first two columns fall behind, so their windows are queueing time, and their rates do not differ beyond the ranges. Both wrote 1.0 to 1.3 GB/s with
 cores idle, which points at that machine's disk; its bandwidth was not measured. The third column writes a tenth less, which does not explain all of its gain in
 rate: the machines differ too. The baseline was not run on the second machine. Other work landed between the columns.
+
+## Against `820726e`
+
+Three alternating runs on one machine, at 150,000 handoffs/s beside 3,000 reads/s: 133.6, 136.4 and 134.7 µs of CPU per handoff for the baseline, and
+101.1, 83.0 and 79.2 µs now. An earlier attempt at 250,000/s on a contended host timed out in five of six runs, for both commits, and gave no figure.
