@@ -8,28 +8,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 
 	"custody/internal/datadir"
 	"custody/internal/logstore"
 	"custody/internal/profile"
 	"custody/internal/roster"
+	"custody/internal/testassert"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expected)
-	}
-}
 
 // newTestSpec has 7 peers, of which the first two are on host0.
 func newTestSpec() ArchiveSpec {
@@ -44,42 +30,42 @@ func createTestBundle(t testing.TB) (Layout, *Bundle) {
 	layout, spec := Layout(t.TempDir()), newTestSpec()
 	spec.WritesBundle = true
 	_, err := CreateArchive(context.Background(), layout, spec)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	bundle, err := ReadBundle(layout.GetBundlePath())
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return layout, bundle
 }
 
 func countSeats(t *testing.T, path string) int {
 	t.Helper()
 	directory, err := datadir.Open(path)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	log, records, err := logstore.Open(directory.GetWitnessPath())
-	requireNoError(t, err)
-	requireNoError(t, log.Close())
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, log.Close())
 	return len(records)
 }
 
 func TestCreateArchiveWritesSeatsAndPrivateFiles(t *testing.T) {
 	layout := Layout(filepath.Join(t.TempDir(), "archive"))
 	ids, err := CreateArchive(t.Context(), layout, newTestSpec())
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	for index, id := range ids {
 		directory, err := datadir.Open(layout.GetPeerDirectory(index))
-		requireNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if seatCount := countSeats(t, directory.Path); directory.Identity.ID != id || seatCount != DefaultWitnessCount {
 			t.Errorf("peer %d has ID %s and %d seats, expected %s and %d", index, directory.Identity.ID, seatCount, id, DefaultWitnessCount)
 		}
 	}
 	for _, path := range []string{layout.GetAdminProfilePath(), layout.GetClientProfilePath(), layout.GetAuthorityPath()} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if runtime.GOOS != "windows" && info.Mode() != secretFileMode {
 			t.Errorf("%s has mode %s, expected %s", path, info.Mode(), secretFileMode)
 		}
 	}
 	_, err = CreateArchive(t.Context(), layout, newTestSpec())
-	requireErrorText(t, err, "is not empty")
+	testassert.RequireErrorText(t, err, "is not empty")
 }
 
 func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {
@@ -92,7 +78,7 @@ func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {
 		spec := newTestSpec()
 		change(&spec)
 		_, err := CreateArchive(t.Context(), Layout(t.TempDir()), spec)
-		requireErrorText(t, err, expected)
+		testassert.RequireErrorText(t, err, expected)
 	}
 }
 
@@ -100,34 +86,34 @@ func TestBundleCreatesSeatsOnlyOnce(t *testing.T) {
 	_, bundle := createTestBundle(t)
 	machine, indexes := Layout(t.TempDir()), bundle.ListIndexesOnHost("host0")
 	for range 2 {
-		requireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false))
+		testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false))
 	}
 	if existing, err := machine.ListPeerIndexes(); err != nil || !slices.Equal(existing, []int{0, 1}) {
 		t.Fatalf("ListPeerIndexes = %v, %v; expected 0 and 1", existing, err)
 	}
-	requireNoError(t, os.RemoveAll(machine.GetPeerDirectory(1)))
-	requireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false), "has vanished")
-	requireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, true))
+	testassert.RequireNoError(t, os.RemoveAll(machine.GetPeerDirectory(1)))
+	testassert.RequireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false), "has vanished")
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, true))
 	if kept, rejoined := countSeats(t, machine.GetPeerDirectory(0)), countSeats(t, machine.GetPeerDirectory(1)); kept == 0 || rejoined != 0 {
 		t.Errorf("the kept directory has %d seats and the recreated one %d, expected some and none", kept, rejoined)
 	}
 	_, foreign := createTestBundle(t)
-	requireErrorText(t, foreign.ProvideDataDirectories(t.Context(), machine, indexes, false), "belongs to peer")
+	testassert.RequireErrorText(t, foreign.ProvideDataDirectories(t.Context(), machine, indexes, false), "belongs to peer")
 }
 
 func TestLoadIssuerRefusesKeyOfAnotherArchive(t *testing.T) {
 	layout, _ := createTestBundle(t)
 	foreign, _ := createTestBundle(t)
 	operator, err := profile.Load(layout.GetAdminProfilePath())
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	_, err = LoadIssuer(operator, foreign.GetAuthorityPath())
-	requireErrorText(t, err, "does not belong to the profile's archive")
+	testassert.RequireErrorText(t, err, "does not belong to the profile's archive")
 }
 
 func FuzzParseBundle(f *testing.F) {
 	layout, _ := createTestBundle(f)
 	encoded, err := os.ReadFile(layout.GetBundlePath())
-	requireNoError(f, err)
+	testassert.RequireNoError(f, err)
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,27 +15,14 @@ import (
 	"custody/internal/identity"
 	"custody/internal/profile"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expected)
-	}
-}
 
 func createInvitation(t testing.TB, role protocol.Role) (Invitation, *identity.Authority) {
 	authority, err := identity.CreateAuthority()
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	credentials, err := authority.Issue(protocol.Caller{ID: 1, Role: role}, time.Now().Add(time.Hour))
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	archive := directory.Archive{GroupCount: 4, WitnessCount: 3, Epoch: time.Minute, OrderKey: make([]byte, ed25519.PublicKeySize)}
 	return Invitation{Domain: "north", Membership: profile.Membership{
 		Archive: profile.ConvertArchive(archive), Credentials: credentials, Contacts: []profile.Contact{{ID: 2, Address: "127.0.0.1:1"}},
@@ -47,24 +33,24 @@ func createLocked(t *testing.T) (*Locked, *identity.Authority) {
 	invitation, authority := createInvitation(t, protocol.RolePeer)
 	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1", MaxStorage: 10 << 30}, WitnessRecords: [][]byte{{1}}}
 	created, err := Create(filepath.Join(t.TempDir(), "peer"), spec)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	locked, err := created.Lock()
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(func() { locked.Close() })
 	return locked, authority
 }
 
 func TestMovedDirectoryKeepsItsContents(t *testing.T) {
 	locked, _ := createLocked(t)
-	requireNoError(t, locked.WriteState(protocol.PeerDanger))
+	testassert.RequireNoError(t, locked.WriteState(protocol.PeerDanger))
 	locked.Close()
-	requireNoError(t, os.Rename(locked.Path, locked.Path+"-moved"))
+	testassert.RequireNoError(t, os.Rename(locked.Path, locked.Path+"-moved"))
 	moved, err := Open(locked.Path + "-moved")
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	state, stateErr := moved.ReadState()
 	config, configErr := moved.ReadConfig()
 	hasLog, logErr := moved.HasWitnessLog()
-	requireNoError(t, errors.Join(stateErr, configErr, logErr))
+	testassert.RequireNoError(t, errors.Join(stateErr, configErr, logErr))
 	if state != protocol.PeerDanger || config.MaxStorage != 10<<30 || !hasLog || moved.Invitation.Domain != "north" {
 		t.Errorf("state is %s, config is %+v, witness log is %t, domain is %q", state, config, hasLog, moved.Invitation.Domain)
 	}
@@ -73,9 +59,9 @@ func TestMovedDirectoryKeepsItsContents(t *testing.T) {
 func TestOpenCreatesNothing(t *testing.T) {
 	parent := t.TempDir()
 	_, err := Open(filepath.Join(parent, "absent"))
-	requireErrorText(t, err, "does not exist")
+	testassert.RequireErrorText(t, err, "does not exist")
 	_, err = Open(parent)
-	requireErrorText(t, err, "is not a data directory")
+	testassert.RequireErrorText(t, err, "is not a data directory")
 	if entries, _ := os.ReadDir(parent); len(entries) > 0 {
 		t.Errorf("Open created %v", entries)
 	}
@@ -87,16 +73,16 @@ func TestDirectoryInUseIsRefused(t *testing.T) {
 		t.Errorf("error of a second Lock is %v, expected ErrLocked", err)
 	}
 	_, err := Create(locked.Path, Spec{Invitation: locked.Invitation, Config: Config{Listen: ":1"}})
-	requireErrorText(t, err, "is not empty")
+	testassert.RequireErrorText(t, err, "is not empty")
 }
 
 func TestRevisionRisesDespiteClockStepAndLostFile(t *testing.T) {
 	locked, _ := createLocked(t)
 	first, firstErr := locked.RaiseRevision(5000)
 	second, secondErr := locked.RaiseRevision(10)
-	requireNoError(t, os.Remove(locked.getFilePath(revisionFileName)))
+	testassert.RequireNoError(t, os.Remove(locked.getFilePath(revisionFileName)))
 	third, thirdErr := locked.RaiseRevision(6000)
-	requireNoError(t, errors.Join(firstErr, secondErr, thirdErr))
+	testassert.RequireNoError(t, errors.Join(firstErr, secondErr, thirdErr))
 	if second <= first || third <= second {
 		t.Errorf("revisions are %d, %d and %d, expected them to rise", first, second, third)
 	}
@@ -105,7 +91,7 @@ func TestRevisionRisesDespiteClockStepAndLostFile(t *testing.T) {
 func TestDamagedStateIsNeverReadAsActive(t *testing.T) {
 	locked, _ := createLocked(t)
 	for _, text := range []string{"1 dangxr", "2 danger", "garbage"} {
-		requireNoError(t, os.WriteFile(locked.getFilePath(stateFileName), []byte(text), fileMode))
+		testassert.RequireNoError(t, os.WriteFile(locked.getFilePath(stateFileName), []byte(text), fileMode))
 		if state, err := locked.ReadState(); err == nil {
 			t.Errorf("state file %q gave %s, expected an error", text, state)
 		}
@@ -114,7 +100,7 @@ func TestDamagedStateIsNeverReadAsActive(t *testing.T) {
 
 func TestDamagedTableFallsBackToContacts(t *testing.T) {
 	locked, _ := createLocked(t)
-	requireNoError(t, locked.SaveTable([]byte("garbage")))
+	testassert.RequireNoError(t, locked.SaveTable([]byte("garbage")))
 	table, err := locked.ReadTable()
 	if _, isKnown := table.GetPeer(2); err == nil || !isKnown {
 		t.Errorf("error is %v and the contact is known: %t; expected both", err, isKnown)
@@ -126,13 +112,13 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1"}, Table: []byte("founding")}
 	var err error
 	spec.Sibling, err = Create(filepath.Join(t.TempDir(), "0"), spec)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	second, err := Create(filepath.Join(t.TempDir(), "1"), spec)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	locked, err := second.Lock()
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer locked.Close()
-	requireNoError(t, locked.SaveTable([]byte("changed")))
+	testassert.RequireNoError(t, locked.SaveTable([]byte("changed")))
 	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(snapshotFileName)); string(contents) != "founding" {
 		t.Errorf("the sibling's table is %q, expected the founding one", contents)
 	}
@@ -140,7 +126,7 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 
 func TestReplacedDirectoryReceivesNoWrite(t *testing.T) {
 	locked, _ := createLocked(t)
-	requireNoError(t, errors.Join(os.RemoveAll(locked.Path), os.Mkdir(locked.Path, directoryMode)))
+	testassert.RequireNoError(t, errors.Join(os.RemoveAll(locked.Path), os.Mkdir(locked.Path, directoryMode)))
 	if err := locked.SaveTable(nil); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error is %v, expected fs.ErrNotExist", err)
 	}
@@ -156,10 +142,10 @@ func TestRenewalIsVerifiedAndDurable(t *testing.T) {
 		t.Error("a certificate of another archive was accepted")
 	}
 	renewed, err := authority.Renew(locked.Identity.GetCertificate(), time.Now().Add(48*time.Hour))
-	requireNoError(t, err)
-	requireNoError(t, locked.RenewCertificate(renewed))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, locked.RenewCertificate(renewed))
 	reopened, err := Open(locked.Path)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if reopened.Identity.GetCertificate() != renewed || locked.Identity.GetCertificate() != renewed {
 		t.Error("the renewed certificate is not both on the disk and in use")
 	}
@@ -168,7 +154,7 @@ func TestRenewalIsVerifiedAndDurable(t *testing.T) {
 func TestConfigAsUsersSaveIt(t *testing.T) {
 	locked, _ := createLocked(t)
 	readConfig := func(text string) (Config, error) {
-		requireNoError(t, os.WriteFile(locked.getFilePath(configFileName), []byte("\ufeffversion = 1\r\n\r\n"+text+"\r\n"), fileMode))
+		testassert.RequireNoError(t, os.WriteFile(locked.getFilePath(configFileName), []byte("\ufeffversion = 1\r\n\r\n"+text+"\r\n"), fileMode))
 		return locked.ReadConfig()
 	}
 	config, err := readConfig("max_storage = '10 gb'\r\nMAX_UPLOAD = \"8 Mbps\"")
@@ -180,7 +166,7 @@ func TestConfigAsUsersSaveIt(t *testing.T) {
 		"listen = '7100'": "listen", "advertise = '0.0.0.0:7100'": "advertise",
 	} {
 		_, err := readConfig(text)
-		requireErrorText(t, err, expected)
+		testassert.RequireErrorText(t, err, expected)
 	}
 }
 
@@ -188,9 +174,9 @@ func FuzzParseInvitation(f *testing.F) {
 	for _, role := range []protocol.Role{protocol.RolePeer, protocol.RoleReader} {
 		invitation, _ := createInvitation(f, role)
 		path := filepath.Join(f.TempDir(), "invitation")
-		requireNoError(f, WriteInvitation(path, invitation))
+		testassert.RequireNoError(f, WriteInvitation(path, invitation))
 		text, err := os.ReadFile(path)
-		requireNoError(f, err)
+		testassert.RequireNoError(f, err)
 		text = bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))
 		if _, _, err := parseInvitation(text); (err == nil) != (role == protocol.RolePeer) {
 			f.Errorf("invitation with role %s gave error %v", role, err)

@@ -10,21 +10,16 @@ import (
 	"strings"
 	"testing"
 	"unsafe"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"custody/internal/testassert"
+)
 
 func requireOnlyFile(t *testing.T, path, expected string) {
 	t.Helper()
 	contents, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	entries, err := os.ReadDir(filepath.Dir(path))
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if string(contents) != expected || len(entries) != 1 {
 		t.Fatalf("contents are %q among %d files, expected %q in the only file", contents, len(entries), expected)
 	}
@@ -33,10 +28,10 @@ func requireOnlyFile(t *testing.T, path, expected string) {
 func TestWriteFileReplacesContentsAndMode(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "settings")
 	for _, mode := range []fs.FileMode{0o644, 0o600} {
-		requireNoError(t, WriteFile(path, []byte(mode.String()), mode))
+		testassert.RequireNoError(t, WriteFile(path, []byte(mode.String()), mode))
 		requireOnlyFile(t, path, mode.String())
 		information, err := os.Stat(path)
-		requireNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if runtime.GOOS != "windows" && information.Mode() != mode {
 			t.Errorf("mode is %v, expected %v", information.Mode(), mode)
 		}
@@ -45,7 +40,7 @@ func TestWriteFileReplacesContentsAndMode(t *testing.T) {
 
 func TestFailedReplacementKeepsPreviousContents(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "settings")
-	requireNoError(t, WriteFile(path, []byte("previous"), 0o600))
+	testassert.RequireNoError(t, WriteFile(path, []byte("previous"), 0o600))
 	err := ReplaceFile(path, 0o600, func(writer io.Writer) error {
 		_, _ = writer.Write([]byte("partial"))
 		return io.ErrShortWrite
@@ -54,8 +49,8 @@ func TestFailedReplacementKeepsPreviousContents(t *testing.T) {
 		t.Fatalf("error is %v, expected %v", err, io.ErrShortWrite)
 	}
 	requireOnlyFile(t, path, "previous")
-	requireNoError(t, os.WriteFile(path+".tmp-"+"1", nil, 0o600))
-	requireNoError(t, RemoveTemporaryFiles(path))
+	testassert.RequireNoError(t, os.WriteFile(path+".tmp-"+"1", nil, 0o600))
+	testassert.RequireNoError(t, RemoveTemporaryFiles(path))
 	requireOnlyFile(t, path, "previous")
 }
 
@@ -76,14 +71,14 @@ func TestMissingDirectoryIsNotRecreated(t *testing.T) {
 func TestLockIsExclusiveUntilClosed(t *testing.T) {
 	directory := t.TempDir()
 	first, err := LockDirectory(directory)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if _, err := LockDirectory(directory); !errors.Is(err, ErrLocked) || !strings.Contains(err.Error(), directory) {
 		t.Fatalf("error is %v, expected ErrLocked with the directory's path", err)
 	}
-	requireNoError(t, first.Close())
+	testassert.RequireNoError(t, first.Close())
 	second, err := LockDirectory(directory)
-	requireNoError(t, err)
-	requireNoError(t, second.Close())
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, second.Close())
 }
 
 func TestChecksDetectReplacedFile(t *testing.T) {
@@ -92,10 +87,10 @@ func TestChecksDetectReplacedFile(t *testing.T) {
 	}
 	directory := t.TempDir()
 	lock, err := LockDirectory(directory)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer lock.Close()
-	requireNoError(t, errors.Join(lock.Check(), CheckNotDeleted(lock.file)))
-	requireNoError(t, WriteFile(filepath.Join(directory, LockFileName), nil, 0o600))
+	testassert.RequireNoError(t, errors.Join(lock.Check(), CheckNotDeleted(lock.file)))
+	testassert.RequireNoError(t, WriteFile(filepath.Join(directory, LockFileName), nil, 0o600))
 	for _, err := range []error{lock.Check(), CheckNotDeleted(lock.file)} {
 		if !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("error is %v, expected %v", err, fs.ErrNotExist)
@@ -114,6 +109,6 @@ func TestNewAlignedBuffer(t *testing.T) {
 
 func TestWriteFileAcceptsTheLongestName(t *testing.T) {
 	path := filepath.Join(t.TempDir(), strings.Repeat("𝄞", 63)+"txt")
-	requireNoError(t, WriteFile(path, []byte("contents"), 0o600))
+	testassert.RequireNoError(t, WriteFile(path, []byte("contents"), 0o600))
 	requireOnlyFile(t, path, "contents")
 }

@@ -1,0 +1,42 @@
+// Package testassert holds the assertions on errors that the tests of all packages share. Each ends the test if it fails.
+package testassert
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"custody/internal/protocol"
+)
+
+// RequireNoError requires that err is nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// RequireErrorIs requires that err matches expected, as by errors.Is.
+func RequireErrorIs(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+// RequireErrorText requires that the message of err contains expected.
+func RequireErrorText(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expected)
+	}
+}
+
+// RequireCode requires that err has the protocol code expected.
+func RequireCode(t testing.TB, err error, expected protocol.Code) {
+	t.Helper()
+	if code := protocol.GetCode(err); code != expected {
+		t.Fatalf("error is %v with code %s, expected code %s", err, code, expected)
+	}
+}
