@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	// refreshInterval is below the idle timeout, so that a periodic refresh needs no handshake.
 	refreshInterval = 30 * time.Second
 	// minRefreshInterval limits the rate of the refreshes that failures cause.
 	minRefreshInterval = time.Second
@@ -25,11 +24,12 @@ type refresher struct {
 	contacts  []profile.Contact
 	onSuccess func()
 
-	timer      *reactor.Timer
-	isPulling  bool
-	isDue      bool          // Another pull is requested while one is running.
-	waiters    []func(error) // They wait for a pull that has not started.
-	finishedAt reactor.Instant
+	timer        *reactor.Timer
+	isPulling    bool
+	isDue        bool          // Another pull is requested while one is running.
+	waiters      []func(error) // They wait for a pull that has not started.
+	finishedAt   reactor.Instant
+	hasSucceeded bool // A pull of this session has completed, so the table is not only a cache of unknown age.
 }
 
 func newRefresher(host *eventloop.Host, table *directory.Table, contacts []profile.Contact, onSuccess func()) *refresher {
@@ -72,6 +72,7 @@ func (r *refresher) startPull() {
 		r.isPulling, r.finishedAt = false, r.host.Reactor.GetNow()
 		r.timer.Reset(r.host.Reactor.AddJitter(refreshInterval))
 		if err == nil {
+			r.hasSucceeded = true
 			r.onSuccess()
 		}
 		if r.isDue {
@@ -87,6 +88,9 @@ func (r *refresher) startPull() {
 
 // listCandidates alternates between random peers of the table and random contacts, with suspect peers last.
 // Each pull draws again, because a revoked or cut-off peer keeps answering from a stale directory.
+//
+// All clients share the same few contacts, and in a split most pulls need several candidates. After the first
+// success, the contacts therefore follow as many peers of the table as a pull asks at once.
 func (r *refresher) listCandidates() []profile.Contact {
 	random := r.host.Reactor.Random
 	var preferred, suspect []profile.Contact
@@ -107,6 +111,9 @@ func (r *refresher) listCandidates() []profile.Contact {
 		}
 	}
 	peerOrder, contactOrder := random.Perm(r.table.GetPeerCount()), random.Perm(len(r.contacts))
+	for ; r.hasSucceeded && len(peerOrder) > 0 && len(preferred) < maxPingCount; peerOrder = peerOrder[1:] {
+		addRecord(r.table.GetPeerAt(peerOrder[0]))
+	}
 	for index := 0; index < max(len(peerOrder), len(contactOrder)) && len(preferred) < maxCandidateCount; index++ {
 		if index < len(peerOrder) {
 			addRecord(r.table.GetPeerAt(peerOrder[index]))

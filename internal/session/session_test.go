@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -251,4 +252,29 @@ func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	if !isKnown {
 		t.Fatal("100 refreshes did not find the revocation")
 	}
+}
+
+// In a split most pulls need a second candidate. If that were a contact, every client would connect to every contact.
+func TestRefreshPrefersNoContact(t *testing.T) {
+	const peerCount, drawCount, leadingCount = 1000, 100, 8
+	archive := newTestArchive(t)
+	contact := archive.startPeer(1)
+	opened := requireValue(archive.openSession(contact.record))
+	opened.AccessTable(func(table *directory.Table) {
+		for id := range protocol.PeerID(peerCount) {
+			table.MergePeer(protocol.PeerRecord{ID: clientID + 1 + id, Address: contact.record.Address})
+		}
+		earlyCount := 0
+		for range drawCount {
+			index := slices.IndexFunc(opened.refresher.listCandidates(), func(c profile.Contact) bool { return c.ID == contact.record.ID })
+			if index < 0 {
+				t.Error("the contact is not a candidate")
+			} else if index < leadingCount {
+				earlyCount++
+			}
+		}
+		if earlyCount > drawCount/5 {
+			t.Errorf("the contact is among the first %d candidates in %d of %d pulls, expected about 1", leadingCount, earlyCount, drawCount)
+		}
+	})
 }
