@@ -34,6 +34,8 @@ const (
 	stopPollInterval = 20 * time.Millisecond
 	// maintenanceInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
 	maintenanceInterval = 5 * time.Second
+	// holderConnectionLimit leaves a margin below 200 for connections that are closing.
+	holderConnectionLimit = 160
 )
 
 // Config holds the settings of a Peer.
@@ -134,6 +136,8 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.host.Endpoint.Serve(listener, p.serveStream)
 		p.node.Holder.ObserveHandoffs(p.recordHandoff)
 		p.table.Observe(p.handleDirectoryChange)
+		p.table.Observe(func(directory.Change) { p.updateConnectionLimit() })
+		p.updateConnectionLimit()
 		p.updateUploadLimit()
 		p.logEvacuation()
 		p.scheduleMaintenance(&heapTuner{})
@@ -158,6 +162,15 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 			err.Error(), p.disk.GetWitnessPath())
 	}
 	return created, nil
+}
+
+// updateConnectionLimit exempts a witness: every holder of its groups returns to it, and would pay a handshake each time.
+func (p *Peer) updateConnectionLimit() {
+	limit := holderConnectionLimit
+	if p.table.GetSeatCount(p.GetID()) > 0 {
+		limit = 0
+	}
+	p.host.Endpoint.SetConnectionLimit(limit)
 }
 
 // scheduleMaintenance repeats all periodic work of the process with one timer. It must be called inside an event.

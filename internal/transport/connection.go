@@ -22,9 +22,10 @@ type connection struct {
 	remote         Remote
 	dialledAddress string // Empty for an accepted connection.
 
-	lastUsed   time.Time
-	evict      func() // Ends the connection without failing a request. Nil while that is impossible.
-	closeCause error  // Nil while the connection is open.
+	lastUsed     time.Time
+	evict        func()      // Ends the connection without failing a request. Nil while that is impossible.
+	hasOpenCalls func() bool // Reports whether either side awaits a reply. Nil for a data connection.
+	closeCause   error       // Nil while the connection is open.
 }
 
 // completeHandshake authenticates the remote side and registers the connection. After an error the caller closes s.
@@ -71,6 +72,7 @@ func (e *Endpoint) registerConnection(c *connection) error {
 		e.statistics.InboundCount++
 		e.statistics.AcceptedCount++
 	}
+	e.enforceConnectionLimitLocked()
 	e.scheduleSweepLocked()
 	return nil
 }

@@ -23,8 +23,9 @@ type controlConnection struct {
 	*connection
 	startedAt time.Time
 
-	queue      sendQueue
-	isFlushing bool // The connection is in the flush queue, or a goroutine is writing to it.
+	queue          sendQueue
+	owedReplyCount int  // Requests that arrived and have no reply yet.
+	isFlushing     bool // The connection is in the flush queue, or a goroutine is writing to it.
 
 	drainTimer        *time.Timer // Not nil once the connection is retired.
 	hasQueuedGoAway   bool
@@ -33,7 +34,7 @@ type controlConnection struct {
 
 func startControlLocked(base *connection) *controlConnection {
 	c := &controlConnection{connection: base, startedAt: time.Now()}
-	c.evict = c.retireLocked
+	c.evict, c.hasOpenCalls = c.retireLocked, func() bool { return c.queue.callCount+c.owedReplyCount > 0 }
 	c.endpoint.startLocked(func() { c.finishReading(c.readFrames()) })
 	return c
 }
@@ -70,6 +71,8 @@ func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
 	for _, envelope := range envelopes {
 		if envelope.IsReply && c.queue.callCount > 0 {
 			c.queue.callCount--
+		} else if !envelope.IsReply && envelope.Call != 0 {
+			c.owedReplyCount++
 		}
 	}
 	isRetired := c.isRetired()
@@ -100,6 +103,7 @@ func (c *controlConnection) handleSignal(kind frameKind) error {
 func (c *controlConnection) sendReply(envelope protocol.Envelope) {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
+	c.owedReplyCount = max(c.owedReplyCount-1, 0)
 	c.sendLocked(envelope)
 }
 
@@ -124,11 +128,16 @@ func (c *controlConnection) retireLocked() {
 	if !c.isRetired() && c.closeCause == nil {
 		c.detachLocked()
 		c.drainTimer = time.AfterFunc(drainTimeout, c.handleDrainTimeout)
-		if c.isOutbound() {
-			c.endpoint.retiringOutboundCount++
-		}
+		c.countRetiringLocked(1)
 	}
 	c.advanceCloseLocked()
+}
+
+func (c *controlConnection) countRetiringLocked(delta int) {
+	c.endpoint.retiringCount += delta
+	if c.isOutbound() {
+		c.endpoint.retiringOutboundCount += delta
+	}
 }
 
 // detachLocked stops the link from using the connection, and reports whether it did use it.
@@ -171,9 +180,7 @@ func (c *controlConnection) finishReading(err error) {
 	c.closeLocked(err)
 	if c.isRetired() {
 		c.drainTimer.Stop()
-		if c.isOutbound() {
-			e.retiringOutboundCount--
-		}
+		c.countRetiringLocked(-1)
 	}
 	wasCurrent := c.detachLocked()
 	if wasCurrent && protocol.GetCode(c.closeCause) == protocol.CodeDenied {

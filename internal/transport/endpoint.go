@@ -34,6 +34,7 @@ type Options struct {
 	MaxInboundCount   int           // Accepted connections. Default 4,096.
 	MaxHandshakeCount int           // Concurrent inbound handshakes. Default 512.
 	IdleTimeout       time.Duration // Default 60 s.
+	MinIdlePeriod     time.Duration // The time without traffic from which SetConnectionLimit may close a connection. Default 1 s.
 	DialTimeout       time.Duration // Includes the handshake. Default 10 s.
 	StallTimeout      time.Duration // The initial value of Stream.SetStallTimeout. Default 30 s.
 	// UploadLimiter, if not nil, paces the bytes of all Streams. Its limit may change at any time.
@@ -45,6 +46,7 @@ func (o Options) applyDefaults() Options {
 	o.MaxInboundCount = cmp.Or(o.MaxInboundCount, 4096)
 	o.MaxHandshakeCount = cmp.Or(o.MaxHandshakeCount, 512)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
+	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
 	o.DialTimeout = cmp.Or(o.DialTimeout, 10*time.Second)
 	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
 	return o
@@ -89,8 +91,11 @@ type Endpoint struct {
 	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.
 	flushQueue            []*controlConnection
 	sweepTimer            *time.Timer // Nil while there is nothing to expire.
+	connectionLimit       int         // Zero for none.
+	limitTimer            *time.Timer // Not nil while connections in use exceed connectionLimit.
 	handshakeCount        int
-	retiringOutboundCount int // Outbound control connections that are closing gracefully.
+	retiringCount         int // Control connections that are closing gracefully.
+	retiringOutboundCount int // Those of them that are outbound.
 	statistics            Statistics
 }
 
@@ -129,8 +134,10 @@ func (e *Endpoint) Close() {
 	if e.listener != nil {
 		e.listener.Close()
 	}
-	if e.sweepTimer != nil {
-		e.sweepTimer.Stop()
+	for _, timer := range []*time.Timer{e.sweepTimer, e.limitTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	for c := range e.connections {
 		c.closeLocked(errClosed)

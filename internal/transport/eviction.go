@@ -2,6 +2,7 @@ package transport
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -24,6 +25,50 @@ func (e *Endpoint) enforceOutboundLimitLocked() {
 		}
 		oldest.evict()
 	}
+}
+
+// SetConnectionLimit makes the Endpoint close its least recently used idle connections, inbound too, while it has
+// more than limit. Zero removes the limit. A connection is idle if it has no running Stream, no unanswered call,
+// and no traffic for MinIdlePeriod. The caller must call Flush afterwards.
+func (e *Endpoint) SetConnectionLimit(limit int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if limit != e.connectionLimit {
+		e.connectionLimit = limit
+		e.enforceConnectionLimitLocked()
+	}
+}
+
+func (e *Endpoint) enforceConnectionLimitLocked() {
+	excessCount := len(e.connections) - e.retiringCount - e.connectionLimit
+	if e.connectionLimit == 0 || excessCount <= 0 {
+		return
+	}
+	idle := e.listIdleConnectionsLocked()
+	for _, c := range idle[:min(excessCount, len(idle))] {
+		c.evict()
+	}
+	if excessCount > len(idle) && e.limitTimer == nil {
+		e.limitTimer = time.AfterFunc(e.config.MinIdlePeriod, func() {
+			defer e.Flush()
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.limitTimer = nil
+			e.enforceConnectionLimitLocked()
+		})
+	}
+}
+
+// listIdleConnectionsLocked returns the least recently used connection first.
+func (e *Endpoint) listIdleConnectionsLocked() []*connection {
+	idle, now := make([]*connection, 0, len(e.connections)), time.Now()
+	for c := range e.connections {
+		if c.evict != nil && now.Sub(c.lastUsed) >= e.config.MinIdlePeriod && (c.hasOpenCalls == nil || !c.hasOpenCalls()) {
+			idle = append(idle, c)
+		}
+	}
+	slices.SortFunc(idle, func(left, right *connection) int { return left.lastUsed.Compare(right.lastUsed) })
+	return idle
 }
 
 func (e *Endpoint) scheduleSweepLocked() {

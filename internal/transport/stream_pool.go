@@ -52,12 +52,17 @@ func (e *Endpoint) takeIdleConnection(peer protocol.PeerID, address string) *con
 	return nil
 }
 
+// addIdleConnection makes a data connection evictable after an exchange. The acceptor may close it
+// at any moment until it has read the next frame, because the dialler then repeats that exchange.
 func (e *Endpoint) addIdleConnection(c *connection) {
 	defer e.Flush()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if c.closeCause == nil {
-		c.lastUsed, c.evict = time.Now(), func() { c.closeLocked(errClosed) }
+	if c.closeCause != nil {
+		return
+	}
+	c.lastUsed, c.evict = time.Now(), func() { c.closeLocked(errClosed) }
+	if c.isOutbound() {
 		e.idlePools[c.remote.ID] = append(e.idlePools[c.remote.ID], c)
 		e.enforceOutboundLimitLocked()
 	}

@@ -30,6 +30,7 @@ func serveStreams(c *connection, handler StreamHandler) {
 			stream.Close()
 			return
 		}
+		c.endpoint.addIdleConnection(c)
 	}
 }
 
@@ -38,6 +39,9 @@ func awaitRequest(c *connection) (protocol.Message, error) {
 	for {
 		var payload protocol.Payload
 		kind, err := readFrame(c.tls, &payload)
+		if err == nil {
+			err = c.preventEviction()
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -50,4 +54,12 @@ func awaitRequest(c *connection) (protocol.Message, error) {
 			return nil, err
 		}
 	}
+}
+
+// preventEviction returns an error if the connection is already closed.
+func (c *connection) preventEviction() error {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.evict = nil
+	return c.closeCause
 }
