@@ -38,8 +38,9 @@ type Ledger struct {
 	handoffCount     uint64
 	handoffByteCount uint64
 
-	// commitObserver is not replicated state.
+	// These fields are not replicated state.
 	commitObserver func(*protocol.Record)
+	encoders       []*SnapshotEncoder
 }
 
 // indexEntry repeats the ID so that a search does not dereference objects.
@@ -108,8 +109,10 @@ func (l *Ledger) SetMembers(index uint64, members []protocol.Member) {
 // ObserveCommits sets a callback, or nil, that Apply runs for each new custody epoch.
 func (l *Ledger) ObserveCommits(observer func(*protocol.Record)) { l.commitObserver = observer }
 
+// findObject returns nil if id has no record. The caller may then insert one, or else change or remove the result.
 func (l *Ledger) findObject(id protocol.ObjectID) *object {
 	entry, _ := l.objects.Get(indexEntry{id: id})
+	l.preserveObject(id, entry.object)
 	return entry.object
 }
 
@@ -121,7 +124,7 @@ func (o *object) isHeld(holder protocol.PeerID, ref protocol.CopyRef) bool {
 func (l *Ledger) insertObject(record protocol.Record) *object {
 	inserted := &object{Record: record}
 	l.byteCount += record.Label.Size
-	l.objects.Set(indexEntry{id: record.Label.Object, object: inserted})
+	l.objects.Load(indexEntry{id: record.Label.Object, object: inserted})
 	return inserted
 }
 
@@ -134,6 +137,7 @@ func (l *Ledger) removeObject(removed *object) {
 
 // beginEpoch makes the labelled copy on holder the current one.
 func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protocol.PeerID, now protocol.Timestamp) {
+	l.preserveObject(label.Object, target) // A pending handoff may have found the target before an encoder began.
 	if target.GetHolder() != holder {
 		target.HeldSince = now
 	}

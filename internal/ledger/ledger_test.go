@@ -27,6 +27,7 @@ const (
 )
 
 // fixture applies each command to a ledger and to a twin restored from its snapshot, and requires equal results.
+// It also requires that the command does not affect the snapshots that are being encoded.
 type fixture struct {
 	*Ledger
 	t           *testing.T
@@ -48,7 +49,9 @@ func (f *fixture) applyCommand(caller protocol.PeerID, command protocol.Command)
 	f.now += 1000
 	entry := &protocol.LogEntry{Caller: protocol.Caller{ID: caller}, Time: f.now, Command: protocol.Operation{Message: command}}
 	index := f.GetApplied().GetIndex() + 1
+	verifySnapshots := f.beginPartialSnapshots()
 	reply, twinReply := f.Apply(index, entry), twin.Apply(index, entry)
+	verifySnapshots()
 	if !bytes.Equal(protocol.Encode(reply), protocol.Encode(twinReply)) || !bytes.Equal(f.EncodeSnapshot(), twin.EncodeSnapshot()) {
 		f.t.Fatalf("%T: a restored ledger diverged: reply %+v, expected %+v", command, twinReply, reply)
 	}

@@ -1,47 +1,63 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"custody/internal/protocol"
 )
 
-// EncodeSnapshot returns the complete state. Equal states have equal encodings.
-func (l *Ledger) EncodeSnapshot() []byte {
-	snapshot := protocol.LedgerSnapshot{
-		Applied: l.applied, Route: l.route, Records: make([]protocol.Record, 0, l.objects.Len()),
-		Outcomes: l.outcomes.listOutcomes(), OutcomeHorizon: l.outcomes.horizon,
-		KeyOutcomes: l.keys.listOutcomes(), KeyHorizon: l.keys.horizon, Wipes: l.wipes,
-		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
-		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
+// A snapshot is an encoded protocol.LedgerSnapshot. Its records are nearly all of it,
+// so they are encoded and decoded one at a time, apart from the other fields.
+
+// noRecords is the encoding of an empty LedgerSnapshot.Records.
+var noRecords = msgp.AppendArrayHeader(nil, 0)
+
+// cutAtRecords splits a snapshot before its Records field.
+func cutAtRecords(encoded []byte) (header, rest []byte, err error) {
+	const precedingFieldCount = 2
+	_, rest, err = msgp.ReadArrayHeaderBytes(encoded)
+	for index := 0; index < precedingFieldCount && err == nil; index++ {
+		rest, err = msgp.Skip(rest)
 	}
-	for id, version := range l.recovery.tombstones {
-		snapshot.Tombstones = append(snapshot.Tombstones, protocol.Tombstone{Object: id, MinVersion: version})
-	}
-	slices.SortFunc(snapshot.Tombstones, func(left, right protocol.Tombstone) int { return bytes.Compare(left.Object[:], right.Object[:]) })
-	for record := range l.IterateRecords() {
-		snapshot.Records = append(snapshot.Records, *record)
-	}
-	for pending := range l.IterateTransfers() {
-		snapshot.Transfers = append(snapshot.Transfers, *pending)
-	}
-	return protocol.Encode(&snapshot)
+	return encoded[:len(encoded)-len(rest)], rest, err
 }
 
-// DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot.
-func DecodeSnapshot(encoded []byte) (*Ledger, error) {
-	var snapshot protocol.LedgerSnapshot
-	if err := protocol.Decode(encoded, &snapshot); err != nil {
+// decodeRecords inserts the records of a snapshot, and returns the snapshot without them.
+func (l *Ledger) decodeRecords(encoded []byte) ([]byte, error) {
+	header, rest, err := cutAtRecords(encoded)
+	if err != nil {
 		return nil, err
 	}
-	l := New(snapshot.Route)
-	l.applied, l.wipes = snapshot.Applied, snapshot.Wipes
-	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
-	for _, record := range snapshot.Records {
+	recordCount, rest, err := msgp.ReadArrayHeaderBytes(rest)
+	if err != nil {
+		return nil, err
+	}
+	for range recordCount {
+		var record protocol.Record
+		if rest, err = record.UnmarshalMsg(rest); err != nil {
+			return nil, err
+		}
 		l.insertObject(record)
 	}
+	return slices.Concat(header, noRecords, rest), nil
+}
+
+// DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot, or from all parts of a SnapshotEncoder.
+func DecodeSnapshot(encoded []byte) (*Ledger, error) {
+	l := New(protocol.Route{})
+	otherFields, err := l.decodeRecords(encoded)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalid, "malformed snapshot records: %v", err)
+	}
+	var snapshot protocol.LedgerSnapshot
+	if err := protocol.Decode(otherFields, &snapshot); err != nil {
+		return nil, err
+	}
+	l.applied, l.route, l.wipes = snapshot.Applied, snapshot.Route, snapshot.Wipes
+	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
 	for _, pending := range snapshot.Transfers {
 		if err := l.restoreTransfer(pending); err != nil {
 			return nil, err

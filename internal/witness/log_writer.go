@@ -68,6 +68,11 @@ func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, done func()) {
 	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
 }
 
+// postponeCheckpoint accounts for the first snapshot of a replica, which a checkpoint would only write again.
+func (w *logWriter) postponeCheckpoint(snapshotSize int) {
+	w.checkpointSize += (1 + checkpointRatio) * snapshotSize
+}
+
 func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
 	if isUrgent {
 		w.checkpointTimer.RunWithin(0)

@@ -75,12 +75,14 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if isVoteRequest(message) {
 		r.scheduleElectionRetry()
 	}
-	encoded, err := proto.Marshal(message)
-	assertNoError(err)
 	if message.GetType() == raftpb.MsgSnap {
-		r.sendSnapshot(peer, message, encoded)
+		if r.leadership != nil {
+			r.leadership.sendSnapshot(peer, message)
+		}
 		return
 	}
+	encoded, err := proto.Marshal(message)
+	assertNoError(err)
 	r.service.enqueuePacket(peer, protocol.RaftPacket{Group: r.group, Watermarks: r.getWatermarks(), Message: encoded})
 }
 

@@ -44,7 +44,9 @@ type replica struct {
 	lastLeaderTime reactor.Instant
 	campaignTimer  *reactor.Timer
 	campaignCount  int // Campaigns that campaignTimer started since the last known leader.
+
 	snapshot       incomingSnapshot
+	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
 
 	forwards      map[uint64]replyFunc // The requests that wait for the leader.
 	lastForwardID uint64
@@ -186,10 +188,11 @@ func (r *replica) appendToStorage(message *raftpb.Message) {
 	}
 	snapshot := message.GetSnapshot()
 	if snapshot != nil {
-		installed, err := ledger.DecodeSnapshot(snapshot.GetData())
-		assertNoError(err)
-		r.installLedger(installed, snapshot.GetMetadata().GetTerm())
-		r.service.table.MergeRoute(installed.GetRoute())
+		if r.ledger == nil {
+			r.service.writer.postponeCheckpoint(len(snapshot.GetData()))
+		}
+		r.installLedger(r.receivedLedger, snapshot.GetMetadata().GetTerm())
+		r.service.table.MergeRoute(r.getRoute())
 	}
 	assertNoError(r.Append(message.GetEntries()))
 	if r.leadership != nil {

@@ -46,11 +46,10 @@ func (s *replicaState) InitialState() (*raftpb.HardState, *raftpb.ConfState, err
 	return &raftpb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, s.getConfState(), nil
 }
 
-// Snapshot implements raft.Storage. It encodes the ledger on demand, so it always includes the newest learner.
+// Snapshot implements raft.Storage. It returns only the metadata of the applied state; sendSnapshot adds the data.
 func (s *replicaState) Snapshot() (*raftpb.Snapshot, error) {
 	index := s.getAppliedIndex()
 	return &raftpb.Snapshot{
-		Data:     s.ledger.EncodeSnapshot(),
 		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(s.getTerm(index)), ConfState: s.getConfState()},
 	}, nil
 }
