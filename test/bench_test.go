@@ -83,6 +83,25 @@ func TestBenchFailsOnWrongAnswersAndLostCopies(t *testing.T) {
 	}
 }
 
+func TestBenchRepeatsRefusedReadBack(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	statePath := filepath.Join(t.TempDir(), "state")
+	newBenchCommand(c, "--objects", "1", "--phases", "load", "--state", statePath).WaitForOutput().ExpectExitCode(0)
+	holder := c.GetHolder("bench-7/0")
+	c.PausePeer(holder)
+
+	verify := newBenchCommand(c, "--objects", "1", "--phases", "verify", "--state", statePath)
+	testcluster.ExpectNoError(t, verify.Start())
+	// This read outlasts the 6 s after which the benchmark's first one is refused.
+	c.RunCommand("get", "bench-7/0", "-", "--timeout", "9s").ExpectExitCode(4)
+	c.ResumePeer(holder)
+	report := testcluster.ParseJSON[bench.Report](verify.WaitForOutput().ExpectExitCode(0))
+	if report.ReadBack[bench.VerdictAnswered] != 1 || len(report.ReadBack) != 1 {
+		t.Errorf("the read-back is %v, expected only 1 answer", report.ReadBack)
+	}
+}
+
 func TestBenchScenariosReportTheirFigures(t *testing.T) {
 	t.Parallel()
 	for scenario, expectedFigure := range map[bench.ScenarioName]string{

@@ -114,6 +114,10 @@ const (
 	VerdictLost              Verdict = "lost"     // The holder's copy is missing or corrupt.
 )
 
+func (v Verdict) isRefusal() bool {
+	return v == VerdictHolderUnreachable || v == VerdictNoMajority || v == VerdictOtherRefusal
+}
+
 // Operations counts reads or writes.
 type Operations struct {
 	Counts map[Verdict]uint64 `json:"counts,omitempty"`

@@ -111,14 +111,29 @@ func (c *operationCounter) takeOperations() *Operations {
 	return &taken
 }
 
-// measureOperation runs operation and records its verdict, with the latency since scheduledAt.
-func (b *benchmark) measureOperation(scheduledAt time.Time, operation func() (Verdict, error), counters ...*operationCounter) {
+// operationResult is the result of one read or write.
+type operationResult struct {
+	verdict Verdict
+	err     error
+	latency time.Duration
+}
+
+// runOperation measures the latency since scheduledAt.
+func runOperation(scheduledAt time.Time, operation func() (Verdict, error)) operationResult {
 	verdict, err := operation()
-	latency := time.Since(scheduledAt)
+	return operationResult{verdict: verdict, err: err, latency: time.Since(scheduledAt)}
+}
+
+// measureOperation runs operation and records its result.
+func (b *benchmark) measureOperation(scheduledAt time.Time, operation func() (Verdict, error), counters ...*operationCounter) {
+	b.recordResult(runOperation(scheduledAt, operation), counters...)
+}
+
+func (b *benchmark) recordResult(finished operationResult, counters ...*operationCounter) {
 	for _, counter := range counters {
-		counter.recordOperation(verdict, latency)
+		counter.recordOperation(finished.verdict, finished.latency)
 	}
-	if err != nil {
-		b.updateResult(func(result *Result) { result.addExample(verdict, err.Error()) })
+	if finished.err != nil {
+		b.updateResult(func(result *Result) { result.addExample(finished.verdict, finished.err.Error()) })
 	}
 }

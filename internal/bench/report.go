@@ -10,12 +10,14 @@ type Report struct {
 	Dataset Dataset      `json:"dataset"`
 	Load    *LoadSummary `json:"load,omitempty"`
 	// Run covers every Interval after the warm-up.
-	Run      *Summary             `json:"run,omitempty"`
-	Ranges   []Summary            `json:"ranges,omitempty"`
-	Figures  []Figure             `json:"figures,omitempty"`
-	ReadBack map[Verdict]uint64   `json:"read_back,omitempty"`
-	Audit    *AuditResult         `json:"audit,omitempty"`
-	Examples map[Verdict][]string `json:"examples,omitempty"`
+	Run      *Summary           `json:"run,omitempty"`
+	Ranges   []Summary          `json:"ranges,omitempty"`
+	Figures  []Figure           `json:"figures,omitempty"`
+	ReadBack map[Verdict]uint64 `json:"read_back,omitempty"`
+	// RefusedFirstReadBackCount is that of the Result.
+	RefusedFirstReadBackCount int64                `json:"refused_first_read_back_count,omitzero"`
+	Audit                     *AuditResult         `json:"audit,omitempty"`
+	Examples                  map[Verdict][]string `json:"examples,omitempty"`
 	// ShardCounts has, for each phase, the number of shards reported out of the total.
 	ShardCounts map[Phase]string `json:"shard_counts"`
 	// Violations is empty if the figures count.
@@ -35,7 +37,8 @@ type LoadSummary struct {
 func NewReport(result *Result) *Report {
 	report := &Report{
 		Dataset: result.Dataset, Figures: result.Figures, ReadBack: result.ReadBack.Counts, Audit: result.Audit,
-		Examples: result.Examples, ShardCounts: map[Phase]string{}, Violations: findViolations(result),
+		RefusedFirstReadBackCount: result.RefusedFirstReadBackCount,
+		Examples:                  result.Examples, ShardCounts: map[Phase]string{}, Violations: findViolations(result),
 	}
 	for phase, shards := range result.Shards {
 		if len(shards) > 0 {

@@ -40,11 +40,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		text.printRow(figure.Name, "%.5g", figure.Value)
 	}
 	if r.ReadBack != nil {
-		text.printRow("read-back", "%s", formatMap(r.ReadBack))
+		text.printRow("read-back", "%s; %d refused at first", formatMap(r.ReadBack), r.RefusedFirstReadBackCount)
 	}
 	if audit := r.Audit; audit != nil {
-		text.printRow("audit", "%d checked, %d missing, %d duplicated, %d overdue, %d unreachable peers",
-			audit.CheckedCount, audit.MissingCount, audit.DuplicateCount, audit.OverdueCount, audit.UnreachablePeerCount)
+		text.printRow("audit", "%d checked, %d missing, %d duplicated, %d overdue, %d stranded, %d unreachable peers",
+			audit.CheckedCount, audit.MissingCount, audit.DuplicateCount, audit.OverdueCount, audit.StrandedCount, audit.UnreachablePeerCount)
 	}
 	for _, verdict := range slices.Sorted(maps.Keys(r.Examples)) {
 		text.printRow("example", "%s: %q", verdict, r.Examples[verdict][0])

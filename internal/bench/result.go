@@ -14,16 +14,18 @@ const maxExampleCount = 5
 type Result struct {
 	Dataset Dataset `json:"dataset"`
 	// Shards lists the shards that ran each phase.
-	Shards           map[Phase][]Shard    `json:"shards"`
-	ExpectsFaults    bool                 `json:"expects_faults,omitempty"`
-	Load             LoadResult           `json:"load,omitzero"`
-	Intervals        []Interval           `json:"intervals,omitempty"` // In time order.
-	Ranges           []Range              `json:"ranges,omitempty"`
-	Figures          []Figure             `json:"figures,omitempty"`
-	ScenarioFailures []string             `json:"scenario_failures,omitempty"`
-	ReadBack         Operations           `json:"read_back,omitzero"`
-	Audit            *AuditResult         `json:"audit,omitempty"`
-	Examples         map[Verdict][]string `json:"examples,omitempty"`
+	Shards           map[Phase][]Shard `json:"shards"`
+	ExpectsFaults    bool              `json:"expects_faults,omitempty"`
+	Load             LoadResult        `json:"load,omitzero"`
+	Intervals        []Interval        `json:"intervals,omitempty"` // In time order.
+	Ranges           []Range           `json:"ranges,omitempty"`
+	Figures          []Figure          `json:"figures,omitempty"`
+	ScenarioFailures []string          `json:"scenario_failures,omitempty"`
+	ReadBack         Operations        `json:"read_back,omitzero"`
+	// RefusedFirstReadBackCount counts the objects whose first read-back was refused. ReadBack has their last verdicts.
+	RefusedFirstReadBackCount int64                `json:"refused_first_read_back_count,omitzero"`
+	Audit                     *AuditResult         `json:"audit,omitempty"`
+	Examples                  map[Verdict][]string `json:"examples,omitempty"`
 }
 
 // LoadResult describes the initial load.
@@ -43,6 +45,7 @@ type AuditResult struct {
 	MissingCount         int64 `json:"missing_count"` // Includes corrupt copies.
 	DuplicateCount       int64 `json:"duplicate_count"`
 	OverdueCount         int64 `json:"overdue_count"`
+	StrandedCount        int64 `json:"stranded_count"`
 	UnreachablePeerCount int64 `json:"unreachable_peer_count"`
 	IncompleteGroupCount int64 `json:"incomplete_group_count"`
 }
@@ -75,6 +78,7 @@ func (r *Result) Merge(other *Result) error {
 	r.Figures = append(r.Figures, other.Figures...)
 	r.ScenarioFailures = append(r.ScenarioFailures, other.ScenarioFailures...)
 	r.ReadBack.addTotals(&other.ReadBack)
+	r.RefusedFirstReadBackCount += other.RefusedFirstReadBackCount
 	if other.Audit != nil {
 		r.Audit = cmp.Or(r.Audit, new(AuditResult))
 		r.Audit.addTotals(other.Audit)
@@ -146,6 +150,7 @@ func (a *AuditResult) addTotals(other *AuditResult) {
 	a.MissingCount += other.MissingCount
 	a.DuplicateCount += other.DuplicateCount
 	a.OverdueCount += other.OverdueCount
+	a.StrandedCount += other.StrandedCount
 	a.UnreachablePeerCount += other.UnreachablePeerCount
 	a.IncompleteGroupCount += other.IncompleteGroupCount
 }

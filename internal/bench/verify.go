@@ -3,24 +3,65 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"custody/internal/admin"
 	"custody/internal/concurrency"
 )
 
-// readObjectsBack is the verify phase.
+const (
+	// maxReadBackAttemptCount bounds the reads of one object whose read-back is refused.
+	maxReadBackAttemptCount = 3
+	// readBackRetryPeriod is the time after the first pass in which a repetition may start.
+	readBackRetryPeriod = 30 * time.Second
+)
+
+// readBack is the latest attempt to read one object back.
+type readBack struct {
+	index  int
+	result operationResult
+}
+
+// readObjectsBack is the verify phase. A refusal leaves the contents unchecked, so such a read is
+// repeated after the others, and only its last verdict counts. A wrong answer or a lost copy is final.
 func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	if err := b.pauseLocalRotation(ctx); err != nil {
 		return err
 	}
 	var counter operationCounter
+	var mutex sync.Mutex
+	var refused []readBack
+	attemptRead := func(index int) operationResult {
+		return runOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) })
+	}
 	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
-		if index := b.Shard.getIndex(rank); b.oracle.hasWrites(index) || b.Dataset.drawFraction(index, drawReadBack) < b.VerifyShare {
-			b.measureOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) }, &counter)
+		index := b.Shard.getIndex(rank)
+		if !b.oracle.hasWrites(index) && b.Dataset.drawFraction(index, drawReadBack) >= b.VerifyShare {
+			return
 		}
+		result := attemptRead(index)
+		if !result.verdict.isRefusal() {
+			b.recordResult(result, &counter)
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		refused = append(refused, readBack{index, result})
 	})
-	b.result.ReadBack = *counter.takeOperations()
+	retryContext, cancel := context.WithTimeout(ctx, readBackRetryPeriod)
+	defer cancel()
+	for range maxReadBackAttemptCount - 1 {
+		concurrency.VisitIndexes(retryContext, len(refused), b.Concurrency, func(rank int) {
+			if read := &refused[rank]; read.result.verdict.isRefusal() {
+				read.result = attemptRead(read.index)
+			}
+		})
+	}
+	for _, read := range refused {
+		b.recordResult(read.result, &counter)
+	}
+	b.result.ReadBack, b.result.RefusedFirstReadBackCount = *counter.takeOperations(), int64(len(refused))
 	return ctx.Err()
 }
 
@@ -35,7 +76,7 @@ func (b *benchmark) auditArchive(ctx context.Context) error {
 	}
 	b.result.Audit = &AuditResult{
 		CheckedCount: report.CheckedCount, MissingCount: report.MissingCount + report.CorruptCount,
-		DuplicateCount: report.DuplicateCount, OverdueCount: report.OverdueCount,
+		DuplicateCount: report.DuplicateCount, OverdueCount: report.OverdueCount, StrandedCount: report.StrandedCount,
 		UnreachablePeerCount: int64(report.UnreachablePeerCount), IncompleteGroupCount: int64(report.IncompleteGroupCount),
 	}
 	for _, finding := range report.Findings {
