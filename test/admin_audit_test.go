@@ -11,7 +11,6 @@ import (
 
 	"custody/client"
 	"custody/internal/admin"
-	"custody/internal/profile"
 	"custody/internal/protocol"
 	"custody/test/testcluster"
 )
@@ -166,14 +165,10 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 	t.Parallel()
 	const peerCount = 24
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: peerCount, PausesRotation: true})
-	operator, err := profile.Load(cluster.GetAdminProfilePath())
-	testcluster.ExpectNoError(t, err)
-	auditor, err := admin.Open(t.Context(), operator, admin.Options{})
-	testcluster.ExpectNoError(t, err)
-	defer auditor.Close()
+	auditor := openAdmin(t, cluster, admin.Options{})
 
 	// The archive is empty, and this shard has no group and almost certainly no peer.
-	_, err = auditor.AuditArchive(t.Context(), admin.AuditOptions{Shard: admin.Shard{Index: 999_999, Count: 1_000_000}})
+	_, err := auditor.AuditArchive(t.Context(), admin.AuditOptions{Shard: admin.Shard{Index: 999_999, Count: 1_000_000}})
 	testcluster.ExpectNoError(t, err)
 	if dialCount := auditor.GetSession().GetStatistics().DialCount; dialCount >= peerCount {
 		t.Errorf("the shard dialled %d times, expected fewer than the %d peers", dialCount, peerCount)

@@ -41,6 +41,9 @@ type Admin struct {
 	session      *session.Session
 	keys         *sealing.Keys
 	replyTimeout time.Duration
+	// The retriers are nil, except in the copy of the Admin that an audit uses.
+	peerRetrier  *retrier[protocol.PeerID]
+	groupRetrier *retrier[protocol.GroupID]
 }
 
 // Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
@@ -121,9 +124,18 @@ func (a *Admin) listGroupIDs() []protocol.GroupID {
 	return ids
 }
 
-// callPeer sends an idempotent request. Within the reply timeout it repeats the request while
-// the peer is overloaded, and once after a failed connection, because a pooled one may be stale.
-func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (Reply, error) {
+// callPeer sends an idempotent request.
+func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (reply Reply, err error) {
+	err = a.peerRetrier.runRequest(ctx, peer, func() (err error) {
+		reply, err = attemptPeerCall[Reply](ctx, a, peer, request)
+		return err
+	})
+	return reply, err
+}
+
+// attemptPeerCall ends within the reply timeout. It repeats the request while the peer
+// is overloaded, and once after a failed connection, because a pooled one may be stale.
+func attemptPeerCall[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
 	defer cancel()
 	for hasReconnected := false; ; {
@@ -137,10 +149,14 @@ func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protoc
 	}
 }
 
-func callGroup[Reply protocol.Message](ctx context.Context, a *Admin, group protocol.GroupID, body protocol.Message) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
-	defer cancel()
-	return session.CallGroup[Reply](ctx, a.session, group, body)
+func callGroup[Reply protocol.Message](ctx context.Context, a *Admin, group protocol.GroupID, body protocol.Message) (reply Reply, err error) {
+	err = a.groupRetrier.runRequest(ctx, group, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
+		defer cancel()
+		reply, err = session.CallGroup[Reply](ctx, a.session, group, body)
+		return err
+	})
+	return reply, err
 }
 
 // listCopies yields the copies on a peer's disk, one page at a time. An error is the last element.

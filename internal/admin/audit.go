@@ -11,14 +11,15 @@ import (
 
 	"custody/internal/concurrency"
 	"custody/internal/protocol"
+	"custody/internal/session"
 )
 
 const (
 	// DefaultRecheckPeriod exceeds the time in which a holder that reaches its witnesses wipes an obsolete copy.
 	DefaultRecheckPeriod = 15 * time.Second
-	// loadedTimeoutFactor extends the reply timeout for the peers and groups that answered the first probe.
-	// The audit's own requests queue behind each other, and one timeout excludes a peer from the rest of the audit.
-	loadedTimeoutFactor = 5
+	// auditTimeoutFactor times the reply timeout is how long an audit pings a peer or group after a failure.
+	// It is also the timeout of each request, because the audit's own requests queue behind each other.
+	auditTimeoutFactor = 5
 	// maxFindingCount bounds the findings of each kind that a report lists. The counts include all.
 	maxFindingCount = 1000
 )
@@ -107,7 +108,8 @@ func (r *AuditReport) IsComplete() bool {
 
 // AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
 // is current or pending. It is exact during rotation, and its memory does not grow with the number of objects.
-// Peers and groups that do not reply are part of the report, not an error.
+// A peer or group that fails is asked again for five reply timeouts, or for half of the time until the deadline
+// of ctx if that is less. Those that still do not reply are part of the report, not an error.
 func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditReport, error) {
 	if err := a.checkAdministrator(); err != nil {
 		return nil, err
@@ -116,18 +118,26 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		return nil, err
 	}
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
-	run := &audit{admin: a, options: options, counts: map[FindingKind]int64{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
 	groups := slices.DeleteFunc(a.listGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.containsKey(uint64(id)) })
-	peers := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool {
-		return peer.State.IsRetired() || !options.Shard.containsKey(uint64(peer.ID))
-	})
+	var peers []protocol.PeerID
+	for _, peer := range a.ListKnownPeers() {
+		if peer.State.IsRetired() {
+			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
+		} else if options.Shard.containsKey(uint64(peer.ID)) {
+			peers = append(peers, peer.ID)
+		}
+	}
+	// Only the shard's peers are probed, because N shards that each dial every peer overload the archive.
 	if err := concurrency.RunTasks(ctx,
-		func(ctx context.Context) error { return run.probePeers(ctx, peers) },
-		func(ctx context.Context) error { return run.probeGroups(ctx, groups) }); err != nil {
+		func(ctx context.Context) error { return run.admin.peerRetrier.probeTargets(ctx, peers, a.replyTimeout) },
+		func(ctx context.Context) error {
+			return run.admin.groupRetrier.probeTargets(ctx, groups, a.replyTimeout)
+		}); err != nil {
 		return nil, err
 	}
-	run.admin = new(*a)
-	run.admin.replyTimeout *= loadedTimeoutFactor
 	err := concurrency.RunTasks(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
@@ -144,9 +154,6 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 type audit struct {
 	admin   *Admin
 	options AuditOptions
-	// A peer or group that failed once is not asked again, so that each costs one timeout.
-	failedPeers  concurrentSet[protocol.PeerID]
-	failedGroups concurrentSet[protocol.GroupID]
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
@@ -156,23 +163,28 @@ type audit struct {
 	counts map[FindingKind]int64
 }
 
-// probePeers finds the silent peers within one timeout, before the audit puts load on any.
-// It takes only the shard's peers, because N shards that each dial every peer overload the archive.
-func (r *audit) probePeers(ctx context.Context, peers []Peer) error {
-	return concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		if _, err := callPeer[*protocol.Done](ctx, r.admin, peer.ID, &protocol.Ping{}); err != nil {
-			r.failedPeers.addElement(peer.ID)
-		}
-		return nil
+// copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
+func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
+	retrying := new(*a)
+	retrying.replyTimeout *= auditTimeoutFactor
+	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
+		period: retrying.replyTimeout, maxPingCount: peerConcurrency,
+		isTransient: func(err error) bool { return err != nil },
+		sendPing: func(ctx context.Context, peer protocol.PeerID) error {
+			_, err := session.Call[*protocol.Done](ctx, a.session, peer, &protocol.Ping{})
+			return err
+		},
 	})
-}
-
-// probeGroups likewise finds the groups without a majority. An empty page is the cheapest answer that needs one.
-func (r *audit) probeGroups(ctx context.Context, groups []protocol.GroupID) error {
-	return concurrency.VisitItems(ctx, groups, groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
-		_, _ = callAuditedGroup[*protocol.RecordPage](ctx, r, group, &protocol.ListRecords{Start: maxObjectID})
-		return nil
+	retrying.groupRetrier = newRetrier(lifetime, retryPolicy[protocol.GroupID]{
+		period: retrying.replyTimeout, maxPingCount: groupConcurrency,
+		isTransient: func(err error) bool { return protocol.GetCode(err) == protocol.CodeNoMajority },
+		sendPing: func(ctx context.Context, group protocol.GroupID) error {
+			// An empty page is the cheapest answer that needs a majority.
+			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, &protocol.ListRecords{Start: maxObjectID})
+			return err
+		},
 	})
+	return retrying
 }
 
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
@@ -193,7 +205,7 @@ func (r *audit) addChecked(recordCount, copyCount int) {
 }
 
 func (r *audit) addFindingName(ctx context.Context, index int, finding Finding) error {
-	if record, err := callAuditedGroup[*protocol.Record](ctx, r, finding.Group, &protocol.GetRecord{Object: finding.Object}); err == nil {
+	if record, err := callGroup[*protocol.Record](ctx, r.admin, finding.Group, &protocol.GetRecord{Object: finding.Object}); err == nil {
 		r.report.Findings[index].Name, _ = r.admin.keys.OpenName(record.Name) // The object ID identifies a finding without a name.
 	}
 	return nil
@@ -212,26 +224,11 @@ func (r *audit) finishReport() *AuditReport {
 	return report
 }
 
-// callAuditedGroup is callGroup, but fails at once for a group that has already shown no majority.
-func callAuditedGroup[Reply protocol.Message](ctx context.Context, r *audit, group protocol.GroupID, body protocol.Message) (reply Reply, err error) {
-	if r.failedGroups.hasElement(group) {
-		return reply, protocol.NewError(protocol.CodeNoMajority, "group %d had no majority earlier in the audit", group)
-	}
-	if reply, err = callGroup[Reply](ctx, r.admin, group, body); protocol.GetCode(err) == protocol.CodeNoMajority {
-		r.failedGroups.addElement(group)
-	}
-	return reply, err
-}
-
 // findAbsentCopies returns those of the copies that are not on a peer's disk. isAnswered is false if the peer does not reply.
 func (r *audit) findAbsentCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (absent []protocol.CopyRef, isAnswered bool) {
 	for chunk := range slices.Chunk(copies, protocol.MaxCopyRefCount) {
-		if r.failedPeers.hasElement(peer) {
-			return nil, false
-		}
 		reply, err := callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
 		if err != nil {
-			r.failedPeers.addElement(peer)
 			return nil, false
 		}
 		absent = append(absent, reply.Copies...)

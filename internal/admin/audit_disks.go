@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"custody/internal/concurrency"
@@ -19,20 +18,15 @@ const (
 )
 
 // checkDisks asks the witnesses about every copy on the peers' disks.
-func (r *audit) checkDisks(ctx context.Context, peers []Peer) error {
-	return concurrency.VisitItems(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		return r.checkDisk(ctx, peer.ID)
+func (r *audit) checkDisks(ctx context.Context, peers []protocol.PeerID) error {
+	return concurrency.VisitItems(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
+		return r.checkDisk(ctx, peer)
 	})
 }
 
 func (r *audit) checkDisk(ctx context.Context, peer protocol.PeerID) error {
-	if r.failedPeers.hasElement(peer) {
-		r.unlistedPeers.addElement(peer)
-		return nil
-	}
 	for copies, err := range r.admin.listCopies(ctx, peer, protocol.ListCopies{}) {
 		if err != nil {
-			r.failedPeers.addElement(peer)
 			r.unlistedPeers.addElement(peer)
 			return nil
 		}
@@ -51,13 +45,15 @@ func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies 
 	for index, listed := range copies {
 		remaining[index] = listed.Label.GetRef()
 	}
-	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(r.options.RecheckPeriod) })
+	// Only the pauses count towards the period: a call may wait out an outage, during which the peer cannot wipe.
+	remainingPeriod, pausedAt := r.options.RecheckPeriod, time.Now()
 	return pollUntil(ctx, func() (bool, error) {
+		remainingPeriod -= time.Since(pausedAt)
+		isFinal := remainingPeriod < 0
 		suspects, err := r.findSuspects(ctx, peer, remaining)
 		if err != nil {
 			return false, err
 		}
-		isFinal := time.Until(getDeadline()) < 0
 		absent, isAnswered := r.findAbsentCopies(ctx, peer, slices.Collect(maps.Keys(suspects)))
 		if !isAnswered {
 			r.unlistedPeers.addElement(peer)
@@ -72,6 +68,7 @@ func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies 
 				r.addFindings(kind, ref.Object.GetGroup(groupCount), peer, ref)
 			}
 		}
+		pausedAt = time.Now()
 		return isFinal || len(remaining) == 0, nil
 	})
 }
@@ -108,7 +105,7 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 // getVerdicts returns the group's verdicts on copies that a peer has. A verdict ignores where a copy is, so a clone of
 // another peer's current copy would pass. A transfer has one receiver, so one record per transfer exposes such clones.
 func (r *audit) getVerdicts(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.Verdict, error) {
-	reply, err := callAuditedGroup[*protocol.Verdicts](ctx, r, group, &protocol.CheckCopies{Copies: copies})
+	reply, err := callGroup[*protocol.Verdicts](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
 	if err != nil {
 		return nil, err
 	}

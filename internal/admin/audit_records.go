@@ -49,7 +49,7 @@ func (r *audit) absorbMajorityLoss(group protocol.GroupID, err error) error {
 
 // checkGroup checks every record of a group. It measures tenure on the leader's clock, as read before the listing.
 func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
-	status, err := callAuditedGroup[*protocol.GroupStatus](ctx, r, group, &protocol.GetGroupStatus{})
+	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (r *audit) followAbsentCopies(
 
 // findRecord returns an object's majority-confirmed record, or nil if the object was deleted or its group is being rebuilt.
 func (r *audit) findRecord(ctx context.Context, group protocol.GroupID, object protocol.ObjectID) (*protocol.Record, error) {
-	record, err := callAuditedGroup[*protocol.Record](ctx, r, group, &protocol.GetRecord{Object: object})
+	record, err := callGroup[*protocol.Record](ctx, r.admin, group, &protocol.GetRecord{Object: object})
 	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodeUnrecovered {
 		return nil, nil
 	}

@@ -30,8 +30,9 @@ type Status struct {
 	GroupsWithoutMajority int       `json:"groups_without_majority"`
 	DegradedGroupCount    int       `json:"degraded_group_count"` // With a majority, but fewer reachable voters than configured.
 	RecoveringGroupCount  int       `json:"recovering_group_count"`
-	PeerCount             int       `json:"peer_count"` // Neither left nor revoked, as are the next two counts.
+	PeerCount             int       `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
 	UnreachablePeerCount  int       `json:"unreachable_peer_count"`
+	UnpolledPeerCount     int       `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
 	FleeingPeerCount      int       `json:"fleeing_peer_count"`
 	Settings                        // In effect at Time.
 	Time                  time.Time `json:"time"`
@@ -90,6 +91,8 @@ type Peer struct {
 	SeatCount         int             `json:"seat_count"`
 	SoftwareVersion   string          `json:"software_version"`
 	CertificateExpiry time.Time       `json:"certificate_expiry,omitzero" table:"-"`
+
+	isUnpolled bool
 }
 
 // Transfer describes a pending handoff or store.

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +23,12 @@ const (
 	peerConcurrency = 1024
 	// groupConcurrency bounds the calls in progress during a sweep over groups.
 	groupConcurrency = 512
+	// pollConcurrencyPerCore keeps a survey's own handshakes from queueing for longer than the reply timeout.
+	pollConcurrencyPerCore = 256
 )
+
+// NoPollLimit is the poll period in which GetStatus asks every peer.
+const NoPollLimit time.Duration = math.MaxInt64
 
 // expiryWarningPeriod is how long before a certificate expires the status warns about it.
 const expiryWarningPeriod = 60 * 24 * time.Hour
@@ -28,6 +36,20 @@ const expiryWarningPeriod = 60 * 24 * time.Hour
 // SurveyArchive asks every group and every peer once. Its memory grows with the number of peers, groups and
 // pending transfers, not objects. Groups and peers that do not reply are part of the result, not an error.
 func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
+	return a.runSurvey(ctx, NoPollLimit)
+}
+
+// GetStatus returns the totals of a survey that asks every group, but no further peer after pollPeriod.
+// Each peer costs a TLS handshake, so a slow machine cannot promptly ask all those of a large archive.
+func (a *Admin) GetStatus(ctx context.Context, pollPeriod time.Duration) (Status, error) {
+	survey, err := a.runSurvey(ctx, pollPeriod)
+	if err != nil {
+		return Status{}, err
+	}
+	return survey.Status, nil
+}
+
+func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Survey, error) {
 	if err := a.RefreshDirectory(ctx); err != nil {
 		return nil, err
 	}
@@ -39,7 +61,7 @@ func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
 			return err
 		},
 		func(ctx context.Context) (err error) {
-			peers, err = a.pollPeers(ctx, a.ListKnownPeers())
+			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod)
 			return err
 		})
 	if err != nil {
@@ -50,6 +72,11 @@ func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
 	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	survey.Status.Warnings = a.listExpiryWarnings(peers)
+	if status := &survey.Status; status.UnpolledPeerCount > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"%d of %d peers were not asked within %s, so unreachable_peer_count, stranded_count and the warning "+
+				"about certificates omit them: run 'custody status --all-peers'", status.UnpolledPeerCount, status.PeerCount, pollPeriod))
+	}
 	return survey, nil
 }
 
@@ -113,10 +140,17 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	return peer
 }
 
-// pollPeers adds to each peer that is not retired what it says about itself.
-func (a *Admin) pollPeers(ctx context.Context, peers []Peer) ([]Peer, error) {
-	return peers, concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+// pollPeers adds to each peer that is not retired what it says about itself. It asks
+// them in random order, and marks those whose turn comes after pollPeriod as unpolled.
+func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Duration) ([]Peer, error) {
+	startedAt, limit := time.Now(), min(peerConcurrency, pollConcurrencyPerCore*runtime.GOMAXPROCS(0))
+	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
+		peer := peers[index]
 		if peer.State.IsRetired() {
+			return nil
+		}
+		if time.Since(startedAt) >= pollPeriod {
+			peers[index].isUnpolled = true
 			return nil
 		}
 		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
@@ -137,11 +171,12 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]protocol.HolderLoad) {
 		load := loads[peer.ID]
 		peer.ObjectCount, peer.ByteCount = load.ObjectCount, load.ByteCount
 		peer.OverdueCount, peer.DamagedCount = load.OverdueCount, load.DamagedCount
-		if peer.IsReachable {
+		if peer.IsReachable || peer.isUnpolled {
 			s.Status.StrandedCount -= load.ObjectCount
 		}
 		s.Status.PeerCount += countIf(!peer.State.IsRetired())
-		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable)
+		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable && !peer.isUnpolled)
+		s.Status.UnpolledPeerCount += countIf(peer.isUnpolled)
 		s.Status.FleeingPeerCount += countIf(peer.State.IsFleeing())
 	}
 }

@@ -17,6 +17,9 @@ func newAuditCommand(app *application) *cobra.Command {
 		Long: `Check that every custody record has its copy on its holder's disk, and that every copy on a disk is current
 or pending. Rotation may continue. The report lists up to 1,000 findings of each kind.
 
+A peer or group that fails is asked again for five times --reply-timeout, or for half of what remains of --timeout
+if that is less.
+
 The exit code is 1 if an object is missing, corrupt, duplicated or overdue. Otherwise it is 4 if a peer
 or a group did not answer; objects on an unreachable holder count as stranded, not as missing.`,
 		Args: cobra.NoArgs,

@@ -2,28 +2,40 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"custody/internal/admin"
 )
 
+// statusPollPeriod is the time after which status asks no further peer.
+const statusPollPeriod = 10 * time.Second
+
 func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Print the totals of the archive",
 		Long: `Ask every group and every peer once, and print the totals. The object counts omit the groups that
-groups_without_majority counts; the exit code is 0 all the same.`,
+groups_without_majority counts; the exit code is 0 all the same.
+
+After 10 s, or a quarter of --timeout if that is less, no further peer is asked. unpolled_peer_count counts
+the rest, which unreachable_peer_count and stranded_count then omit.`,
 		Args: cobra.NoArgs,
 	}
+	asksAllPeers := command.Flags().Bool("all-peers", false, "ask every peer, however long that takes")
 	return app.setAdminAction(command, 0, func(ctx context.Context, archive *admin.Admin, _ []string) error {
-		survey, err := archive.SurveyArchive(ctx)
+		pollPeriod := min(statusPollPeriod, app.getTimeout(admin.NoPollLimit)/4)
+		if *asksAllPeers {
+			pollPeriod = admin.NoPollLimit
+		}
+		status, err := archive.GetStatus(ctx, pollPeriod)
 		if err != nil {
 			return err
 		}
-		for _, warning := range survey.Status.Warnings {
+		for _, warning := range status.Warnings {
 			app.printNotice("warning: %s", warning)
 		}
-		return app.printObject(survey.Status)
+		return app.printObject(status)
 	})
 }
