@@ -15,6 +15,7 @@ import (
 	"custody/internal/profile"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
+	"custody/internal/testassert"
 	"custody/internal/transport"
 )
 
@@ -28,13 +29,6 @@ func requireValue[Value any](value Value, err error) Value {
 		panic(err)
 	}
 	return value
-}
-
-func requireCode(t *testing.T, err error, expected protocol.Code) {
-	t.Helper()
-	if protocol.GetCode(err) != expected {
-		t.Fatalf("error is %v with code %s, expected code %s", err, protocol.GetCode(err), expected)
-	}
 }
 
 type testArchive struct {
@@ -136,9 +130,9 @@ func TestOpenSkipsDeadAndSilentContacts(t *testing.T) {
 	dead, live := archive.startPeer(1), archive.startPeer(2)
 	dead.Close()
 	_, err := archive.openSession(dead.record)
-	requireCode(t, err, protocol.CodeUnreachable)
+	testassert.RequireCode(t, err, protocol.CodeUnreachable)
 	s := requireValue(archive.openSession(dead.record, createSilentContact(t, 3), createSilentContact(t, 4), live.record))
-	requireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
+	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
 }
 
 func TestProfileOutlivesItsContacts(t *testing.T) {
@@ -151,7 +145,7 @@ func TestProfileOutlivesItsContacts(t *testing.T) {
 		previous.Close()
 		previous = next
 	}
-	requireCode(t, pingPeer(t.Context(), requireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
+	testassert.RequireCode(t, pingPeer(t.Context(), requireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
 }
 
 func TestContactOverridesStaleCachedAddress(t *testing.T) {
@@ -161,20 +155,20 @@ func TestContactOverridesStaleCachedAddress(t *testing.T) {
 	moved := archive.startPeer(1)
 	original.Close()
 	_, err := archive.openSession(moved.record)
-	requireCode(t, err, protocol.CodeOK)
+	testassert.RequireCode(t, err, protocol.CodeOK)
 }
 
 func TestUnknownPeerCausesRefresh(t *testing.T) {
 	archive := newTestArchive(t)
 	s := requireValue(archive.openSession(archive.startPeer(1).record))
 	archive.startPeer(2)
-	requireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
+	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
 	archive.startPeer(3)
 	stream := requireValue(s.OpenStream(t.Context(), 3))
 	defer stream.Close()
 	_ = stream.WriteMessage(&protocol.ReadRequest{})
 	requireValue(stream.ReadMessage())
-	requireCode(t, pingPeer(t.Context(), s, 9), protocol.CodeUnreachable)
+	testassert.RequireCode(t, pingPeer(t.Context(), s, 9), protocol.CodeUnreachable)
 }
 
 func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
@@ -186,7 +180,7 @@ func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
 	archive.startPeer(3)
 	archive.assignGroup(3)
 	_, err := CallGroup[*protocol.Done](t.Context(), s, 0, &protocol.Ping{})
-	requireCode(t, err, protocol.CodeOK)
+	testassert.RequireCode(t, err, protocol.CodeOK)
 	if s.GetApplied(0) != testApplied || s.GetLeader(0) != 3 {
 		t.Errorf("applied is %d and leader %s, expected %d and 3", s.GetApplied(0), s.GetLeader(0), testApplied)
 	}
@@ -208,7 +202,7 @@ func TestCallsEndWithContextOrSession(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		err := call(ctx)
 		cancel()
-		if requireCode(t, err, expected); !errors.Is(err, context.DeadlineExceeded) {
+		if testassert.RequireCode(t, err, expected); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("error is %v, expected the deadline", err)
 		}
 	}
@@ -228,9 +222,9 @@ func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 		t.Error("the open connection of a revoked client was served")
 	}
 	_, err := archive.openSession(contact)
-	requireCode(t, err, protocol.CodeDenied)
+	testassert.RequireCode(t, err, protocol.CodeDenied)
 	_, err = newTestArchive(t).openSession(contact)
-	requireCode(t, err, protocol.CodeDenied)
+	testassert.RequireCode(t, err, protocol.CodeDenied)
 }
 
 // A revoked peer hears no more gossip, so a client that kept asking it would never learn of the revocation.
@@ -246,7 +240,7 @@ func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	})
 	isKnown := false
 	for attempt := 0; attempt < 100 && !isKnown; attempt++ {
-		requireCode(t, opened.Refresh(t.Context()), protocol.CodeOK)
+		testassert.RequireCode(t, opened.Refresh(t.Context()), protocol.CodeOK)
 		opened.AccessTable(func(table *directory.Table) { isKnown = table.IsRevoked(revoked.record.ID) })
 	}
 	if !isKnown {

@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 func TestPeerUsesInboundConnection(t *testing.T) {
 	archive := newTestArchive(t)
 	first, second := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
-	requireCode(t, first.callEcho(2), protocol.CodeOK)
-	requireCode(t, second.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, first.callEcho(2), protocol.CodeOK)
+	testassert.RequireCode(t, second.callEcho(1), protocol.CodeOK)
 	if statistics := second.GetStatistics(); statistics.DialCount != 0 || statistics.SentByteCount == 0 || statistics.ReceivedByteCount == 0 {
 		t.Errorf("statistics are %+v, expected traffic without a dial", statistics)
 	}
@@ -27,8 +28,8 @@ func TestDiallerWithoutListenerReceivesNoRequests(t *testing.T) {
 	first := archive.startPeer(1, Options{})
 	archive.startPeer(2, Options{})
 	diagnostic := archive.createEndpoint(2, protocol.RolePeer, Options{})
-	requireCode(t, diagnostic.callEcho(1), protocol.CodeOK)
-	requireCode(t, first.callEcho(2), protocol.CodeOK)
+	testassert.RequireCode(t, diagnostic.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, first.callEcho(2), protocol.CodeOK)
 	if count := first.GetStatistics().DialCount; count != 1 {
 		t.Errorf("dial count is %d, expected 1", count)
 	}
@@ -40,10 +41,10 @@ func TestSimultaneousDialsLeaveOneConnection(t *testing.T) {
 		first, second := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
 		result := make(chan error)
 		go func() { result <- first.callEcho(2) }()
-		requireCode(t, second.callEcho(1), protocol.CodeOK)
-		requireCode(t, <-result, protocol.CodeOK)
+		testassert.RequireCode(t, second.callEcho(1), protocol.CodeOK)
+		testassert.RequireCode(t, <-result, protocol.CodeOK)
 		waitUntil(t, "at most one connection remains", func() bool { return first.getConnectionCount() <= 1 })
-		requireCode(t, first.callEcho(2), protocol.CodeOK)
+		testassert.RequireCode(t, first.callEcho(2), protocol.CodeOK)
 	}
 }
 
@@ -53,7 +54,7 @@ func TestRepliesReturnToClientsThatShareAnID(t *testing.T) {
 	first, second := archive.createClient(Options{}), archive.createClient(Options{})
 	first.sendMessage(1, 7, &protocol.Ping{})
 	sendHeldReply := receiveValue(t, peer.heldReplies)
-	requireCode(t, second.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, second.callEcho(1), protocol.CodeOK)
 	sendHeldReply()
 	if reply := receiveValue(t, first.arrivals); reply.Call != 7 {
 		t.Errorf("reply is to call %d, expected 7", reply.Call)
@@ -66,11 +67,11 @@ func TestEvictionWaitsForPendingReply(t *testing.T) {
 	archive.startPeer(2, Options{})
 	client.sendMessage(1, 7, &protocol.Ping{})
 	sendHeldReply := receiveValue(t, first.heldReplies)
-	requireCode(t, client.callEcho(2), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(2), protocol.CodeOK)
 	sendHeldReply()
 	receiveValue(t, client.arrivals)
 	waitUntil(t, "the evicted connection is closed", func() bool { return first.getConnectionCount() == 0 })
-	requireCode(t, client.callEcho(2), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(2), protocol.CodeOK)
 	if count := client.GetStatistics().DialCount; count != 2 {
 		t.Errorf("dial count is %d, expected 2: the most recent connection stays open", count)
 	}
@@ -101,7 +102,7 @@ func TestIdleExpiryReportsNoDisconnect(t *testing.T) {
 	archive := newTestArchive(t)
 	first, second := archive.startPeer(1, Options{IdleTimeout: 10 * time.Millisecond}), archive.startPeer(2, Options{})
 	for range 3 {
-		requireCode(t, first.callEcho(2), protocol.CodeOK)
+		testassert.RequireCode(t, first.callEcho(2), protocol.CodeOK)
 		waitUntil(t, "the connection expires", func() bool { return first.getConnectionCount()+second.getConnectionCount() == 0 })
 	}
 	first.Close()
@@ -115,7 +116,7 @@ func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 	const messageCount = 64
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
-	requireCode(t, client.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
 	text := strings.Repeat("x", 1<<20)
 	for index := range messageCount {
 		client.Send(1, protocol.Envelope{Body: protocol.Payload{Message: &protocol.Error{Code: protocol.Code(index), Message: text}}})
@@ -134,42 +135,42 @@ func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 		previous = int(message.Code)
 	}
 	client.sendMessage(1, 0, &protocol.Error{Message: strings.Repeat("x", protocol.MaxMessageSize)})
-	requireCode(t, client.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
 }
 
 func TestBackoffFailsFastUntilAddressChanges(t *testing.T) {
 	archive := newTestArchive(t)
 	newcomer, client := archive.startPeer(2, Options{}), archive.createClient(Options{})
 	archive.addresses.Store(protocol.PeerID(1), newcomer.getAddress())
-	requireCode(t, client.callEcho(1), protocol.CodeUnreachable)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeUnreachable)
 	client.mutex.Lock()
 	client.links[1].failure.retryAt = time.Now().Add(time.Hour)
 	client.mutex.Unlock()
-	requireCode(t, client.callEcho(1), protocol.CodeUnreachable)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeUnreachable)
 	if count := client.GetStatistics().FailedDialCount; count != 1 {
 		t.Errorf("failed dial count is %d, expected 1", count)
 	}
 	peer := archive.startPeer(1, Options{})
-	requireCode(t, client.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
 	peer.Close()
-	requireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
+	testassert.RequireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
 }
 
 func TestRevocationClosesAndDenies(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
 	archive.startPeer(2, Options{})
-	requireCode(t, client.callEcho(1), protocol.CodeOK)
-	requireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeOK)
-	requireCode(t, peer.callEcho(2), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeOK)
+	testassert.RequireCode(t, peer.callEcho(2), protocol.CodeOK)
 	peer.revokedIDs.Store(client.id, true)
 	peer.revokedIDs.Store(protocol.PeerID(2), true)
 	peer.CloseRevoked(peer.isRevoked)
-	requireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
+	testassert.RequireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
 	requireRevokedRemote(t, receiveValue(t, peer.disconnects))
-	requireCode(t, client.callEcho(1), protocol.CodeDenied)
-	requireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
-	requireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeDenied)
+	testassert.RequireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
+	testassert.RequireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
 	requireRevokedRemote(t, peer.callEcho(2))
 	requireRevokedRemote(t, peer.exchangeEcho(t, 2, 10))
 }
@@ -177,7 +178,7 @@ func TestRevocationClosesAndDenies(t *testing.T) {
 // requireRevokedRemote also checks the cause, because every other connection failure has the same code.
 func requireRevokedRemote(t *testing.T, err error) {
 	t.Helper()
-	requireCode(t, err, protocol.CodeUnreachable)
+	testassert.RequireCode(t, err, protocol.CodeUnreachable)
 	if !strings.HasSuffix(err.Error(), "is revoked") {
 		t.Fatalf("error is %v, expected one that names the revocation", err)
 	}
@@ -186,7 +187,7 @@ func requireRevokedRemote(t *testing.T, err error) {
 func TestForeignArchiveIsDenied(t *testing.T) {
 	peer, foreign := newTestArchive(t).startPeer(1, Options{}), newTestArchive(t)
 	foreign.addresses.Store(peer.id, peer.getAddress())
-	requireCode(t, foreign.createClient(Options{}).callEcho(1), protocol.CodeDenied)
+	testassert.RequireCode(t, foreign.createClient(Options{}).callEcho(1), protocol.CodeDenied)
 }
 
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
@@ -206,7 +207,7 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 			raw.Close()
 		}
 	}
-	requireCode(t, client.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
 }
 
 func TestInboundLimitsRefuseConnections(t *testing.T) {
@@ -214,10 +215,10 @@ func TestInboundLimitsRefuseConnections(t *testing.T) {
 		archive := newTestArchive(t)
 		peer, client := archive.startPeer(1, options), archive.createClient(Options{})
 		silent := requireValue(net.Dial("tcp", peer.getAddress()))
-		requireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeUnreachable)
+		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeUnreachable)
 		silent.Close()
 		waitUntil(t, "both connections are refused", func() bool { return peer.GetStatistics().RefusedCount == 2 })
-		requireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeOK)
+		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeOK)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 func startLimitedPeer(archive *testArchive, limit int, minIdlePeriod time.Duration) *testEndpoint {
@@ -24,8 +25,8 @@ func TestConnectionLimitEvictsIdleInboundConnections(t *testing.T) {
 	// Later rounds meet evicted connections, also while the eviction is in progress.
 	for _, size := range testSizes {
 		for _, client := range clients {
-			requireCode(t, client.callEcho(1), protocol.CodeOK)
-			requireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
+			testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
+			testassert.RequireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
 		}
 	}
 	waitUntil(t, "the peer is at its limit", func() bool { return peer.getConnectionCount() <= limit })
@@ -39,15 +40,15 @@ func TestConnectionLimitEvictsIdleInboundConnections(t *testing.T) {
 func TestConnectionLimitKeepsConnectionsInUse(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, busy, idle := startLimitedPeer(archive, 2, time.Millisecond), archive.createClient(Options{}), archive.createClient(Options{})
-	requireCode(t, busy.exchangeEcho(t, 1, 1), protocol.CodeOK)
+	testassert.RequireCode(t, busy.exchangeEcho(t, 1, 1), protocol.CodeOK)
 	stream := requireValue(busy.OpenStream(t.Context(), 1))
 	defer stream.Close()
-	requireCode(t, stream.WriteMessage(&protocol.ReadRequest{Length: 1}), protocol.CodeOK)
-	requireCode(t, stream.Flush(), protocol.CodeOK) // The echo of its probe shows that the exchange has begun.
+	testassert.RequireCode(t, stream.WriteMessage(&protocol.ReadRequest{Length: 1}), protocol.CodeOK)
+	testassert.RequireCode(t, stream.Flush(), protocol.CodeOK) // The echo of its probe shows that the exchange has begun.
 	busy.sendMessage(1, 7, &protocol.Ping{})
 	sendHeldReply := receiveValue(t, peer.heldReplies)
 
-	requireCode(t, idle.callEcho(1), protocol.CodeOK)
+	testassert.RequireCode(t, idle.callEcho(1), protocol.CodeOK)
 	waitUntil(t, "the newest connection is evicted", func() bool { return idle.getConnectionCount() == 0 })
 	sendHeldReply()
 	receiveValue(t, busy.arrivals)
@@ -64,7 +65,7 @@ func TestConnectionLimitKeepsRecentlyUsedConnections(t *testing.T) {
 	clients := []*testEndpoint{archive.createClient(Options{}), archive.createClient(Options{}), archive.createClient(Options{})}
 	for range 3 {
 		for _, client := range clients {
-			requireCode(t, client.exchangeEcho(t, 1, 1), protocol.CodeOK)
+			testassert.RequireCode(t, client.exchangeEcho(t, 1, 1), protocol.CodeOK)
 			if count := client.GetStatistics().DialCount; count != 1 {
 				t.Fatalf("dial count is %d, expected 1", count)
 			}

@@ -42,13 +42,6 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-func requireCode(t *testing.T, err error, expected protocol.Code) {
-	t.Helper()
-	if protocol.GetCode(err) != expected {
-		t.Fatalf("error is %v with code %s, expected code %s", err, protocol.GetCode(err), expected)
-	}
-}
-
 type testArchive struct {
 	t         testing.TB
 	authority *identity.Authority

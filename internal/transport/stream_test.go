@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 var testSizes = []int{0, 1, maxRecordSize, bulkSize - 64, bulkSize, 3<<20 + 1}
@@ -47,7 +48,7 @@ func TestExchangesShareOneConnection(t *testing.T) {
 	archive.startPeer(1, Options{})
 	client := archive.createClient(Options{})
 	for _, size := range testSizes {
-		requireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
+		testassert.RequireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
 	}
 	if count := client.GetStatistics().DialCount; count != 1 {
 		t.Errorf("dial count is %d, expected 1", count)
@@ -57,13 +58,13 @@ func TestExchangesShareOneConnection(t *testing.T) {
 func TestStaleConnectionFailsNoExchange(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
-	requireCode(t, client.exchangeEcho(t, 1, 1), protocol.CodeOK)
+	testassert.RequireCode(t, client.exchangeEcho(t, 1, 1), protocol.CodeOK)
 	for _, size := range testSizes {
 		peer.CloseRevoked(func(protocol.PeerID) bool { return true })
-		requireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
+		testassert.RequireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
 	}
 	peer.Close()
-	requireCode(t, client.exchangeEcho(t, 1, bulkSize), protocol.CodeUnreachable)
+	testassert.RequireCode(t, client.exchangeEcho(t, 1, bulkSize), protocol.CodeUnreachable)
 	if count := client.getConnectionCount(); count != 0 {
 		t.Errorf("%d connections remain, expected none", count)
 	}
@@ -74,13 +75,13 @@ func TestIdlePoolIsBoundedAndExpires(t *testing.T) {
 	archive.startPeer(1, Options{})
 	archive.startPeer(2, Options{})
 	bounded := archive.createClient(Options{MaxOutboundCount: 1})
-	requireCode(t, bounded.exchangeEcho(t, 1, 1), protocol.CodeOK)
-	requireCode(t, bounded.exchangeEcho(t, 2, 1), protocol.CodeOK)
+	testassert.RequireCode(t, bounded.exchangeEcho(t, 1, 1), protocol.CodeOK)
+	testassert.RequireCode(t, bounded.exchangeEcho(t, 2, 1), protocol.CodeOK)
 	if count := bounded.getConnectionCount(); count != 1 {
 		t.Errorf("connection count is %d, expected 1", count)
 	}
 	expiring := archive.createClient(Options{IdleTimeout: time.Millisecond})
-	requireCode(t, expiring.exchangeEcho(t, 1, 1), protocol.CodeOK)
+	testassert.RequireCode(t, expiring.exchangeEcho(t, 1, 1), protocol.CodeOK)
 	waitUntil(t, "the idle connection expires", func() bool { return expiring.getConnectionCount() == 0 })
 }
 
@@ -89,13 +90,13 @@ func TestEarlyRefusalReachesUploader(t *testing.T) {
 	archive.createEndpoint(1, protocol.RolePeer, Options{}).startServing(func(stream *Stream, _ protocol.Message) {
 		_ = stream.WriteMessage(protocol.NewError(protocol.CodeIneligible, "refused"))
 	})
-	requireCode(t, archive.createClient(Options{}).exchangeEcho(t, 1, 32<<20), protocol.CodeIneligible)
+	testassert.RequireCode(t, archive.createClient(Options{}).exchangeEcho(t, 1, 32<<20), protocol.CodeIneligible)
 }
 
 func TestStreamRequestIsAuthorized(t *testing.T) {
 	archive := newTestArchive(t)
 	archive.startPeer(1, Options{})
-	requireCode(t, archive.startPeer(2, Options{}).exchangeEcho(t, 1, 1), protocol.CodeDenied)
+	testassert.RequireCode(t, archive.startPeer(2, Options{}).exchangeEcho(t, 1, 1), protocol.CodeDenied)
 }
 
 func TestSilentPeerEndsExchange(t *testing.T) {
@@ -108,7 +109,7 @@ func TestSilentPeerEndsExchange(t *testing.T) {
 	client := archive.createClient(Options{StallTimeout: 20 * time.Millisecond})
 	for _, size := range []int{1, 32 << 20} {
 		err := client.exchangeEcho(t, 1, size)
-		if requireCode(t, err, protocol.CodeUnreachable); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if testassert.RequireCode(t, err, protocol.CodeUnreachable); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("error for %d bytes is %v, expected a stall", size, err)
 		}
 		receiveValue(t, requests)
@@ -128,12 +129,12 @@ func TestUploadLimiterCountsEveryByte(t *testing.T) {
 	archive := newTestArchive(t)
 	archive.startPeer(1, Options{})
 	limiter, start := rate.NewLimiter(1, burst), time.Now()
-	requireCode(t, archive.createClient(Options{UploadLimiter: limiter}).exchangeEcho(t, 1, size), protocol.CodeOK)
+	testassert.RequireCode(t, archive.createClient(Options{UploadLimiter: limiter}).exchangeEcho(t, 1, size), protocol.CodeOK)
 	if usedCount := burst - limiter.Tokens() + time.Since(start).Seconds(); usedCount < size {
 		t.Errorf("the limiter counted %.0f bytes, expected at least %d", usedCount, size)
 	}
 	smallBurst := archive.createClient(Options{UploadLimiter: rate.NewLimiter(1e9, 1000)})
-	requireCode(t, smallBurst.exchangeEcho(t, 1, size), protocol.CodeOK)
+	testassert.RequireCode(t, smallBurst.exchangeEcho(t, 1, size), protocol.CodeOK)
 }
 
 func FuzzReadFrame(f *testing.F) {
