@@ -32,6 +32,7 @@ const (
 type accessRule struct {
 	roles          protocol.Role
 	path           requestPath
+	otherPath      requestPath // Empty if there is only one.
 	isNotification bool
 }
 
@@ -44,7 +45,7 @@ var accessRules = map[string]accessRule{
 	"PullDirectory":    {roles: allRoles, path: controlPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
-	"Offer":            {roles: peerRole, path: controlPath},
+	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath},
 	"Recheck":          {roles: peerRole, path: controlPath},
 	"Remind":           {roles: peerRole, path: controlPath},
 	"ProbeTransfer":    {roles: peerRole, path: controlPath},
@@ -118,7 +119,7 @@ func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {
 				switch target := c.witnesses[0]; {
 				case rule.roles&caller.Role == 0:
 					caller.expectCode(target, path, message, protocol.CodeDenied)
-				case path != rule.path:
+				case path != rule.path && path != rule.otherPath:
 					caller.expectCode(target, path, message, protocol.CodeInvalid)
 				default:
 					if reply := caller.getReply(target, path, message); getReplyCode(reply) == protocol.CodeDenied {

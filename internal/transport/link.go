@@ -38,7 +38,14 @@ func (l *link) isUnused(now time.Time) bool {
 func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	l := e.getLinkLocked(peer)
+	if l := e.getLinkLocked(peer); l.current == nil && !l.isDialling && isHandoffOffer(envelope.Body.Message) {
+		e.startLocked(func() { e.sendOffer(peer, envelope) })
+	} else {
+		e.sendOnLinkLocked(peer, l, envelope)
+	}
+}
+
+func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope protocol.Envelope) {
 	if l.current != nil {
 		l.current.sendLocked(envelope)
 		return

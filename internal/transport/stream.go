@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"custody/internal/protocol"
 )
 
@@ -22,10 +24,11 @@ type Stream struct {
 	cancel        context.CancelCauseFunc
 	stopAborting  func() bool
 	stallTimeout  time.Duration
-	output        *buffer // Plaintext that is not yet sent, or that may have to be sent again.
-	sentLength    int     // The number of bytes of output that are already sent.
-	mayBeStale    bool    // The connection came from the idle pool and has not responded since.
-	isUploading   bool    // The retransmission timeout of the dialled connection is suspended.
+	limiter       *rate.Limiter // Nil if the output is not paced.
+	output        *buffer       // Plaintext that is not yet sent, or that may have to be sent again.
+	sentLength    int           // The number of bytes of output that are already sent.
+	mayBeStale    bool          // The connection came from the idle pool and has not responded since.
+	isUploading   bool          // The retransmission timeout of the dialled connection is suspended.
 	writeFailure  error
 	hasReadFailed bool
 
@@ -35,7 +38,7 @@ type Stream struct {
 }
 
 func newStream(ctx context.Context, c *connection) *Stream {
-	s := &Stream{endpoint: c.endpoint, remote: c.remote, connection: c}
+	s := &Stream{endpoint: c.endpoint, remote: c.remote, connection: c, limiter: c.endpoint.config.UploadLimiter}
 	s.lifetime, s.cancel = context.WithCancelCause(ctx)
 	s.SetStallTimeout(c.endpoint.config.StallTimeout)
 	s.stopAborting = context.AfterFunc(s.lifetime, s.Close)

@@ -81,7 +81,7 @@ func (s *Stream) suspendRetransmissionTimeout() {
 
 // sendOutput sends the part of the output that is not yet sent, at the pace of the upload limiter.
 func (s *Stream) sendOutput() error {
-	limiter := s.endpoint.config.UploadLimiter
+	limiter := s.limiter
 	for s.output != nil && s.sentLength < len(s.output.bytes) {
 		chunk := s.output.bytes[s.sentLength:]
 		if limiter != nil && limiter.Limit() != rate.Inf {

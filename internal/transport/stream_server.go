@@ -20,6 +20,8 @@ func serveStreams(c *connection, handler StreamHandler) {
 		stream := newStream(c.endpoint.lifetime, c)
 		if denial := protocol.Authorize(c.remote.Caller, request); denial != nil {
 			_ = stream.WriteMessage(denial) // The connection closes whatever the result.
+		} else if isHandoffOffer(request) {
+			serveOffer(stream, request)
 		} else {
 			handler(stream, request)
 		}
