@@ -35,7 +35,8 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 			return false
 		})
 		followers[0].destroyHost()
-		c.waitForCondition(time.Minute, "the group has a learner", func() bool { return len(c.oracle.groups[0].route.Members) > size.witnessCount })
+		hasLearner := c.RunUntil(time.Minute, func() bool { return len(c.oracle.groups[0].route.Members) > size.witnessCount })
+		c.assertTrue(hasLearner && !isSending, "expected a learner that waits for its snapshot")
 
 		largest, previous := 0, getAllocatedByteCount()
 		c.RunUntil(time.Minute, func() bool {
