@@ -18,7 +18,7 @@ type AlertScope struct {
 // AlertResult reports the delivery of an alert, or of its clearing.
 type AlertResult struct {
 	Peers []protocol.PeerID `json:"peers"` // Those in scope that are not retired.
-	// UnreachablePeers did not confirm the order. They get it by gossip once they reach any other peer.
+	// UnreachablePeers did not confirm that the order is on their disk. They get it by gossip once they reach any other peer.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 }
 

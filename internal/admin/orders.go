@@ -13,11 +13,11 @@ import (
 const (
 	// orderFanout is the number of peers to which an order is pushed at once. Gossip reaches the others.
 	orderFanout = 32
-	// orderConfirmationCount is the number of peers that must have an order before it counts as published.
+	// orderConfirmationCount is the number of peers that must have an order on disk before it counts as published.
 	orderConfirmationCount = 3
 )
 
-// publishOrder signs an order and returns once several peers have it.
+// publishOrder signs an order and returns once several peers have made it durable.
 func (a *Admin) publishOrder(ctx context.Context, order protocol.Order) error {
 	signed, err := a.signOrder(order)
 	if err != nil {

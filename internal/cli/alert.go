@@ -65,7 +65,7 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 		return explainOrderError(err)
 	}
 	for _, peer := range result.UnreachablePeers {
-		app.printNotice("Peer %s did not confirm. It gets the order when it next reaches any other peer.", peer)
+		app.printNotice("Peer %s did not confirm: it is unreachable, or cannot write to its disk. It gets the order when it next reaches any other peer.", peer)
 	}
 	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
 	if !options.isWaiting {

@@ -30,7 +30,9 @@ func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	})
 	reactor.Handle(r, g.handleCompare)
 	reactor.Handle(r, func(request reactor.Request, pull *protocol.PullDirectory) { request.Reply(t.answerPull(pull)) })
-	reactor.Handle(r, g.handlePush)
+	reactor.Handle(r, func(request reactor.Request, entries *protocol.DirectoryEntries) {
+		request.Reply(g.AnswerPush(request.Caller, entries))
+	})
 	g.publishSelf()
 	return g
 }
@@ -63,13 +65,13 @@ func (g *Gossip) handleCompare(request reactor.Request, compare *protocol.Compar
 	request.Reply(g.table.answerCompare(compare))
 }
 
-func (g *Gossip) handlePush(request reactor.Request, entries *protocol.DirectoryEntries) {
-	caller := request.Caller
+// AnswerPush merges the entries that caller pushed, and returns the reply: Done or an Error.
+func (g *Gossip) AnswerPush(caller protocol.Caller, entries *protocol.DirectoryEntries) protocol.Message {
 	if caller.Role != protocol.RolePeer && len(entries.Peers)+len(entries.Routes) > 0 {
-		request.Reply(protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit pushing peer records or routes", caller.Role, caller.ID))
-	} else if err := g.pusher.mergeFrom(caller.ID, entries); err != nil {
-		request.Reply(protocol.NewError(protocol.CodeInvalid, "rejected order: %v", err))
-	} else {
-		request.Reply(&protocol.Done{})
+		return protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit pushing peer records or routes", caller.Role, caller.ID)
 	}
+	if err := g.pusher.mergeFrom(caller.ID, entries); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "rejected order: %v", err)
+	}
+	return &protocol.Done{}
 }

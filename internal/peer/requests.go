@@ -13,6 +13,7 @@ const maxBackgroundRequestCount = 64
 
 func (p *Peer) registerHandlers() {
 	r := p.host.Reactor
+	reactor.Handle(r, p.handleDirectoryPush)
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleObserveAddress)
 	reactor.Handle(r, p.handleListCopies)
@@ -29,13 +30,21 @@ func (p *Peer) registerHandlers() {
 	})
 }
 
-// answerInBackground replies with the result of answer, which may block.
-func (p *Peer) answerInBackground(request reactor.Request, answer func() (protocol.Message, error)) {
+// admitSlowRequest counts a request in backgroundRequestCount, or refuses it.
+func (p *Peer) admitSlowRequest(request reactor.Request) bool {
 	if p.backgroundRequestCount == maxBackgroundRequestCount {
 		request.Reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d slow requests", p.GetID(), maxBackgroundRequestCount))
-		return
+		return false
 	}
 	p.backgroundRequestCount++
+	return true
+}
+
+// answerInBackground replies with the result of answer, which may block.
+func (p *Peer) answerInBackground(request reactor.Request, answer func() (protocol.Message, error)) {
+	if !p.admitSlowRequest(request) {
+		return
+	}
 	var reply protocol.Message
 	p.runInBackground(func() (err error) {
 		reply, err = answer()
@@ -49,21 +58,49 @@ func (p *Peer) answerInBackground(request reactor.Request, answer func() (protoc
 	})
 }
 
+// answerAfterSave runs answer once the directory has been written, or the write has failed.
+func (p *Peer) answerAfterSave(request reactor.Request, answer func(isSaved bool)) {
+	if p.admitSlowRequest(request) {
+		p.tableSaver.runAfterSave(func() {
+			p.backgroundRequestCount--
+			answer(!p.tableSaver.hasFailed)
+		})
+	}
+}
+
+// confirmAfterSave replies Done once the directory is durable, or an error if it cannot be written.
+func (p *Peer) confirmAfterSave(request reactor.Request) {
+	p.answerAfterSave(request, func(isSaved bool) {
+		if isSaved {
+			request.Reply(&protocol.Done{})
+		} else {
+			request.Reply(protocol.NewError(protocol.CodeIneligible, "peer %s cannot write its directory file", p.GetID()))
+		}
+	})
+}
+
+// handleDirectoryPush replaces the handler of the gossip. The administrator's orders take effect at once, but are
+// confirmed only when they are durable. That includes one that gossip has just delivered, and that is not yet saved.
+func (p *Peer) handleDirectoryPush(request reactor.Request, entries *protocol.DirectoryEntries) {
+	reply := p.node.Gossip.AnswerPush(request.Caller, entries)
+	if _, isMerged := reply.(*protocol.Done); isMerged && request.Caller.Role == protocol.RoleAdministrator {
+		p.confirmAfterSave(request)
+	} else {
+		request.Reply(reply)
+	}
+}
+
 func (p *Peer) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
-	var wiping map[protocol.CopyRef]bool
-	answer := func() {
+	answer := func(wiping map[protocol.CopyRef]bool) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query, wiping) })
 	}
-	if len(query.Fence.Members) == 0 || p.backgroundRequestCount == maxBackgroundRequestCount {
-		answer()
+	if len(query.Fence.Members) == 0 {
+		answer(nil)
 		return
 	}
-	wiping = p.node.Holder.FenceGroup(query.Fence)
-	p.backgroundRequestCount++
-	p.tableSaver.runAfterSave(func() {
-		p.backgroundRequestCount--
-		answer()
-	})
+	wiping := p.node.Holder.FenceGroup(query.Fence)
+	// A peer with a full disk answers too, because its copies could otherwise never be adopted or leave.
+	p.answerAfterSave(request, func(bool) { answer(wiping) })
 }
 
 func (p *Peer) listCopies(query *protocol.ListCopies, wiping map[protocol.CopyRef]bool) (*protocol.CopyPage, error) {

@@ -1,0 +1,61 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"custody/internal/admin"
+	"custody/internal/datadir"
+	"custody/internal/directory"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+func readSavedTable(t *testing.T, peer *testcluster.Peer) *directory.Table {
+	t.Helper()
+	opened, err := datadir.Open(peer.DataDirectory)
+	testcluster.ExpectNoError(t, err)
+	table, err := opened.ReadTable()
+	testcluster.ExpectNoError(t, err)
+	return table
+}
+
+func TestConfirmedOrderSurvivesKillOfEveryPeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.PauseRotation()
+	cluster.PausePeers(cluster.GetPeers()...)
+	savedCount := 0
+	for _, peer := range cluster.GetPeers() {
+		peer.Kill()
+		if readSavedTable(t, peer).GetSettings().RotationPaused {
+			savedCount++
+		}
+	}
+	if savedCount < 3 {
+		t.Errorf("%d peers have the order on disk, expected at least the 3 that confirmed it", savedCount)
+	}
+}
+
+func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	healthy, failing := cluster.GetPeers()[0], cluster.GetPeers()[1]
+	// No file can replace a directory, so each save fails.
+	cluster.PausePeer(failing)
+	path := filepath.Join(failing.DataDirectory, "directory")
+	testcluster.ExpectNoError(t, os.Remove(path))
+	testcluster.ExpectNoError(t, os.Mkdir(path, 0o700))
+	cluster.ResumePeer(failing)
+
+	result, err := cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{healthy.ID, failing.ID}})
+	testcluster.ExpectNoError(t, err)
+	healthy.Kill()
+	if !readSavedTable(t, healthy).IsAlerted(healthy.ID) {
+		t.Errorf("peer %s confirmed the alert, but its disk lacks it", healthy.ID)
+	}
+	if len(result.UnreachablePeers) != 1 || result.UnreachablePeers[0] != failing.ID {
+		t.Errorf("peers %v did not confirm the alert, expected only %s", result.UnreachablePeers, failing.ID)
+	}
+}
