@@ -88,7 +88,7 @@ var accessRules = map[string]accessRule{
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
-	"RecordPage": {}, "Verdicts": {}, "HandoffAdvice": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
+	"RecordPage": {}, "Verdicts": {}, "HandoffAdvice": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"SeatCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {},
 }

@@ -41,6 +41,7 @@ type reservation struct {
 // admission is the capacity that is promised to incoming transfers.
 type admission struct {
 	reservations []reservation
+	assignments  []reservation        // Stores whose stream has not arrived. They count as load, but hold no capacity.
 	streams      map[transferKey]bool // From the header until the final reply.
 	streamed     load                 // Of the streams that are not yet in the inventory.
 }
@@ -50,11 +51,41 @@ func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
 		request.Reply(err)
 		return
 	}
+	if offer.Purpose == protocol.PurposeStore {
+		request.Reply(h.reportLoad(offer))
+		return
+	}
 	h.admission.reservations = append(h.admission.reservations, reservation{
 		load: load{offer.ObjectCount, offer.ByteCount}, sender: request.Caller.ID, group: offer.Group,
 		expiresAt: h.reactor.GetNow() + reservationLifetime,
 	})
 	request.Reply(&protocol.Done{})
+}
+
+// reportLoad answers the offer of a store. It reserves no capacity, because no stream follows if a precondition fails.
+func (h *Holder) reportLoad(offer *protocol.Offer) *protocol.LoadReport {
+	a := &h.admission
+	if offer.IsAssigned && len(a.assignments) < maxIncomingCounts[protocol.PurposeStore] {
+		a.assignments = append(a.assignments, reservation{
+			load: load{objectCount: offer.ObjectCount}, group: offer.Group, expiresAt: h.reactor.GetNow() + reservationLifetime,
+		})
+	}
+	return &protocol.LoadReport{ObjectCount: h.getExpectedCount()}
+}
+
+// getExpectedCount returns the number of copies that the peer will hold once every announced transfer has arrived.
+func (h *Holder) getExpectedCount() int {
+	count := h.inventory.copyCount + h.admission.streamed.objectCount
+	for _, r := range slices.Concat(h.admission.reservations, h.admission.assignments) {
+		count += r.objectCount
+	}
+	return count
+}
+
+func (a *admission) releaseAssignment(id protocol.GroupID) {
+	if index := slices.IndexFunc(a.assignments, func(r reservation) bool { return r.group == id }); index >= 0 {
+		a.assignments = slices.Delete(a.assignments, index, index+1)
+	}
 }
 
 // releaseReservation reports whether the sender had a reservation for at least size bytes.
@@ -87,20 +118,22 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 		return err
 	}
 	now, self := h.reactor.GetNow(), h.reactor.Self
-	h.admission.reservations = slices.DeleteFunc(h.admission.reservations, func(r reservation) bool { return r.expiresAt <= now })
-	incoming := load{h.admission.streamed.objectCount + offer.ObjectCount, h.admission.streamed.byteCount + offer.ByteCount}
+	isExpired := func(r reservation) bool { return r.expiresAt <= now }
+	h.admission.reservations = slices.DeleteFunc(h.admission.reservations, isExpired)
+	h.admission.assignments = slices.DeleteFunc(h.admission.assignments, isExpired)
+	incomingBytes := h.admission.streamed.byteCount + offer.ByteCount
 	for _, r := range h.admission.reservations {
-		incoming.objectCount, incoming.byteCount = incoming.objectCount+r.objectCount, incoming.byteCount+r.byteCount
+		incomingBytes += r.byteCount
 	}
 	rotatableBytes := maxUploadShare * float64(h.uplink.limit) * h.scheduler.epoch.Seconds()
 	switch transferCount := len(h.admission.reservations) + len(h.admission.streams); {
-	case incoming.byteCount > h.store.GetAvailableBytes():
+	case incomingBytes > h.store.GetAvailableBytes():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
-	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incoming.byteCount) > rotatableBytes:
+	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incomingBytes) > rotatableBytes:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s could not rotate %d more bytes within its upload limit", self, offer.ByteCount)
 	case transferCount >= maxIncomingCounts[offer.Purpose]:
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d transfers", self, transferCount)
-	case offer.LoadLimit > 0 && h.inventory.copyCount+incoming.objectCount > offer.LoadLimit:
+	case offer.LoadLimit > 0 && h.getExpectedCount()+offer.ObjectCount > offer.LoadLimit:
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s would hold more than %d objects", self, offer.LoadLimit)
 	default:
 		return nil

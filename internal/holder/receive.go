@@ -59,6 +59,9 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 	if h.admission.streams[transferKey{header.Group, header.Transfer}] || h.inventory.findBatch(header.Group, header.Transfer) != nil {
 		return load{}, protocol.NewError(protocol.CodeSuperseded, "peer %s has already received transfer %d", h.reactor.Self, header.Transfer)
 	}
+	if header.Purpose == protocol.PurposeStore {
+		h.admission.releaseAssignment(header.Group)
+	}
 	if h.admission.releaseReservation(caller.ID, header.Group, incoming.byteCount) {
 		return incoming, h.checkEligibility(header.Group)
 	}

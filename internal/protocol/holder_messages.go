@@ -14,6 +14,7 @@ const (
 )
 
 // Offer asks a peer to reserve capacity for a handoff. The reply is Done or a refusal.
+// With PurposeStore it comes from the leader and reserves no capacity, and the reply is LoadReport or a refusal.
 type Offer struct {
 	Group       GroupID
 	Purpose     Purpose
@@ -21,6 +22,13 @@ type Offer struct {
 	ByteCount   int64
 	// LoadLimit makes the peer refuse if it would then hold more objects. Zero means no limit.
 	LoadLimit int
+	// IsAssigned tells the candidate that the leader has chosen it for a store, which it then counts in its load.
+	IsAssigned bool
+}
+
+// LoadReport accepts the Offer of a store.
+type LoadReport struct {
+	ObjectCount int // The copies that the peer holds or expects.
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.

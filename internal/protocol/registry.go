@@ -69,6 +69,7 @@ var custodyRegistrations = []registration{
 	register[ReadHeader](55, noRoles),
 	register[ProbeTransfer](56, RolePeer),
 	register[ReadBatchRequest](57, readerRoles),
+	register[LoadReport](58, noRoles),
 
 	register[RaftBatch](60, RolePeer),
 	register[SnapshotChunk](61, RolePeer),

@@ -1,9 +1,6 @@
 package witness
 
 import (
-	"slices"
-
-	"custody/internal/placement"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
 )
@@ -42,33 +39,4 @@ func (l *leadership) recordBatch(receiver protocol.PeerID, count int) {
 		lifetime := l.service.table.GetSettings().Epoch * 3 / 4
 		l.collector = collector{peer: receiver, count: count, expiresAt: l.reactor.GetNow() + lifetime}
 	}
-}
-
-// chooseStoreReceiver returns the first holder for a store, or zero if no peer is eligible.
-func (l *leadership) chooseStoreReceiver(request *protocol.PrepareStore) protocol.PeerID {
-	var holders []protocol.PeerID
-	for index := range request.Items {
-		if location, err := l.locateObject(request.Items[index].Object); err == nil && !slices.Contains(holders, location.Holder) {
-			holders = append(holders, location.Holder)
-		}
-	}
-	getPenalty := func(record protocol.PeerRecord) int {
-		// A receiver that failed earlier is retried before one that failed later.
-		if index := slices.Index(request.Avoid, record.ID); index >= 0 {
-			return 2 + index
-		}
-		if slices.Contains(holders, record.ID) {
-			return 1
-		}
-		return 0
-	}
-	advice := l.getAdvice()
-	if len(request.Items) <= advice.CollectorRoom && getPenalty(protocol.PeerRecord{ID: advice.Collector}) == 0 {
-		return advice.Collector
-	}
-	chosen := placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), 1, func(protocol.PeerID) bool { return true }, getPenalty)
-	if len(chosen) == 0 {
-		return 0
-	}
-	return chosen[0]
 }

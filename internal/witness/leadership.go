@@ -31,6 +31,7 @@ type leadership struct {
 	checks       []waitingCheck
 	storeDelays  map[protocol.ObjectID]*storeDelay
 	collector    collector
+	searchCount  int // Stores that wait for a receiver.
 	events       *eventBuffer
 
 	contacts           map[protocol.ReplicaID]*contact
@@ -89,14 +90,8 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		limit = maxPrepareProposalCount
 		l.recordBatch(request.Receiver, len(request.Copies))
 	case *protocol.PrepareStore:
-		limit = maxPrepareProposalCount
-		placed := *request
-		if placed.Receiver = l.chooseStoreReceiver(request); placed.Receiver == 0 {
-			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", l.group))
-			return
-		}
-		l.recordBatch(placed.Receiver, len(placed.Items))
-		command = &placed
+		l.prepareStore(caller, request, reply)
+		return
 	case *protocol.Commit:
 		if l.deferCommit(caller, request, reply) {
 			return
