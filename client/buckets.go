@@ -89,7 +89,7 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
 // ListBuckets returns all buckets, sorted by name.
 func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 	buckets := map[string]Bucket{}
-	for entry, err := range c.newScan(ListOptions{}, true).iterateEntries(ctx, c.getAllGroups()) {
+	for entry, err := range c.newScan(ListOptions{}, true).iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
 		if err != nil {
 			return nil, wrapError("list", "", err)
 		}
@@ -108,7 +108,7 @@ func (c *Client) putMarker(ctx context.Context, bucket string) (Info, error) {
 // hasDocument needs every group only to prove that a bucket is empty.
 func (c *Client) hasDocument(ctx context.Context, bucket string) (bool, error) {
 	options := ListOptions{Prefix: bucket + sealing.Separator, ContinueOnError: true}
-	for _, err := range c.newScan(options, true).iterateEntries(ctx, c.getAllGroups()) {
+	for _, err := range c.newScan(options, true).iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
 		return err == nil, err
 	}
 	return false, nil

@@ -24,7 +24,7 @@ type ListOptions struct {
 // List yields documents at every depth, in no particular order and in bounded memory. A document that exists
 // throughout the call appears exactly once. If the listing is incomplete, its last element is an error.
 func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Record, error] {
-	return c.listGroups(ctx, c.getAllGroups(), options)
+	return c.listGroups(ctx, c.session.GetArchive().ListGroupIDs(), options)
 }
 
 // ListGroup is List for one witness group.
@@ -59,18 +59,10 @@ func (c *Client) ListDirectory(ctx context.Context, prefix string) iter.Seq2[Ent
 			yield(Entry{}, wrapError("list", prefix, protocol.NewError(CodeInvalid, "the prefix has no slash, expected bucket/")))
 			return
 		}
-		for entry, err := range c.newScan(ListOptions{Prefix: prefix}, true).iterateEntries(ctx, c.getAllGroups()) {
+		for entry, err := range c.newScan(ListOptions{Prefix: prefix}, true).iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
 			if !yield(entry, wrapError("list", prefix, err)) {
 				return
 			}
 		}
 	}
-}
-
-func (c *Client) getAllGroups() []GroupID {
-	groups := make([]GroupID, c.groupCount)
-	for index := range groups {
-		groups[index] = GroupID(index)
-	}
-	return groups
 }

@@ -116,14 +116,6 @@ func (a *Admin) mergeRoute(route protocol.Route) {
 	a.session.AccessTable(func(table *directory.Table) { table.MergeRoute(route) })
 }
 
-func (a *Admin) listGroupIDs() []protocol.GroupID {
-	ids := make([]protocol.GroupID, a.GetArchive().GroupCount)
-	for index := range ids {
-		ids[index] = protocol.GroupID(index)
-	}
-	return ids
-}
-
 // callPeer sends an idempotent request.
 func callPeer[Reply protocol.Message](ctx context.Context, a *Admin, peer protocol.PeerID, request protocol.Message) (reply Reply, err error) {
 	err = a.peerRetrier.runRequest(ctx, peer, func() (err error) {

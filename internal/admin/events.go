@@ -31,7 +31,7 @@ func (a *Admin) FollowEvents(ctx context.Context, groups []protocol.GroupID, han
 		}
 	}
 	if len(groups) == 0 {
-		groups = a.listGroupIDs()
+		groups = a.GetArchive().ListGroupIDs()
 	}
 	var mutex sync.Mutex
 	return concurrency.VisitItems(ctx, groups, len(groups), func(ctx context.Context, _ int, group protocol.GroupID) error {

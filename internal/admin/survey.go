@@ -217,7 +217,7 @@ type groupSweep struct {
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
-	ids := a.listGroupIDs()
+	ids := a.GetArchive().ListGroupIDs()
 	sweep := &groupSweep{
 		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
 		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},

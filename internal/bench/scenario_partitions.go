@@ -40,7 +40,7 @@ func (s *scenario) checkRotationOnBothSides(ctx context.Context, minority []*tes
 		isInMinority[peer.ID] = true
 	}
 	var movableCount, overdueCount atomic.Int64
-	_, err := waitForEach(ctx, time.Now(), recoveryTimeout, s.local.ListGroupIDs(), func(ctx context.Context, id protocol.GroupID) error {
+	_, err := waitForEach(ctx, time.Now(), recoveryTimeout, s.admin.GetArchive().ListGroupIDs(), func(ctx context.Context, id protocol.GroupID) error {
 		group, status, err := s.admin.GetGroupStatus(ctx, id, protocol.GetGroupStatus{IncludeHolders: true})
 		if err != nil {
 			return err

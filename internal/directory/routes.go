@@ -11,6 +11,15 @@ import (
 // maxMemberCount bounds the voters and learners of one route.
 const maxMemberCount = 32
 
+// ListGroupIDs returns the ID of every group, in ascending order.
+func (a Archive) ListGroupIDs() []protocol.GroupID {
+	ids := make([]protocol.GroupID, a.GroupCount)
+	for index := range ids {
+		ids[index] = protocol.GroupID(index)
+	}
+	return ids
+}
+
 // GetRoute returns the newest known route of a group. It has no members if the
 // group is unknown or out of range. The caller must not modify Members.
 func (t *Table) GetRoute(group protocol.GroupID) protocol.Route {

@@ -71,14 +71,6 @@ func ScanDisks(peers ...*Peer) (CopySet, error) {
 	})
 }
 
-// ListGroupIDs returns the ID of every group.
-func (a *Archive) ListGroupIDs() (groups []protocol.GroupID) {
-	for group := range protocol.GroupID(a.Admin.GetArchive().GroupCount) {
-		groups = append(groups, group)
-	}
-	return groups
-}
-
 // ListRecordedCopies returns the current copy of every object of the groups, as the witness majorities record it.
 func (a *Archive) ListRecordedCopies(ctx context.Context, groups []protocol.GroupID) (CopySet, error) {
 	return collectCopies(groups, func(group protocol.GroupID) (copies []Copy, err error) {

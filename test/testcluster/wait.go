@@ -114,7 +114,7 @@ func (c *Cluster) WaitForSingleCopies(objectCount int, ignored ...*Peer) {
 		if len(transfers) > 0 {
 			return fmt.Errorf("%d transfers are pending, such as %+v", len(transfers), transfers[0])
 		}
-		recorded, err := c.ListRecordedCopies(ctx, c.ListGroupIDs())
+		recorded, err := c.ListRecordedCopies(ctx, c.Admin.GetArchive().ListGroupIDs())
 		if err != nil {
 			return err
 		}
