@@ -113,15 +113,12 @@ func (s *scan) readGroup(ctx context.Context, group GroupID) error {
 	}
 	if s.options.ContinueOnError {
 		// An unavailable group waits for its timeout here, where it holds no capacity that others need.
-		probe := &protocol.ListRecords{Start: lastObjectID, OmitDetails: true}
-		if _, err := callGroup[*protocol.RecordPage](ctx, s.client, group, probe, s.client.options.Timeout); err != nil {
+		if _, err := callGroup[*protocol.RecordPage](ctx, s.client, group, protocol.NewMajorityProbe(), s.client.options.Timeout); err != nil {
 			return err
 		}
 	}
 	return s.readPages(ctx, group, s.query, nil)
 }
-
-var lastObjectID = ObjectID([]byte(strings.Repeat("\xff", len(ObjectID{}))))
 
 // readPages passes all matching records to the consumer. isSelected may be nil.
 func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.ListRecords, isSelected func(*protocol.Record) bool) error {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -23,8 +22,6 @@ const (
 	// maxFindingCount bounds the findings of each kind that a report lists. The counts include all.
 	maxFindingCount = 1000
 )
-
-var maxObjectID = protocol.ObjectID(bytes.Repeat([]byte{0xff}, len(protocol.ObjectID{})))
 
 // Shard is one of Count disjoint parts of an audit: the records of every Count-th group, and the disks
 // of every Count-th peer ID. The counts of all shards add up to those of a full audit, except that
@@ -179,8 +176,7 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 		period: retrying.replyTimeout, maxPingCount: groupConcurrency,
 		isTransient: func(err error) bool { return protocol.GetCode(err) == protocol.CodeNoMajority },
 		sendPing: func(ctx context.Context, group protocol.GroupID) error {
-			// An empty page is the cheapest answer that needs a majority.
-			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, &protocol.ListRecords{Start: maxObjectID})
+			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, protocol.NewMajorityProbe())
 			return err
 		},
 	})

@@ -1,5 +1,7 @@
 package protocol
 
+import "bytes"
+
 // GroupRequest asks a witness group to execute a Command or a query.
 // A follower forwards it to the leader once. The reply is GroupResponse.
 type GroupRequest struct {
@@ -50,6 +52,11 @@ type ListRecords struct {
 	Start   ObjectID // The first ID to consider.
 	// OmitDetails clears Name and Attributes in the reply.
 	OmitDetails bool
+}
+
+// NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
+func NewMajorityProbe() *ListRecords {
+	return &ListRecords{Start: ObjectID(bytes.Repeat([]byte{0xff}, len(ObjectID{}))), OmitDetails: true}
 }
 
 // RecordPage is one page of a listing.
