@@ -2,7 +2,6 @@ package client
 
 import (
 	"custody/internal/directory"
-	"custody/internal/protocol"
 )
 
 // IsPeerKnown reports whether the client's directory has a peer with this ID, in any state.
@@ -14,9 +13,6 @@ func (c *Client) IsPeerKnown(peer PeerID) (isKnown bool) {
 // IsPeerRetired reports whether the client's directory shows a peer as revoked or as having left.
 // Such a peer never serves again, so the documents that are recorded on it are lost until they are stored again.
 func (c *Client) IsPeerRetired(peer PeerID) (isRetired bool) {
-	c.session.AccessTable(func(table *directory.Table) {
-		record, _ := table.GetPeer(peer)
-		isRetired = record.State == protocol.PeerLeft || table.IsRevoked(peer)
-	})
+	c.session.AccessTable(func(table *directory.Table) { isRetired = table.IsRetired(peer) })
 	return isRetired
 }

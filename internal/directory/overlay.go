@@ -95,10 +95,9 @@ func (o *overlay) chooseCandidate(allowsSuspect bool) (protocol.PeerID, bool) {
 	}
 	start := o.reactor.Random.IntN(peerCount)
 	for step := range min(peerCount, candidateScanLength) {
-		record := o.table.GetPeerAt((start + step) % peerCount)
-		id := record.ID
+		id := o.table.GetPeerAt((start + step) % peerCount).ID
 		isLinked := id == o.reactor.Self || slices.Contains(o.neighbors, id) || slices.Contains(o.exchanging, id)
-		if !isLinked && record.State != protocol.PeerLeft && !o.table.IsRevoked(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
+		if !isLinked && !o.table.IsRetired(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
 			return id, true
 		}
 	}

@@ -114,6 +114,12 @@ func (t *Table) replacePeer(b *bucket, index int32, record protocol.PeerRecord) 
 // IsRevoked reports whether the certificate of a peer or client was revoked.
 func (t *Table) IsRevoked(id protocol.PeerID) bool { return t.effects.revoked[id] }
 
+// IsRetired reports whether a peer has left or was revoked, and so never serves again.
+func (t *Table) IsRetired(id protocol.PeerID) bool {
+	record, _ := t.GetPeer(id)
+	return record.State == protocol.PeerLeft || t.IsRevoked(id)
+}
+
 // IsDraining reports whether a drain order names a peer.
 func (t *Table) IsDraining(id protocol.PeerID) bool { return t.effects.draining[id] }
 

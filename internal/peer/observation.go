@@ -71,11 +71,10 @@ func (p *Peer) collectObservations(count int, requestsDialBack bool, done func([
 func (p *Peer) chooseObservers(count int) (observers []protocol.PeerID) {
 	r := p.host.Reactor
 	for draw := 0; draw < observerDrawCount && len(observers) < count; draw++ {
-		record := p.table.GetPeerAt(r.Random.IntN(p.table.GetPeerCount()))
-		isPresent := record.State != protocol.PeerLeft && !p.table.IsRevoked(record.ID)
-		isAcceptable := !r.IsSuspect(record.ID) || draw >= observerDrawCount/2
-		if record.ID != r.Self && isPresent && isAcceptable && !slices.Contains(observers, record.ID) {
-			observers = append(observers, record.ID)
+		id := p.table.GetPeerAt(r.Random.IntN(p.table.GetPeerCount())).ID
+		isAcceptable := !r.IsSuspect(id) || draw >= observerDrawCount/2
+		if id != r.Self && !p.table.IsRetired(id) && isAcceptable && !slices.Contains(observers, id) {
+			observers = append(observers, id)
 		}
 	}
 	return observers

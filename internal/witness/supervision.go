@@ -74,7 +74,7 @@ func (l *leadership) sendWipeNotices() {
 		}
 	}
 	due.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		if record, _ := table.GetPeer(holder); table.IsRevoked(holder) || record.State == protocol.PeerLeft {
+		if table.IsRetired(holder) {
 			state.confirmedWipes = append(state.confirmedWipes, copies...)
 			return
 		}
