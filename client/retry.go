@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"custody/internal/concurrency"
 )
 
 const (
@@ -34,14 +36,7 @@ func (r *retrier) getRemaining() time.Duration { return time.Until(r.deadline) }
 func (r *retrier) waitForBackoff(ctx context.Context) bool {
 	delay := r.delay/2 + rand.N(r.delay/2+1)
 	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
-	if delay >= r.getRemaining() {
-		return false
-	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return delay < r.getRemaining() && concurrency.SleepFor(ctx, delay) == nil
 }
 
 // getCallTimeout returns the timeout for the next call to a group. It exceeds the remaining time if

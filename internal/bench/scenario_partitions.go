@@ -24,7 +24,7 @@ func (s *scenario) runSplit(ctx context.Context) error {
 	defer s.local.Heal()
 	err := s.measureStage("split", func() error {
 		s.local.Partition(minority...)
-		return concurrency.SleepUntil(ctx, time.Now().Add(s.Duration))
+		return concurrency.SleepFor(ctx, s.Duration)
 	})
 	if err != nil {
 		return err

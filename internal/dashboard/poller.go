@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"custody/internal/concurrency"
 )
 
 const (
@@ -53,15 +55,7 @@ func (p *poller) getSnapshot(ctx context.Context) (*snapshot, error) {
 func (p *poller) pollWhileWatched(hasResult chan struct{}) {
 	interval := p.pollArchive()
 	close(hasResult)
-	for {
-		select {
-		case <-time.After(interval):
-		case <-p.lifetime.Done():
-			return
-		}
-		if p.stopIfUnwatched() {
-			return
-		}
+	for concurrency.SleepFor(p.lifetime, interval) == nil && !p.stopIfUnwatched() {
 		interval = p.pollArchive()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"custody/internal/admin"
+	"custody/internal/concurrency"
 	"custody/internal/datadir"
 	"custody/internal/faultproxy"
 	"custody/internal/localarchive"
@@ -250,10 +251,8 @@ func WaitUntil(ctx context.Context, check func() error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		case <-time.After(pollInterval):
+		if err := concurrency.SleepFor(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
 		}
 	}
 }

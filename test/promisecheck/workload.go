@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/concurrency"
 )
 
 const (
@@ -200,9 +201,5 @@ func (w *worker) performProbe(ctx context.Context) {
 	}
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}
+// sleepFor returns early if ctx ends, which its callers notice at their next step.
+func sleepFor(ctx context.Context, duration time.Duration) { _ = concurrency.SleepFor(ctx, duration) }

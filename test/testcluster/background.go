@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"custody/internal/concurrency"
 )
 
 // RepeatInBackground calls step on workerCount goroutines, each with a pause between its calls.
@@ -14,12 +16,8 @@ func (c *Cluster) RepeatInBackground(workerCount int, pause time.Duration, step 
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			for schedule.Err() == nil {
+			for err := schedule.Err(); err == nil; err = concurrency.SleepFor(schedule, pause) {
 				step(ctx, worker)
-				select {
-				case <-schedule.Done():
-				case <-time.After(pause):
-				}
 			}
 		})
 	}
