@@ -9,15 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"sync"
 
 	"custody/internal/datadir"
 	"custody/internal/testbed"
 )
-
-// crashPattern matches what the Go runtime prints for a panic, a fatal error or a data race.
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
 // lockDisk keeps an inspection from seeing a data directory that is half replaced.
 func (e *experiment) lockDisk(peer *testbed.Peer) (unlock func()) {
@@ -107,8 +103,9 @@ func (e *experiment) scanFiles(peer *testbed.Peer) error {
 		appendTo(e.history, &e.history.PlaintextFiles, paths...)
 	}
 	return visitFiles(peer.LogPath, func(path string, contents []byte) {
-		if crash := crashPattern.Find(contents); crash != nil {
-			appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("%s: %s", path, crash))
+		if crash := testbed.FindCrash(contents); crash != nil {
+			firstLine, _, _ := bytes.Cut(crash, []byte("\n"))
+			appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("%s: %s", path, firstLine))
 		}
 	})
 }

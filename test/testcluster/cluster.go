@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -21,9 +20,6 @@ import (
 const Timeout = 2 * time.Minute
 
 const logTailSize = 3000
-
-// crashPattern matches what the Go runtime prints for a panic, a fatal error or a data race.
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // Peer is one peer of a Cluster.
 type Peer = testbed.Peer
@@ -109,8 +105,7 @@ func (c *Cluster) closeArchive() {
 	logs := map[*Peer][]byte{}
 	for _, peer := range c.GetPeers() {
 		logs[peer], _ = os.ReadFile(peer.LogPath) // A peer that never started has no log.
-		if match := crashPattern.FindIndex(logs[peer]); match != nil {
-			crash := logs[peer][match[0]:]
+		if crash := testbed.FindCrash(logs[peer]); crash != nil {
 			c.t.Errorf("peer %d crashed:\n%s", peer.Index, crash[:min(len(crash), 2*logTailSize)])
 		}
 	}
