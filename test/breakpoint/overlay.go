@@ -16,18 +16,15 @@ import (
 // The steps, in the order of a handoff. A store has those of the leader and the receiver.
 const (
 	SenderPrepares        Step = "call PrepareHandoff"
-	LeaderProposesHandoff Step = "propose PrepareHandoff"
 	LeaderProposesStore   Step = "propose PrepareStore"
 	LeaderReportsPrepared Step = "report Prepared"
 	SenderStreams         Step = "stream"
-	ReceiverAcceptsStream Step = "accept stream"
 	ReceiverWritesKeys    Step = "write keys"
 	ReceiverCommits       Step = "call Commit"
 	LeaderProposesCommit  Step = "propose Commit"
 	LeaderProposesDelete  Step = "propose Delete"
 	LeaderReportsOutcome  Step = "report Outcome"
 	ReceiverReplies       Step = "reply"
-	HolderChecksCopies    Step = "call CheckCopies"
 	HolderWipes           Step = "wipe"
 )
 
@@ -41,7 +38,6 @@ var insertions = []insertion{
 	{"internal/witness", "proposeCommand", `breakpoint.ReachMessage("propose", command)`},
 	{"internal/witness", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
 	{"internal/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
-	{"internal/holder", "AcceptStream", `breakpoint.Reach(breakpoint.ReceiverAcceptsStream)`},
 	{"internal/holder", "storeKeys", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
 	{"internal/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
 	{"internal/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
