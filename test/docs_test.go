@@ -1,0 +1,50 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"custody/internal/testassert"
+)
+
+const codeMapPath = "../docs/code.md"
+
+// codeReferencePattern captures the path and the optional function names of "`holder/receive.go`: `AcceptStream`, `finishCommit`".
+var codeReferencePattern = regexp.MustCompile("`([\\w/]+\\.go)`(?:: (`\\w+`(?:, `\\w+`)*))?")
+
+func TestCodeMapNamesExistingFunctions(t *testing.T) {
+	page, err := os.ReadFile(codeMapPath)
+	testassert.RequireNoError(t, err)
+	references := codeReferencePattern.FindAllStringSubmatch(string(page), -1)
+	if len(references) == 0 {
+		t.Fatalf("%s has no reference that matches %s", codeMapPath, codeReferencePattern)
+	}
+	for _, reference := range references {
+		path := reference[1]
+		if !strings.HasPrefix(path, "/") {
+			path = "internal/" + path
+		}
+		source, err := os.ReadFile(filepath.Join("..", path))
+		testassert.RequireNoError(t, err)
+		for _, name := range regexp.MustCompile(`\w+`).FindAllString(reference[2], -1) {
+			if !regexp.MustCompile(`(?m)^func (\(.*?\) )?` + name + `\b`).Match(source) {
+				t.Errorf("%s has no function %s: update %s", path, name, codeMapPath)
+			}
+		}
+	}
+}
+
+func TestCodeMapListsEveryPackage(t *testing.T) {
+	page, err := os.ReadFile(codeMapPath)
+	testassert.RequireNoError(t, err)
+	entries, err := os.ReadDir("../internal")
+	testassert.RequireNoError(t, err)
+	for _, entry := range entries {
+		if entry.IsDir() && !strings.Contains(string(page), "`"+entry.Name()+"`") {
+			t.Errorf("%s does not list the package internal/%s", codeMapPath, entry.Name())
+		}
+	}
+}
