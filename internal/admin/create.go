@@ -6,10 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
 	mathrand "math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -68,11 +65,11 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 	if err := spec.validateFields(); err != nil {
 		return nil, err
 	}
-	if entries, err := os.ReadDir(string(layout)); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty: pass a new directory", layout)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	releaseDirectory, err := layout.reserveEmptyDirectory()
+	if err != nil {
 		return nil, err
 	}
+	defer releaseDirectory()
 	issuer, err := createIssuer(spec)
 	if err != nil {
 		return nil, err
@@ -90,9 +87,6 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 }
 
 func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bundle, writesBundle bool) error {
-	if err := os.MkdirAll(string(layout), secretDirectoryMode); err != nil {
-		return err
-	}
 	var err error
 	if writesBundle {
 		err = bundle.writeFile(layout.GetBundlePath())

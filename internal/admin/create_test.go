@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"custody/internal/datadir"
@@ -66,6 +69,61 @@ func TestCreateArchiveWritesSeatsAndPrivateFiles(t *testing.T) {
 	}
 	_, err = CreateArchive(t.Context(), layout, newTestSpec())
 	testassert.RequireErrorText(t, err, "is not empty")
+}
+
+func TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly(t *testing.T) {
+	for path, expected := range map[Layout]string{"": "path is empty", "absent/..": "is not empty"} {
+		existing, _ := createTestBundle(t)
+		t.Chdir(string(existing))
+		_, err := CreateArchive(t.Context(), path, newTestSpec())
+		requireArchiveFiles(t, existing, "admin.toml", "ca.key", "client.toml", "founders.bundle")
+		testassert.RequireErrorText(t, err, expected)
+	}
+}
+
+func TestConcurrentCreateArchiveCallsLeaveOneArchive(t *testing.T) {
+	layout := Layout(t.TempDir())
+	var successCount atomic.Int64
+	var calls sync.WaitGroup
+	for range 4 {
+		calls.Go(func() {
+			_, err := CreateArchive(t.Context(), layout, newTestSpec())
+			successCount.Add(int64(countIf(err == nil)))
+		})
+	}
+	calls.Wait()
+	if count := successCount.Load(); count != 1 {
+		t.Errorf("%d calls succeeded, expected 1", count)
+	}
+	requireArchiveFiles(t, layout, "admin.toml", "ca.key", "client.toml", "peers")
+}
+
+func requireArchiveFiles(t *testing.T, layout Layout, expected ...string) {
+	t.Helper()
+	if names, err := fs.Glob(os.DirFS(string(layout)), "*"); err != nil || !slices.Equal(names, expected) {
+		t.Fatalf("the archive has the files %q with error %v, expected %q", names, err, expected)
+	}
+}
+
+func TestRenewPathKeepsKeysAtTheTargetOfASymbolicLink(t *testing.T) {
+	layout, _ := createTestBundle(t)
+	linkPath := filepath.Join(t.TempDir(), "link.toml")
+	if err := os.Symlink(layout.GetAdminProfilePath(), linkPath); err != nil {
+		t.Skipf("this account cannot create a symbolic link: %v", err)
+	}
+	original, err := profile.Load(linkPath)
+	testassert.RequireNoError(t, err)
+	issuer, err := LoadIssuer(original, layout.GetAuthorityPath())
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, issuer.RenewPath(linkPath))
+	if _, err := os.Readlink(linkPath); err != nil {
+		t.Errorf("the link was replaced by a copy of the keys: %v", err)
+	}
+	renewed, err := profile.Load(layout.GetAdminProfilePath())
+	testassert.RequireNoError(t, err)
+	if renewed.Credentials.Certificate == original.Credentials.Certificate {
+		t.Error("the target of the link has its previous certificate")
+	}
 }
 
 func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,7 +85,33 @@ func (i *Issuer) writeOperatorFiles(layout Layout) error {
 	return i.operator.Save(layout.GetAdminProfilePath())
 }
 
-// removeArchive removes what a failed CreateArchive has written.
+// reserveEmptyDirectory creates the directory if necessary, and fails unless it is empty.
+// Until release, every other call for that directory fails, so all that it contains is the caller's.
+func (l Layout) reserveEmptyDirectory() (release func(), err error) {
+	if l == "" {
+		return nil, protocol.NewError(protocol.CodeInvalid, "the archive's path is empty, expected a directory")
+	}
+	// The directory derives from a joined path, as those of the files do: Join resolves ".." without the file system.
+	markerPath := filepath.Join(string(l), "init-in-progress")
+	directory, notEmptyErr := filepath.Dir(markerPath), fmt.Errorf("%s is not empty: pass a new directory", l)
+	if err := os.MkdirAll(directory, secretDirectoryMode); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(markerPath, secretDirectoryMode); errors.Is(err, fs.ErrExist) {
+		return nil, notEmptyErr
+	} else if err != nil {
+		return nil, err
+	}
+	release = func() { _ = os.Remove(markerPath) } // A marker that remains in a complete archive has no effect.
+	entries, err := os.ReadDir(directory)
+	if err != nil || len(entries) > 1 {
+		release()
+		return nil, cmp.Or(err, notEmptyErr)
+	}
+	return release, nil
+}
+
+// removeArchive removes what a failed CreateArchive has written. The caller must have reserved the directory.
 func (l Layout) removeArchive() error {
 	return errors.Join(
 		os.RemoveAll(filepath.Dir(l.GetPeerDirectory(0))), os.RemoveAll(l.GetBundlePath()),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"custody/internal/concurrency"
@@ -66,8 +67,12 @@ func (i *Issuer) RenewPath(path string) error {
 	return nil
 }
 
-// renewProfile also replaces the contacts.
+// renewProfile also replaces the contacts. It follows a symbolic link, so that the keys stay on the target's file system.
 func (i *Issuer) renewProfile(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
 	renewed, err := profile.Load(path)
 	if err != nil {
 		return err
