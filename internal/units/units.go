@@ -21,6 +21,9 @@ func ParseSize(text string) (Size, error) {
 	if err != nil || value > math.MaxInt64 || strings.Contains(text, ",") {
 		return 0, fmt.Errorf("invalid size %q: expected a number without commas and a unit, such as 10GB or 1.5GiB", text)
 	}
+	if value == 0 && strings.ContainsAny(text, "123456789") { // A limit of zero would mean no limit.
+		return 0, fmt.Errorf("invalid size %q: it is less than 1 byte, expected a unit, as in 0.5GB", text)
+	}
 	return Size(value), nil
 }
 

@@ -3,12 +3,12 @@ package units
 import "testing"
 
 func TestParseSize(t *testing.T) {
-	for text, expected := range map[string]Size{"4096": 4096, "10 GB": 10e9, " 10gb ": 10e9, "10GiB": 10 << 30, "1.5 MB": 1.5e6} {
+	for text, expected := range map[string]Size{"0.0 GB": 0, "4096": 4096, "10 GB": 10e9, " 10gb ": 10e9, "10GiB": 10 << 30, "1.5 MB": 1.5e6} {
 		if actual, err := ParseSize(text); err != nil || actual != expected {
 			t.Errorf("ParseSize(%q) = %d, %v; expected %d", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"", "-1GB", "1,5 GB", "ten", "10 GB/s", "9 EiB"} {
+	for _, text := range []string{"", "-1GB", "1,5 GB", "ten", "10 GB/s", "9 EiB", "0.5"} {
 		if actual, err := ParseSize(text); err == nil {
 			t.Errorf("ParseSize(%q) = %d, expected an error", text, actual)
 		}
@@ -23,7 +23,7 @@ func TestParseRate(t *testing.T) {
 			t.Errorf("ParseRate(%q) = %d, %v; expected %d", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"", "20", "20M", "20 Mb/s", "-1MB/s", "1.2.3MB/s"} {
+	for _, text := range []string{"", "20", "20M", "20 Mb/s", "-1MB/s", "1.2.3MB/s", "0.5 B/s"} {
 		if actual, err := ParseRate(text); err == nil {
 			t.Errorf("ParseRate(%q) = %d, expected an error", text, actual)
 		}
