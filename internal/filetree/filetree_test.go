@@ -1,10 +1,14 @@
 package filetree
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"custody/internal/testassert"
 )
 
 func TestPartitionedPathsKeepEveryPathInOrder(t *testing.T) {
@@ -27,6 +31,20 @@ func TestPartitionedPathsKeepEveryPathInOrder(t *testing.T) {
 		if actual, err := paths.readPaths(index); err != nil || !slices.Equal(actual, expected[index]) {
 			t.Errorf("partition %d has %d paths with error %v, expected %d", index, len(actual), err, len(expected[index]))
 		}
+	}
+}
+
+func TestPartitionedPathsWriteNoNameToTheTemporaryFile(t *testing.T) {
+	const name = "informants/1974.pdf"
+	paths := newPartitionedPaths(1)
+	defer paths.Close()
+	for paths.fileSize == 0 {
+		testassert.RequireNoError(t, paths.addPath(0, name))
+	}
+	contents, err := io.ReadAll(io.NewSectionReader(paths.file, 0, paths.fileSize))
+	testassert.RequireNoError(t, err)
+	if bytes.Contains(contents, []byte(name)) {
+		t.Errorf("the temporary file contains %q, expected only ciphertext", name)
 	}
 }
 
