@@ -16,9 +16,11 @@ import (
 
 const (
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	shutdownTimeout   = 5 * time.Second
-	maxHeaderSize     = 32 << 10
+	// readTimeout bounds the wait for a body, also one that the handler leaves unread. A handler may extend it.
+	readTimeout     = time.Minute
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 5 * time.Second
+	maxHeaderSize   = 32 << 10
 )
 
 // ErrTLSRequired is returned by Listen for a non-loopback address without a certificate.
@@ -92,6 +94,7 @@ func (l *Listener) Serve(ctx context.Context, handler http.Handler, logger *slog
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
