@@ -170,6 +170,25 @@ func TestFailedGetLeavesFileUnchanged(t *testing.T) {
 	expectFileTree(t, directory, files)
 }
 
+func TestGetAppendsToTheFileThatIsItsStdout(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	put := cluster.NewCommand("put", "bucket/key", "-")
+	put.Stdin = strings.NewReader("hello")
+	put.WaitForOutput().ExpectExitCode(0)
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	testcluster.ExpectNoError(t, err)
+	defer output.Close()
+	for range 2 {
+		get := cluster.NewCommand("get", "bucket/key", output.Name()) // The path to which /dev/stdout resolves.
+		get.Stdout = output
+		get.WaitForOutput().ExpectExitCode(0)
+	}
+	if contents, err := os.ReadFile(output.Name()); err != nil || string(contents) != "hellohello" {
+		t.Errorf("stdout has %q with error %v, expected the document twice", contents, err)
+	}
+}
+
 func TestImportAndExportCopyOnlyChangedFiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,7 @@ FILE gets mode 0600, and is unchanged if the command fails. With stdout and --js
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Name = arguments[0]
 			return app.runWithDocument(command.Context(), options.Name, func(archive *client.Client) error {
-				if arguments[1] == standardStream {
+				if arguments[1] == standardStream || app.isStdoutFile(arguments[1]) {
 					return runGetToStdout(command.Context(), app, archive, options)
 				}
 				return runGetToFile(command.Context(), app, archive, options, arguments[1])
@@ -31,6 +32,18 @@ FILE gets mode 0600, and is unchanged if the command fails. With stdout and --js
 	}
 	command.Flags().Func("via-peer", "ask only the peer with this `ID`, which must be the holder", newPeerIDParser(&options.ViaPeer))
 	return command
+}
+
+// isStdoutFile reports whether path, such as /dev/stdout, is the regular file to which stdout is redirected.
+// Replacing that file would discard what was written to it before and after the command.
+func (a *application) isStdoutFile(path string) bool {
+	stdout, isFile := a.stdout.Writer.(*os.File)
+	if !isFile {
+		return false
+	}
+	opened, openedErr := stdout.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && named.Mode().IsRegular() && os.SameFile(opened, named)
 }
 
 func runGetToFile(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions, path string) error {
