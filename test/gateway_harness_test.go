@@ -175,11 +175,13 @@ func (g *s3Gateway) sendRequest(method, path, body string, headers ...string) s3
 	if err != nil {
 		return readResponse(nil, err)
 	}
-	digest := sha256.Sum256([]byte(body))
-	request.Header.Set("X-Amz-Content-Sha256", hex.EncodeToString(digest[:]))
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
-		request.Header.Set(name, value)
+		request.Header.Add(name, value)
+	}
+	if request.Header.Get("X-Amz-Content-Sha256") == "" {
+		digest := sha256.Sum256([]byte(body))
+		request.Header.Set("X-Amz-Content-Sha256", hex.EncodeToString(digest[:]))
 	}
 	credentials := aws.Credentials{AccessKeyID: g.AccessKey, SecretAccessKey: g.SecretKey}
 	err = v4.NewSigner().SignHTTP(g.t.Context(), credentials, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now())

@@ -36,12 +36,12 @@ func (g *s3Gateway) repeatRequest(method, path, body string, headers ...string) 
 	return response
 }
 
-func (g *s3Gateway) createUpload(path string) (uploadPath string) {
+func (g *s3Gateway) createUpload(path string, headers ...string) (uploadPath string) {
 	g.t.Helper()
 	var result struct {
 		UploadID string `xml:"UploadId"`
 	}
-	response := g.sendRequest(http.MethodPost, path+"?uploads", "").expectResult(g.t, http.StatusOK, "")
+	response := g.sendRequest(http.MethodPost, path+"?uploads", "", headers...).expectResult(g.t, http.StatusOK, "")
 	testcluster.ExpectNoError(g.t, xml.Unmarshal([]byte(response.body), &result))
 	return path + "?uploadId=" + result.UploadID
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"time"
 
@@ -83,8 +84,13 @@ func (b *backend) BucketExists(ctx context.Context, bucket string) (bool, error)
 	current := getCall(ctx)
 	var err error
 	switch current.operation {
-	case getObject, headObject, listObjects, deleteBucket:
+	case getObject, headObject, deleteBucket:
 		// These calls check the bucket only if they find nothing.
+	case listObjects:
+		// So does ListBucket, but gofakes3 answers a request for no keys without calling it.
+		if maxKeyCount, parseErr := strconv.Atoi(current.query.Get("max-keys")); parseErr == nil && maxKeyCount <= 0 {
+			err = b.buckets.confirmBucket(ctx, bucket)
+		}
 	case headBucket, getBucketLocation:
 		err = b.buckets.confirmBucket(ctx, bucket)
 	default:

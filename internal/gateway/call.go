@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"strings"
 	"time"
 
 	"github.com/rclone/gofakes3"
@@ -20,6 +19,7 @@ import (
 const (
 	copySourceHeader   = "X-Amz-Copy-Source"
 	invocationIDHeader = "Amz-Sdk-Invocation-Id"
+	objectSizeHeader   = "X-Amz-Mp-Object-Size"
 )
 
 // partCountSuffix matches the end of a multipart ETag, such as "-12".
@@ -34,10 +34,15 @@ type call struct {
 	operation operation
 
 	// From the handler to the backend.
-	body           *payload.Reader // nil unless method is PUT or POST.
-	invocationID   string          // The same in all of an SDK's attempts; empty if absent.
-	conditions     writeConditions
-	objectChecksum http.Header // Of the whole object that CompleteMultipartUpload assembles.
+	body         *payload.Reader // nil unless method is PUT or POST.
+	invocationID string          // The same in all of an SDK's attempts; empty if absent.
+	conditions   writeConditions
+	ifRange      string // The If-Range header of GetObject; empty if absent.
+
+	// From the handler to the backend, about the object that a multipart upload assembles.
+	objectChecksum        http.Header
+	objectSize            string // Empty if absent.
+	hasFullObjectChecksum bool   // Otherwise objectChecksum is composite, and only repeats the verified checksums of the parts.
 
 	// From the backend to itself and to the response.
 	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
@@ -53,16 +58,17 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
 	c.invocationID = header.Get(invocationIDHeader)
-	for name, values := range c.query {
-		if name = http.CanonicalHeaderKey(name); strings.HasPrefix(name, userMetadataPrefix) {
-			header[name] = values // A presigned URL may carry metadata in its query.
-		}
-	}
+	normalizeCopySource(header)
 	switch c.operation {
 	case putObject:
 		c.conditions = takeWriteConditions(header)
+	case createMultipartUpload:
+		c.hasFullObjectChecksum = isFullObjectChecksum(header)
 	case completeMultipartUpload:
+		c.hasFullObjectChecksum, c.objectSize = isFullObjectChecksum(header), header.Get(objectSizeHeader)
 		c.conditions, c.objectChecksum = takeWriteConditions(header), takeObjectChecksum(header)
+	case getObject:
+		c.ifRange = header.Get("If-Range")
 	case headObject:
 		if header.Get("Range") != "" {
 			request.Method = http.MethodGet // gofakes3 evaluates Range only for GET. net/http still sends no body.
@@ -80,17 +86,17 @@ func (c *call) adaptHeaders(request *http.Request) error {
 	return nil
 }
 
-// takeObjectChecksum removes the checksum of a CompleteMultipartUpload, which does not describe
-// that request's body. It drops a composite checksum, which only repeats the verified checksums of the parts.
+func isFullObjectChecksum(header http.Header) bool {
+	return header.Get(payload.ChecksumPrefix+"Type") == "FULL_OBJECT" || header.Get(payload.ChecksumPrefix+"Crc64nvme") != ""
+}
+
+// takeObjectChecksum removes the checksum of a CompleteMultipartUpload, which does not describe that request's body.
 func takeObjectChecksum(header http.Header) http.Header {
-	isFullObject := header.Get(payload.ChecksumPrefix+"Type") == "FULL_OBJECT" || header.Get(payload.ChecksumPrefix+"Crc64nvme") != ""
 	checksum := http.Header{}
 	for name, values := range header {
 		if payload.IsChecksumHeader(name) {
 			delete(header, name)
-			if isFullObject {
-				checksum[name] = values
-			}
+			checksum[name] = values
 		}
 	}
 	return checksum

@@ -39,6 +39,7 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 	if err != nil {
 		return err
 	}
+	normalizeHeaders(request.Header, current.query)
 	if current.operation, err = findOperation(request, current.query); err != nil {
 		return err
 	}
@@ -62,6 +63,11 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 	}
 	if request.Method == http.MethodPut || request.Method == http.MethodPost {
 		if err := h.decodeBody(response, request, current); err != nil {
+			return err
+		}
+	}
+	if current.operation == deleteObjects {
+		if err := refuseVersionedDeletes(request); err != nil {
 			return err
 		}
 	}

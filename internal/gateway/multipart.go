@@ -23,7 +23,9 @@ func (b *backend) CreateMultipartUpload(ctx context.Context, bucket, key string,
 	if err := client.ValidateName(joinName(bucket, key)); err != nil {
 		return "", getCall(ctx).convertError(err)
 	}
-	upload, err := b.uploads.CreateUpload(staging.Target{Bucket: bucket, Key: key, Metadata: headers})
+	upload, err := b.uploads.CreateUpload(staging.Target{
+		Bucket: bucket, Key: key, Metadata: headers, HasFullObjectChecksum: getCall(ctx).hasFullObjectChecksum,
+	})
 	if err != nil {
 		return "", getCall(ctx).convertError(err)
 	}
@@ -72,7 +74,7 @@ func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID, liste
 		size += part.Size
 		partDigests.Write(part.MD5[:])
 	}
-	body, err := payload.NewReader(getCall(ctx).objectChecksum, upload.OpenParts(parts), size, "")
+	body, err := getCall(ctx).openVerifiedParts(upload, parts, size)
 	if err != nil {
 		return client.Info{}, err
 	}
@@ -80,6 +82,18 @@ func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID, liste
 	options.CustomETag = fmt.Sprintf("%x-%d", partDigests.Sum(nil), len(parts))
 	options.Finalize = recordChecksum(body)
 	return b.storeObject(ctx, joinName(upload.Target.Bucket, upload.Target.Key), body, size, options)
+}
+
+// openVerifiedParts returns the contents of parts, checked against the size and the checksum that the call declares.
+func (c *call) openVerifiedParts(upload *staging.Upload, parts []staging.Part, size int64) (*payload.Reader, error) {
+	if c.objectSize != "" && c.objectSize != strconv.FormatInt(size, 10) {
+		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "%s is %q, but the listed parts have %d bytes", objectSizeHeader, c.objectSize, size)
+	}
+	var checksum http.Header
+	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
+		checksum = c.objectChecksum
+	}
+	return payload.NewReader(checksum, upload.OpenParts(parts), size, "")
 }
 
 // selectParts returns the staged parts that a CompleteMultipartUpload lists.

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
+	xxml "github.com/minio/xxml"
 	"github.com/rclone/gofakes3"
 )
 
@@ -137,4 +140,22 @@ func findUnsupportedFeature(header http.Header) string {
 		return "object versions"
 	}
 	return ""
+}
+
+// refuseVersionedDeletes inspects the body of DeleteObjects, because gofakes3 drops
+// a VersionId and would delete the current version. It leaves the body readable.
+func refuseVersionedDeletes(request *http.Request) error {
+	body, err := io.ReadAll(io.LimitReader(request.Body, gofakes3.MaxXMLBodySize+1))
+	if err != nil {
+		return err
+	}
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	var document gofakes3.DeleteRequest
+	_ = xxml.Unmarshal(body, &document) // gofakes3 uses the same decoder, and reports its error.
+	for _, object := range document.Objects {
+		if object.VersionID != "" && object.VersionID != "null" {
+			return gofakes3.ErrorMessage(gofakes3.ErrNotImplemented, "the gateway does not implement object versions")
+		}
+	}
+	return nil
 }

@@ -41,6 +41,12 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	if err != nil {
 		return nil, err
 	}
+	// A date never matches: two versions may have the same Last-Modified.
+	if byteRange != nil && current.ifRange != "" && current.ifRange != quoteETag(current.etag) {
+		_ = object.Contents.Close()
+		current.etag = ""
+		return b.GetObject(ctx, bucket, key, nil)
+	}
 	if object.Range, err = clampRange(byteRange, object.Size).Range(object.Size); err != nil {
 		_ = object.Contents.Close() // Closing a client.Reader cannot fail.
 		return nil, err

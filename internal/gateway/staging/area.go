@@ -38,6 +38,8 @@ type Target struct {
 	Bucket   string
 	Key      string
 	Metadata map[string]string
+	// HasFullObjectChecksum states that the checksum of the completion covers the contents, not the checksums of the parts.
+	HasFullObjectChecksum bool
 }
 
 // Area is a set of uploads. Its methods and those of its uploads are safe for concurrent use.

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"custody/test/testcluster"
+)
+
+// TestGatewayIgnoresNoPartOfARequest covers the request fields that gofakes3 would drop silently.
+func TestGatewayIgnoresNoPartOfARequest(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{})
+	storeHello := func(t *testing.T, path string, headers ...string) {
+		t.Helper()
+		gateway.repeatRequest(http.MethodPut, path, "hello", headers...).expectResult(t, http.StatusOK, "")
+	}
+	storeHello(t, "/bucket/source")
+
+	t.Run("headers in the query", func(t *testing.T) {
+		gateway.repeatRequest(http.MethodPut, "/bucket/copy?x-amz-copy-source=bucket%2Fsource", "").expectResult(t, http.StatusOK, "")
+		gateway.repeatRequest(http.MethodGet, "/bucket/copy", "").expectBody(t, "hello")
+		gateway.sendRequest(http.MethodPut, "/bucket/copy?x-amz-object-lock-mode=COMPLIANCE", "").expectResult(t, http.StatusNotImplemented, "NotImplemented")
+		storeHello(t, "/bucket/presigned?x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32")
+	})
+	t.Run("copy source with an encoded slash", func(t *testing.T) {
+		for _, source := range []string{"bucket%2Fsource", "%2Fbucket%2Fsource", "/bucket/source"} {
+			gateway.repeatRequest(http.MethodPut, "/bucket/copy", "", "X-Amz-Copy-Source: "+source).expectResult(t, http.StatusOK, "")
+		}
+		gateway.repeatRequest(http.MethodPut, "/bucket/copy", "", "X-Amz-Copy-Source: bucket%2Fsourc%2565").expectResult(t, http.StatusNotFound, "NoSuchKey")
+	})
+	t.Run("repeated header", func(t *testing.T) {
+		storeHello(t, "/bucket/repeated", "X-Amz-Meta-Author: a", "X-Amz-Meta-Author: b", "Content-Encoding: aws-chunked", "Content-Encoding: gzip")
+		header := gateway.repeatRequest(http.MethodHead, "/bucket/repeated", "").header
+		if header.Get("X-Amz-Meta-Author") != "a,b" || header.Get("Content-Encoding") != "gzip" {
+			t.Errorf("header is %v, expected the author a,b and the encoding gzip", header)
+		}
+	})
+	t.Run("version in DeleteObjects", func(t *testing.T) {
+		storeHello(t, "/bucket/versioned")
+		const body = "<Delete><Object><Key>versioned</Key><VersionId>%s</VersionId></Object></Delete>"
+		gateway.repeatRequest(http.MethodPost, "/bucket?delete", fmt.Sprintf(body, "old")).expectResult(t, http.StatusNotImplemented, "NotImplemented")
+		gateway.repeatRequest(http.MethodGet, "/bucket/versioned", "").expectBody(t, "hello")
+		gateway.repeatRequest(http.MethodPost, "/bucket?delete", fmt.Sprintf(body, "null")).expectResult(t, http.StatusOK, "")
+		gateway.repeatRequest(http.MethodGet, "/bucket/versioned", "").expectResult(t, http.StatusNotFound, "NoSuchKey")
+	})
+	t.Run("If-Range", func(t *testing.T) {
+		for _, byteRange := range []string{"Range: bytes=3-", "Range: bytes=30-"} {
+			gateway.repeatRequest(http.MethodGet, "/bucket/source", "", byteRange, `If-Range: "0123"`).expectBody(t, "hello")
+		}
+		response := gateway.repeatRequest(http.MethodGet, "/bucket/source", "", "Range: bytes=3-", "If-Range: "+helloETag)
+		if response.status != http.StatusPartialContent || response.body != "lo" {
+			t.Errorf("response is %d %q, expected 206 and the range", response.status, response.body)
+		}
+	})
+	t.Run("listing of zero keys", func(t *testing.T) {
+		gateway.repeatRequest(http.MethodGet, "/absent?max-keys=0", "").expectResult(t, http.StatusNotFound, "NoSuchBucket")
+		gateway.repeatRequest(http.MethodGet, "/bucket?max-keys=0", "").expectResult(t, http.StatusOK, "")
+	})
+	for header, expectedCode := range map[string]string{"X-Amz-Checksum-Crc32: AAAAAA==": "BadDigest", "X-Amz-Mp-Object-Size: 6": "InvalidRequest"} {
+		t.Run("completion with "+header, func(t *testing.T) {
+			const parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + helloETag + "</ETag></Part></CompleteMultipartUpload>"
+			uploadPath := gateway.createUpload("/bucket/parts", "X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT")
+			storeHello(t, uploadPath+"&partNumber=1")
+			gateway.repeatRequest(http.MethodPost, uploadPath, parts, header).expectResult(t, http.StatusBadRequest, expectedCode)
+			gateway.repeatRequest(http.MethodPost, uploadPath, parts, "X-Amz-Checksum-Crc32: NhCmhg==", "X-Amz-Mp-Object-Size: 5").
+				expectResult(t, http.StatusOK, "")
+		})
+	}
+}
