@@ -145,6 +145,12 @@ func (e *evacuation) printProgress(progress volunteer.Progress) {
 }
 
 func (e *evacuation) reportCompletion(progress volunteer.Progress) error {
+	// A running peer has done this before it reported an empty disk.
+	if !progress.IsRunning {
+		if err := e.directory.ReduceAddresses(progress.State); err != nil {
+			e.app.printNotice("warning: the disk may still have the address of every peer: %v", err)
+		}
+	}
 	if progress.State == protocol.PeerLeft {
 		return e.app.printResult(newDiskReport(progress),
 			"SAFE: this peer has left the archive, and its disk holds nothing. You can switch off, and delete %s.", e.directory.Path)

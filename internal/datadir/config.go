@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 
+	"custody/internal/fsutil"
 	"custody/internal/profile"
 	"custody/internal/units"
 )
@@ -90,6 +91,6 @@ func (d *Directory) ReadConfig() (Config, error) {
 
 // WriteConfig durably replaces peer.toml.
 func (d *Directory) WriteConfig(config Config) error {
-	return writeTOML(d.getFilePath(configFileName),
+	return writeTOML(fsutil.WriteFile, d.getFilePath(configFileName),
 		"Settings of this peer. Restart it after a change. Flags of 'custody peer' override them.", configFile{formatVersion, config})
 }

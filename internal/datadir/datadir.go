@@ -4,7 +4,7 @@
 //	identity.toml  the Invitation: format version, credentials, archive parameters and contacts
 //	state          active, danger, leaving or left
 //	revision       the revision of the peer's directory record at its last start
-//	directory      the peers, routes and orders that were last known
+//	directory      the peers, routes and orders that were last known; see Retention
 //	witness/       the witness log
 //	copies/        the copies
 //	lock           locked by the running peer

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -100,7 +102,7 @@ func TestDamagedStateIsNeverReadAsActive(t *testing.T) {
 
 func TestDamagedTableFallsBackToContacts(t *testing.T) {
 	locked, _ := createLocked(t)
-	testassert.RequireNoError(t, locked.SaveTable([]byte("garbage")))
+	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("garbage")}))
 	table, err := locked.ReadTable()
 	if _, isKnown := table.GetPeer(2); err == nil || !isKnown {
 		t.Errorf("error is %v and the contact is known: %t; expected both", err, isKnown)
@@ -118,16 +120,33 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	locked, err := second.Lock()
 	testassert.RequireNoError(t, err)
 	defer locked.Close()
-	testassert.RequireNoError(t, locked.SaveTable([]byte("changed")))
+	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("changed")}))
 	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(snapshotFileName)); string(contents) != "founding" {
 		t.Errorf("the sibling's table is %q, expected the founding one", contents)
+	}
+}
+
+func TestSavingATableErasesTheReplacedFile(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not replace an open file")
+	}
+	locked, _ := createLocked(t)
+	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("addresses")}))
+	replaced, err := os.Open(locked.getFilePath(snapshotFileName))
+	testassert.RequireNoError(t, err)
+	defer replaced.Close()
+	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("few")}))
+	remains, err := io.ReadAll(replaced)
+	testassert.RequireNoError(t, err)
+	if !bytes.Equal(remains, make([]byte, len("addresses"))) {
+		t.Errorf("the replaced file holds %q, expected only zeros", remains)
 	}
 }
 
 func TestReplacedDirectoryReceivesNoWrite(t *testing.T) {
 	locked, _ := createLocked(t)
 	testassert.RequireNoError(t, errors.Join(os.RemoveAll(locked.Path), os.Mkdir(locked.Path, directoryMode)))
-	if err := locked.SaveTable(nil); !errors.Is(err, fs.ErrNotExist) {
+	if err := locked.SaveSnapshot(Snapshot{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error is %v, expected fs.ErrNotExist", err)
 	}
 	if entries, _ := os.ReadDir(locked.Path); len(entries) > 0 {

@@ -3,6 +3,7 @@ package datadir
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -36,7 +37,16 @@ type invitationFile struct {
 
 // WriteInvitation durably writes an invitation file with mode 0600.
 func WriteInvitation(path string, invitation Invitation) error {
-	return writeTOML(path, "The identity of one peer. Keep it secret, and use it on one machine only.",
+	return writeInvitation(fsutil.WriteFile, path, invitation)
+}
+
+// replaceInvitation replaces the identity file, and erases the previous one with its contacts.
+func (l *Locked) replaceInvitation(invitation Invitation) error {
+	return writeInvitation(fsutil.WriteFileErasingPrevious, l.getFilePath(identityFileName), invitation)
+}
+
+func writeInvitation(write fileWriter, path string, invitation Invitation) error {
+	return writeTOML(write, path, "The identity of one peer. Keep it secret, and use it on one machine only.",
 		invitationFile{formatVersion, invitation})
 }
 
@@ -77,16 +87,34 @@ func (l *Locked) RenewCertificate(certificate string) error {
 	}
 	renewed := l.Invitation
 	renewed.Credentials.Certificate = certificate
-	if err := WriteInvitation(l.getFilePath(identityFileName), renewed); err != nil {
+	if err := l.replaceInvitation(renewed); err != nil {
 		return err
 	}
 	return l.Identity.ReplaceCertificate(certificate)
 }
 
-func writeTOML(path, comment string, document any) error {
+// eraseContacts removes the contacts from the identity file.
+func (l *Locked) eraseContacts() error {
+	l.renewalMutex.Lock()
+	defer l.renewalMutex.Unlock()
+	if len(l.Invitation.Contacts) == 0 {
+		return nil
+	}
+	erased := l.Invitation
+	erased.Contacts, erased.Credentials.Certificate = nil, l.Identity.GetCertificate()
+	if err := l.replaceInvitation(erased); err != nil {
+		return err
+	}
+	l.Invitation.Contacts = nil
+	return nil
+}
+
+type fileWriter func(path string, data []byte, mode fs.FileMode) error
+
+func writeTOML(write fileWriter, path, comment string, document any) error {
 	text, err := toml.Marshal(document)
 	if err != nil {
 		return err
 	}
-	return fsutil.WriteFile(path, append([]byte("# "+comment+"\n\n"), text...), fileMode)
+	return write(path, append([]byte("# "+comment+"\n\n"), text...), fileMode)
 }

@@ -32,10 +32,67 @@ func (d *Directory) ReadTable() (*directory.Table, error) {
 	return table, nil
 }
 
-// SaveTable durably saves the result of Table.Encode. It replaces the file, which other directories may share.
-func (l *Locked) SaveTable(encoded []byte) error {
+// retainedContactCount is the number of other peers in the directory file under RetainContacts.
+const retainedContactCount = 8
+
+// Retention tells which addresses of other peers a data directory keeps. Whoever seizes the disk can read them.
+type Retention int
+
+// The retentions.
+const (
+	RetainAll      Retention = iota
+	RetainContacts           // A few, and those of the invitation. They suffice to rejoin.
+	RetainNone
+)
+
+// GetEmptyRetention returns the Retention of a fleeing peer whose disk has no copy and no custody log.
+func GetEmptyRetention(state protocol.PeerState) Retention {
+	if state == protocol.PeerLeft {
+		return RetainNone
+	}
+	return RetainContacts
+}
+
+// Snapshot is an encoded table, which no longer depends on the table.
+type Snapshot struct {
+	encoded   []byte
+	retention Retention
+}
+
+// NewSnapshot encodes the orders and routes of table, and the peers that retention permits.
+func (d *Directory) NewSnapshot(table *directory.Table, retention Retention) Snapshot {
+	switch retention {
+	case RetainContacts:
+		return Snapshot{table.EncodeWithContacts(d.Identity.ID, retainedContactCount), retention}
+	case RetainNone:
+		return Snapshot{table.EncodeWithContacts(d.Identity.ID, 0), retention}
+	}
+	return Snapshot{table.Encode(), retention}
+}
+
+// SaveSnapshot durably replaces the directory file, which other directories may share. It always erases
+// the replaced one, because free blocks would otherwise keep the addresses that a later Retention removes.
+func (l *Locked) SaveSnapshot(snapshot Snapshot) error {
 	if err := l.CheckPresent(); err != nil {
 		return err
 	}
-	return fsutil.WriteFile(l.getFilePath(snapshotFileName), encoded, fileMode)
+	err := fsutil.WriteFileErasingPrevious(l.getFilePath(snapshotFileName), snapshot.encoded, fileMode)
+	if snapshot.retention == RetainNone {
+		err = errors.Join(err, l.eraseContacts())
+	}
+	return err
+}
+
+// ReduceAddresses applies GetEmptyRetention to the files of a peer that is not running.
+// It does nothing while a process that is starting or stopping has the lock, because that one does the same.
+func (d *Directory) ReduceAddresses(state protocol.PeerState) error {
+	locked, err := d.Lock()
+	if errors.Is(err, fsutil.ErrLocked) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	table, _ := d.ReadTable() // An unreadable file is replaced, as the peer would replace it.
+	return errors.Join(locked.SaveSnapshot(d.NewSnapshot(table, GetEmptyRetention(state))), locked.Close())
 }

@@ -20,8 +20,10 @@ const (
 )
 
 // Encode returns every entry in the directory file format.
-func (t *Table) Encode() []byte {
-	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: t.peers}}
+func (t *Table) Encode() []byte { return t.encodeWithPeers(t.peers) }
+
+func (t *Table) encodeWithPeers(peers []protocol.PeerRecord) []byte {
+	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}}
 	for _, route := range t.routes {
 		if len(route.Members) > 0 {
 			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)

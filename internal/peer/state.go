@@ -52,7 +52,7 @@ func (p *Peer) announceState(state protocol.PeerState) {
 	p.logger.Info("state changed", "state", state.String())
 	p.node.SetState(state)
 	if state == protocol.PeerLeft {
-		p.host.Reactor.RunAfter(departureDelay, func() { p.stop(errLeft) })
+		p.tableSaver.runAfterReduction(func() { p.host.Reactor.RunAfter(departureDelay, func() { p.stop(errLeft) }) })
 	}
 }
 
@@ -75,9 +75,16 @@ func (p *Peer) logEvacuation() {
 	}
 	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "seat_count", p.node.Witness.GetStatus().SeatCount)
 	p.evacuationTimer = p.host.Reactor.RunAfter(0, func() {
-		if p.node.IsEmpty() {
+		switch {
+		case p.tableSaver.isReductionDue():
+			p.tableSaver.runAfterSave(func() {
+				if p.isEvacuationLogged {
+					p.evacuationTimer.Reset(0)
+				}
+			})
+		case p.node.IsEmpty():
 			p.logger.Info("evacuation complete: the disk has no copy and no custody log")
-		} else {
+		default:
 			p.evacuationTimer.Reset(evacuationPollInterval)
 		}
 	})
@@ -107,14 +114,16 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 		return control.Report{}, err
 	}
 	report, err := awaitResult(p, func(deliver func(control.Report, error)) {
-		report := p.createReport()
-		if !request.CheckReachability {
-			deliver(report, nil)
-			return
-		}
-		p.collectObservations(observerCount, true, func(observations []control.Observation) {
-			report.Observations = observations
-			deliver(report, nil)
+		p.tableSaver.runAfterReduction(func() {
+			report := p.createReport()
+			if !request.CheckReachability {
+				deliver(report, nil)
+				return
+			}
+			p.collectObservations(observerCount, true, func(observations []control.Observation) {
+				report.Observations = observations
+				deliver(report, nil)
+			})
 		})
 	})
 	p.addProcessCounters(&report.Status)

@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"custody/internal/datadir"
 	"custody/internal/directory"
 	"custody/internal/reactor"
 )
@@ -10,7 +11,8 @@ import (
 const (
 	// urgentSaveDelay applies to orders, so that an alert or a revocation survives a restart, and to the peer's own address.
 	urgentSaveDelay = 50 * time.Millisecond
-	// Other changes are hints. Their delay grows with the table, which bounds the write rate at about 2 KB/s.
+	// Other changes are hints. Their delay grows with the table, which bounds the write rate at about 2 KB/s,
+	// and as much again for the erasure of the replaced file.
 	minSaveDelay     = 5 * time.Second
 	saveDelayPerPeer = 50 * time.Millisecond
 )
@@ -21,7 +23,8 @@ type tableSaver struct {
 	timer *reactor.Timer
 
 	ownAddress string
-	isDirty    bool // Whether the disk may lack a change.
+	retention  datadir.Retention // Of the last save, even if it failed. RetainAll before the first.
+	isDirty    bool              // Whether the disk may lack a change.
 	isSaving   bool
 	hasFailed  bool
 	waiters    []func() // They wait for the next save.
@@ -42,7 +45,7 @@ func (s *tableSaver) handleChange(change directory.Change) {
 		isUrgent, s.ownAddress = self.Address != s.ownAddress, self.Address
 	}
 	s.isDirty = true
-	if isUrgent {
+	if isUrgent || s.retention != datadir.RetainAll && s.getDueRetention() != s.retention {
 		s.timer.RunWithin(urgentSaveDelay)
 	} else if !s.timer.IsRunning() {
 		delay := max(minSaveDelay, time.Duration(s.peer.table.GetPeerCount())*saveDelayPerPeer)
@@ -57,21 +60,42 @@ func (s *tableSaver) runAfterSave(done func()) {
 	s.timer.RunWithin(0)
 }
 
+// getDueRetention returns the Retention that the peer's present state demands.
+func (s *tableSaver) getDueRetention() datadir.Retention {
+	if node := s.peer.node; node.IsFleeing() && node.IsEmpty() {
+		return datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
+	}
+	return datadir.RetainAll
+}
+
+// isReductionDue reports whether the disk has addresses that the peer must remove before it reports that it is empty.
+func (s *tableSaver) isReductionDue() bool { return s.getDueRetention() > s.retention }
+
+// runAfterReduction runs done as soon as no reduction is due, which may be at once.
+func (s *tableSaver) runAfterReduction(done func()) {
+	if s.isReductionDue() {
+		s.runAfterSave(func() { s.runAfterReduction(done) })
+	} else {
+		done()
+	}
+}
+
 func (s *tableSaver) saveTable() {
 	if s.isSaving {
 		s.timer.Reset(urgentSaveDelay)
 		return
 	}
 	s.isDirty, s.isSaving = false, true
-	encoded, waiters := s.peer.table.Encode(), s.waiters
-	s.waiters = nil
-	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveTable(encoded)) }, func(err error) {
+	retention, waiters := s.getDueRetention(), s.waiters
+	snapshot := s.peer.disk.NewSnapshot(s.peer.table, retention)
+	s.waiters, s.retention = nil, min(s.retention, retention)
+	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveSnapshot(snapshot)) }, func(err error) {
 		if err != nil {
 			s.reportFailure(err)
 			s.isDirty = true
 			s.timer.RunWithin(minSaveDelay)
 		}
-		s.isSaving, s.hasFailed = false, err != nil
+		s.isSaving, s.hasFailed, s.retention = false, err != nil, retention
 		for _, done := range waiters {
 			done()
 		}
@@ -80,8 +104,8 @@ func (s *tableSaver) saveTable() {
 
 // saveFinalTable must be called after the event loop and its background work have stopped.
 func (s *tableSaver) saveFinalTable() {
-	if s.isDirty && s.peer.checkDisk() == nil {
-		if err := s.peer.disk.SaveTable(s.peer.table.Encode()); err != nil {
+	if (s.isDirty || s.isReductionDue()) && s.peer.checkDisk() == nil {
+		if err := s.peer.disk.SaveSnapshot(s.peer.disk.NewSnapshot(s.peer.table, s.getDueRetention())); err != nil {
 			s.reportFailure(err)
 		}
 	}

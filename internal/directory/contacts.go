@@ -1,0 +1,34 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// EncodeWithContacts is like Encode, but keeps only the peer records of self and of at most contactCount others.
+// It prefers eligible witnesses, because a record does not show that its peer has vanished, but a lost seat does.
+func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byte {
+	getRank := func(record *protocol.PeerRecord) int {
+		switch {
+		case !t.isRecordEligible(record):
+			return 2
+		case t.GetSeatCount(record.ID) == 0:
+			return 1
+		}
+		return 0
+	}
+	kept := slices.DeleteFunc(slices.Clone(t.peers), func(record protocol.PeerRecord) bool {
+		return record.ID == self || record.State == protocol.PeerLeft || t.IsRevoked(record.ID)
+	})
+	// The distance from self keeps the choice stable, and makes it differ between peers.
+	slices.SortFunc(kept, func(left, right protocol.PeerRecord) int {
+		return cmp.Or(cmp.Compare(getRank(&left), getRank(&right)), cmp.Compare(left.ID^self, right.ID^self))
+	})
+	kept = kept[:min(len(kept), contactCount)]
+	if record, isKnown := t.GetPeer(self); isKnown {
+		kept = append(kept, record)
+	}
+	return t.encodeWithPeers(kept)
+}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"custody/internal/admin"
+	"custody/internal/datadir"
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+// countAddressesInFiles returns how many of the other peers' addresses occur in the files below path.
+func countAddressesInFiles(t *testing.T, cluster *testcluster.Cluster, owner *testcluster.Peer, path string) (count int) {
+	t.Helper()
+	var contents []byte
+	testcluster.ExpectNoError(t, filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		contents = append(contents, data...)
+		return err
+	}))
+	for _, peer := range cluster.Admin.ListKnownPeers() {
+		if peer.ID != owner.ID && bytes.Contains(contents, []byte(peer.Address)) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEmptyPeerInDangerKeepsFewAddressesAndRejoins(t *testing.T) {
+	t.Parallel()
+	const peerCount, retainedContactCount = 16, 8
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: peerCount})
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 50, 100))
+	expectSavedAddresses := func(peer *testcluster.Peer) {
+		t.Helper()
+		peer.Kill()
+		if count := countAddressesInFiles(t, cluster, peer, filepath.Join(peer.DataDirectory, "directory")); count != retainedContactCount {
+			t.Errorf("the directory file of peer %d has %d addresses, expected %d", peer.Index, count, retainedContactCount)
+		}
+	}
+	endangered, alerted, stopped := cluster.GetPeers()[0], cluster.GetPeers()[1], cluster.GetPeers()[2]
+	cluster.RunCommand("danger", "--wait", "--data-dir", endangered.DataDirectory).ExpectExitCode(0)
+	expectSavedAddresses(endangered)
+
+	cluster.RunCommand("alert", "--wait", "--peers", writeInputFile(t, "peers", alerted.ID.String())).ExpectExitCode(0)
+	expectSavedAddresses(alerted)
+	if !readSavedTable(t, alerted).IsAlerted(alerted.ID) {
+		t.Error("the reduced directory file lacks the alert")
+	}
+
+	cluster.EmptyDisk(stopped)
+	cluster.RunCommand("danger", "--data-dir", stopped.DataDirectory).ExpectExitCode(0)
+	expectSavedAddresses(stopped)
+
+	// Only the retained contacts can help the peer: it has a new address, and no contact in its invitation.
+	opened, err := datadir.Open(endangered.DataDirectory)
+	testcluster.ExpectNoError(t, err)
+	opened.Invitation.Contacts = nil
+	testcluster.ExpectNoError(t, datadir.WriteInvitation(filepath.Join(endangered.DataDirectory, "identity.toml"), opened.Invitation))
+	host, err := cluster.AllocateHost()
+	testcluster.ExpectNoError(t, err)
+	endangered.Arguments = []string{"--listen", host.Listen.String(), "--advertise", host.Listen.String()}
+	cluster.RunCommand("danger", "--clear", "--data-dir", endangered.DataDirectory).ExpectExitCode(0)
+	cluster.StartPeer(endangered)
+	cluster.WaitForSurvey("the cleared peer is active", func(survey *admin.Survey) bool {
+		return findSurveyedPeer(survey, endangered.ID).State == admin.StateActive
+	})
+	cluster.WaitUntil("the cleared peer has saved every address", func(context.Context) error {
+		if table, _ := opened.ReadTable(); table.GetPeerCount() != peerCount {
+			return fmt.Errorf("its directory file has %d peers", table.GetPeerCount())
+		}
+		return nil
+	})
+}
+
+func TestDepartedPeerKeepsNoAddress(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	peer := cluster.JoinPeer()
+	cluster.WaitForSurvey("the new peer is known", func(survey *admin.Survey) bool { return findSurveyedPeer(survey, peer.ID).IsReachable })
+	// An open file shows what the disk keeps in the blocks of a replaced one.
+	replaced, err := os.Open(filepath.Join(peer.DataDirectory, "identity.toml"))
+	testcluster.ExpectNoError(t, err)
+	defer replaced.Close()
+
+	// No command waits, so the peer itself must erase the addresses.
+	opened, err := datadir.Open(peer.DataDirectory)
+	testcluster.ExpectNoError(t, err)
+	testcluster.ExpectNoError(t, opened.WriteState(protocol.PeerLeaving))
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	testcluster.ExpectNoError(t, peer.Wait(ctx))
+	if count := countAddressesInFiles(t, cluster, peer, peer.DataDirectory); count > 0 {
+		t.Errorf("the data directory has %d addresses, expected none", count)
+	}
+	remains, err := io.ReadAll(replaced)
+	testcluster.ExpectNoError(t, err)
+	if len(bytes.Trim(remains, "\x00")) > 0 {
+		t.Error("the replaced identity file was not overwritten")
+	}
+	expectOutputText(t, cluster.RunCommand("leave", "--data-dir", peer.DataDirectory).ExpectExitCode(0).Stdout, "has left")
+}
