@@ -53,12 +53,13 @@ type Recorder struct {
 
 	mutex      sync.Mutex
 	operations map[string][]porcupine.Operation
+	values     map[string]string // One copy of each distinct value, however many reads return it.
 	failures   []error
 }
 
 // NewRecorder returns an empty history.
 func NewRecorder() *Recorder {
-	return &Recorder{origin: time.Now(), operations: map[string][]porcupine.Operation{}}
+	return &Recorder{origin: time.Now(), operations: map[string][]porcupine.Operation{}, values: map[string]string{}}
 }
 
 // Put stores value, which must not be empty, and records the result.
@@ -132,6 +133,10 @@ func (r *Recorder) recordResult(name string, start time.Duration, operation acce
 		r.failures = append(r.failures, err)
 		return
 	}
+	if _, isKnown := r.values[operation.value]; !isKnown {
+		r.values[operation.value] = operation.value
+	}
+	operation.value = r.values[operation.value]
 	r.operations[name] = append(r.operations[name], porcupine.Operation{Input: operation, Call: int64(start), Return: end})
 }
 
