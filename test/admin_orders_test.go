@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -58,4 +60,23 @@ func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
 	if len(result.UnreachablePeers) != 1 || result.UnreachablePeers[0] != failing.ID {
 		t.Errorf("peers %v did not confirm the alert, expected only %s", result.UnreachablePeers, failing.ID)
 	}
+}
+
+func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	slow := cluster.GetPeers()[2:]
+	cluster.PausePeers(slow...)
+	command := cluster.NewCommand("settings", "set", "rotation=paused")
+	testcluster.ExpectNoError(t, command.Start())
+	cluster.WaitUntil("the order has been pushed", func(context.Context) error {
+		if !readSavedTable(t, cluster.GetPeers()[0]).GetSettings().RotationPaused {
+			return errors.New("peer 0 has not saved it")
+		}
+		return nil
+	})
+	// The survey waits one reply timeout for the paused peers.
+	cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true })
+	cluster.ResumePeer(slow[0])
+	command.WaitForOutput().ExpectExitCode(0)
 }

@@ -83,6 +83,13 @@ func (a *Admin) GetArchive() directory.Archive { return a.session.GetArchive() }
 // RefreshDirectory pulls the peers, routes and orders that the local directory lacks.
 func (a *Admin) RefreshDirectory(ctx context.Context) error { return a.session.Refresh(ctx) }
 
+// copyWithTimeoutFactor returns an Admin on the same session whose reply timeout is factor times as long.
+func (a *Admin) copyWithTimeoutFactor(factor int) *Admin {
+	extended := new(*a)
+	extended.replyTimeout *= time.Duration(factor)
+	return extended
+}
+
 // checkAdministrator fails early for an operation in which each peer's denial would otherwise look like its silence.
 func (a *Admin) checkAdministrator() error {
 	if role := a.session.GetSelf().Role; role != protocol.RoleAdministrator {

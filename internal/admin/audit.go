@@ -162,8 +162,7 @@ type audit struct {
 
 // copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
 func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
-	retrying := new(*a)
-	retrying.replyTimeout *= auditTimeoutFactor
+	retrying := a.copyWithTimeoutFactor(auditTimeoutFactor)
 	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
 		period: retrying.replyTimeout, maxPingCount: peerConcurrency,
 		isTransient: func(err error) bool { return err != nil },

@@ -15,6 +15,8 @@ const (
 	orderFanout = 32
 	// orderConfirmationCount is the number of peers that must have an order on disk before it counts as published.
 	orderConfirmationCount = 3
+	// orderTimeoutFactor extends the reply timeout of those pushes, because a confirmation waits for the peer's disk.
+	orderTimeoutFactor = 5
 )
 
 // publishOrder signs an order and returns once several peers have made it durable.
@@ -43,24 +45,41 @@ func (a *Admin) spreadOrder(ctx context.Context, order protocol.Order, signed pr
 	candidates := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool {
 		return order.Kind == protocol.OrderRevoke && slices.Contains(order.Peers, peer.ID)
 	})
-	confirmedCount := 0
-	for wave := range slices.Chunk(candidates, orderFanout) {
-		results := make(chan error, len(wave))
-		for _, peer := range wave {
-			go func() { results <- a.pushOrder(ctx, peer.ID, signed) }()
-		}
-		for range wave {
-			if confirmedCount += countIf(<-results == nil); confirmedCount == orderConfirmationCount {
-				return readTable(a, func(table *directory.Table) error {
-					_, err := table.MergeOrder(signed)
-					return err
-				})
-			}
-		}
+	confirmedCount := a.collectConfirmations(ctx, candidates, signed)
+	if confirmedCount == orderConfirmationCount {
+		return readTable(a, func(table *directory.Table) error {
+			_, err := table.MergeOrder(signed)
+			return err
+		})
 	}
 	return protocol.NewError(protocol.CodeOutcomeUnknown,
 		"%d peers confirmed the %s order, expected %d: it may still spread, and repeating the command is safe",
 		confirmedCount, order.Kind, orderConfirmationCount)
+}
+
+// collectConfirmations pushes an order to one wave of candidates after another, until orderConfirmationCount have
+// confirmed it or all have failed. The next wave starts after one reply timeout, but later confirmations still count.
+func (a *Admin) collectConfirmations(ctx context.Context, candidates []Peer, signed protocol.SignedOrder) (confirmedCount int) {
+	pusher := a.copyWithTimeoutFactor(orderTimeoutFactor)
+	results := make(chan error, len(candidates))
+	var waveTimeout <-chan time.Time
+	for pendingCount, isWaveDue := 0, true; confirmedCount < orderConfirmationCount && pendingCount+len(candidates) > 0; {
+		if isWaveDue || pendingCount == 0 {
+			wave := candidates[:min(len(candidates), orderFanout)]
+			for _, peer := range wave {
+				go func() { results <- pusher.pushOrder(ctx, peer.ID, signed) }()
+			}
+			candidates, pendingCount = candidates[len(wave):], pendingCount+len(wave)
+			isWaveDue, waveTimeout = false, time.After(a.replyTimeout)
+		}
+		select {
+		case err := <-results:
+			pendingCount, confirmedCount = pendingCount-1, confirmedCount+countIf(err == nil)
+		case <-waveTimeout:
+			isWaveDue = true
+		}
+	}
+	return confirmedCount
 }
 
 func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
