@@ -48,23 +48,14 @@ type Admin struct {
 
 // Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
 func Open(ctx context.Context, operator *profile.Profile, options Options) (*Admin, error) {
+	keys, err := sealing.NewKeys(operator.SealingKey)
+	if err != nil {
+		return nil, err
+	}
 	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
 		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount)},
 		CacheDirectory: options.CacheDirectory,
 	})
-	if err != nil {
-		return nil, err
-	}
-	created, err := NewFromSession(opened, operator, options)
-	if err != nil {
-		opened.Close()
-	}
-	return created, err
-}
-
-// NewFromSession returns an Admin that uses an open session of the same profile. Its Close closes the session.
-func NewFromSession(opened *session.Session, operator *profile.Profile, options Options) (*Admin, error) {
-	keys, err := sealing.NewKeys(operator.SealingKey)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,6 @@ type Status struct {
 
 // DamagedCopy is a current copy that is missing or corrupt.
 type DamagedCopy struct {
-	Group  protocol.GroupID
 	Copy   protocol.CopyRef
 	Damage protocol.Code
 }
@@ -56,7 +55,7 @@ func (h *Holder) GetStatus() Status {
 			case held.state == stateUnconfirmed:
 				status.UnconfirmedCount++
 			case held.state == stateDamaged && held.isReported:
-				status.Damaged = append(status.Damaged, DamagedCopy{b.group.id, held.label.GetRef(), held.damage})
+				status.Damaged = append(status.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
 			}
 			if held.isAbsent {
 				status.CopyCount++

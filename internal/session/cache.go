@@ -1,9 +1,6 @@
 package session
 
 import (
-	"errors"
-	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,11 +11,10 @@ import (
 )
 
 // cache keeps a copy of the directory on disk, so that a profile outlives its contacts.
-// A failure to read or write it is only logged.
+// A failure to read or write it is ignored, because the session can pull the directory again.
 type cache struct {
-	path   string // Empty if the user has no cache directory.
-	table  *directory.Table
-	logger *slog.Logger
+	path  string // Empty if the user has no cache directory.
+	table *directory.Table
 
 	hasChanges bool
 	isSaving   atomic.Bool
@@ -26,23 +22,18 @@ type cache struct {
 }
 
 // openCache merges the cached directory of an archive into table.
-func openCache(cacheDirectory, fingerprint string, table *directory.Table, logger *slog.Logger) *cache {
-	c := &cache{table: table, logger: logger}
+func openCache(cacheDirectory, fingerprint string, table *directory.Table) *cache {
+	c := &cache{table: table}
 	if cacheDirectory == "" {
 		base, err := os.UserCacheDir()
 		if err != nil {
-			logger.Debug("the directory is not cached", "error", err)
 			return c
 		}
 		cacheDirectory = filepath.Join(base, "custody")
 	}
 	c.path = filepath.Join(cacheDirectory, fingerprint+".directory")
-	encoded, err := os.ReadFile(c.path)
-	if err == nil {
-		err = table.MergeEncoded(encoded)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("the cached directory is ignored", "path", c.path, "error", err)
+	if encoded, err := os.ReadFile(c.path); err == nil {
+		_ = table.MergeEncoded(encoded)
 	}
 	table.Observe(func(directory.Change) { c.hasChanges = true })
 	return c
@@ -57,12 +48,8 @@ func (c *cache) saveChanges() {
 	encoded := c.table.Encode()
 	c.saver.Go(func() {
 		defer c.isSaving.Store(false)
-		err := os.MkdirAll(filepath.Dir(c.path), 0o700)
-		if err == nil {
-			err = fsutil.WriteFile(c.path, encoded, 0o600)
-		}
-		if err != nil {
-			c.logger.Debug("the directory is not cached", "path", c.path, "error", err)
+		if os.MkdirAll(filepath.Dir(c.path), 0o700) == nil {
+			_ = fsutil.WriteFile(c.path, encoded, 0o600)
 		}
 	})
 }

@@ -5,7 +5,6 @@ package session
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"sync"
 
 	"custody/internal/directory"
@@ -22,7 +21,6 @@ const defaultMaxOutboundCount = 4096
 // Options configures a Session. The zero value selects the defaults.
 type Options struct {
 	Transport transport.Options // MaxOutboundCount defaults to 4,096.
-	Logger    *slog.Logger
 	// CacheDirectory holds the cached directory. It defaults to "custody" under os.UserCacheDir.
 	CacheDirectory string
 }
@@ -52,11 +50,10 @@ func OpenWithOptions(ctx context.Context, membership *profile.Membership, option
 		return nil, err
 	}
 	options.Transport.MaxOutboundCount = cmp.Or(options.Transport.MaxOutboundCount, defaultMaxOutboundCount)
-	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Session{self: subject.Caller, archive: membership.GetArchive()}
 	s.table = directory.NewTable(s.archive)
-	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table, logger)
-	s.host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: s.table, Options: options.Transport, Logger: logger})
+	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table)
+	s.host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: s.table, Options: options.Transport})
 	s.router = routing.New(s.host.Reactor, s.table)
 	s.refresher = newRefresher(s.host, s.table, membership.Contacts, s.cache.saveChanges)
 	if err := s.Refresh(ctx); err != nil {

@@ -70,7 +70,6 @@ func (e *Endpoint) registerConnection(c *connection) error {
 		e.enforceOutboundLimitLocked()
 	} else {
 		e.statistics.InboundCount++
-		e.statistics.AcceptedCount++
 	}
 	e.enforceConnectionLimitLocked()
 	e.scheduleSweepLocked()

@@ -8,7 +8,6 @@ type Statistics struct {
 	OutboundCount     int    // Open dialled connections.
 	DialCount         uint64 // Completed outbound handshakes.
 	FailedDialCount   uint64
-	AcceptedCount     uint64 // Completed inbound handshakes.
 	RefusedCount      uint64 // Inbound connections refused for a limit or a failed handshake.
 	DroppedCount      uint64 // Envelopes that exceeded the size limit or met a full queue.
 	SentByteCount     uint64 // TCP payload, including TLS overhead.
