@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,84 +22,11 @@ const (
 	maxFindingCount = 1000
 )
 
-// Shard is one of Count disjoint parts of an audit: the records of every Count-th group, and the disks
-// of every Count-th peer ID. The counts of all shards add up to those of a full audit, except that
-// several shards may report one incomplete group. The zero Shard is the whole.
-type Shard struct {
-	Index, Count int
-}
-
-// Set parses "INDEX/COUNT". It implements pflag.Value.
-func (s *Shard) Set(text string) error {
-	_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &s.Index, &s.Count)
-	if err != nil || s.Index < 0 || s.Index >= s.Count {
-		return fmt.Errorf("invalid shard %q: expected INDEX/COUNT with INDEX from 0 to COUNT-1", text)
-	}
-	return nil
-}
-
-func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
-
-// Type implements pflag.Value.
-func (*Shard) Type() string { return "index/count" }
-
-func (s Shard) containsKey(key uint64) bool { return key%uint64(max(s.Count, 1)) == uint64(s.Index) }
-
 // AuditOptions configures AuditArchive. The zero value audits everything.
 type AuditOptions struct {
 	Shard Shard
 	// RecheckPeriod is how long an obsolete copy may remain before it is a duplicate. Zero means DefaultRecheckPeriod.
 	RecheckPeriod time.Duration
-}
-
-// FindingKind classifies a Finding.
-type FindingKind string
-
-// The kinds of finding.
-const (
-	FindingMissing   FindingKind = "missing"   // The recognized holder replied, and lacks the copy.
-	FindingCorrupt   FindingKind = "corrupt"   // The recognized holder reported that the copy fails verification.
-	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
-	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
-	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply.
-	FindingUndecided FindingKind = "undecided" // The copy's group has no verdict on it, as during a recovery.
-)
-
-// Finding is one copy that an audit reports.
-type Finding struct {
-	Kind     FindingKind         `json:"kind"`
-	Object   protocol.ObjectID   `json:"object_id"`
-	Group    protocol.GroupID    `json:"group"`
-	Peer     protocol.PeerID     `json:"peer"`
-	Transfer protocol.TransferID `json:"transfer_id"`
-	Name     string              `json:"name,omitempty"` // Empty if the object has no readable record.
-}
-
-// AuditReport is the result of an audit or of one shard.
-type AuditReport struct {
-	CheckedCount         int64              `json:"checked_count"`      // Custody records of documents.
-	CheckedCopyCount     int64              `json:"checked_copy_count"` // Copies found on disks.
-	MissingCount         int64              `json:"missing_count"`
-	CorruptCount         int64              `json:"corrupt_count"`
-	DuplicateCount       int64              `json:"duplicate_count"`
-	OverdueCount         int64              `json:"overdue_count"`
-	StrandedCount        int64              `json:"stranded_count"`
-	UndecidedCount       int64              `json:"undecided_count"`
-	UnreachablePeerCount int                `json:"unreachable_peer_count"`
-	IncompleteGroupCount int                `json:"incomplete_group_count"` // Without a majority, or recovering.
-	UnreachablePeers     []protocol.PeerID  `json:"unreachable_peers,omitempty" table:"-"`
-	IncompleteGroups     []protocol.GroupID `json:"incomplete_groups,omitempty" table:"-"`
-	Findings             []Finding          `json:"findings,omitempty" table:"-"` // At most 1,000 of each kind.
-}
-
-// HasViolation reports whether the audit found a broken promise.
-func (r *AuditReport) HasViolation() bool {
-	return r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
-}
-
-// IsComplete reports whether every record and every disk of the shard was compared.
-func (r *AuditReport) IsComplete() bool {
-	return r.StrandedCount+r.UndecidedCount == 0 && r.UnreachablePeerCount+r.IncompleteGroupCount == 0
 }
 
 // AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
