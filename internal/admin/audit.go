@@ -44,12 +44,12 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
-	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.containsKey(uint64(id)) })
+	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
 	var peers []protocol.PeerID
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
-		} else if options.Shard.containsKey(uint64(peer.ID)) {
+		} else if options.Shard.ContainsNumber(uint64(peer.ID)) {
 			peers = append(peers, peer.ID)
 		}
 	}

@@ -25,4 +25,7 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Coun
 // Type implements pflag.Value.
 func (*Shard) Type() string { return "index/count" }
 
-func (s Shard) containsKey(key uint64) bool { return key%uint64(max(s.Count, 1)) == uint64(s.Index) }
+// ContainsNumber reports whether a group ID, a peer ID or an index belongs to the shard.
+func (s Shard) ContainsNumber(number uint64) bool {
+	return number%uint64(max(s.Count, 1)) == uint64(s.Index)
+}

@@ -68,7 +68,7 @@ func TestShardsPartitionTheIndexes(t *testing.T) {
 		for shardIndex := range count {
 			shard := Shard{Index: shardIndex, Count: count}
 			for rank := range shard.countShare(total) {
-				if index := shard.getIndex(rank); shard.hasNumber(uint64(index)) {
+				if index := shard.getIndex(rank); shard.containsNumber(uint64(index)) {
 					indexes = append(indexes, index)
 				}
 			}

@@ -84,7 +84,7 @@ func (b *benchmark) selectLoadedObjects() (indexes []int32) {
 		if b.LoadMode == LoadGroups {
 			owner = uint64(b.client.GetGroup(b.Dataset.GetName(index)))
 		}
-		if b.Shard.hasNumber(owner) {
+		if b.Shard.containsNumber(owner) {
 			indexes = append(indexes, int32(index))
 		}
 	}

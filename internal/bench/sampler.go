@@ -38,7 +38,7 @@ func (s *sampler) fillInterval(ctx context.Context, interval *Interval) {
 	callContext, cancel := context.WithTimeout(ctx, interval.Length*9/10)
 	defer cancel()
 	peers := slices.DeleteFunc(s.admin.ListKnownPeers(), func(peer admin.Peer) bool {
-		return !s.shard.hasNumber(uint64(peer.ID)) || peer.State.IsRetired()
+		return !s.shard.containsNumber(uint64(peer.ID)) || peer.State.IsRetired()
 	})
 	epoch := s.admin.GetSettings().GetEpoch()
 	var sweeps sync.WaitGroup

@@ -16,8 +16,8 @@ func (s Shard) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // UnmarshalText parses "INDEX/COUNT".
 func (s *Shard) UnmarshalText(text []byte) error { return (*admin.Shard)(s).Set(string(text)) }
 
-// hasNumber reports whether an object index, peer ID or group ID belongs to the shard.
-func (s Shard) hasNumber(number uint64) bool { return number%uint64(s.Count) == uint64(s.Index) }
+// containsNumber reports whether an object index, peer ID or group ID belongs to the shard.
+func (s Shard) containsNumber(number uint64) bool { return admin.Shard(s).ContainsNumber(number) }
 
 // countShare returns how many of the numbers below total belong to the shard.
 func (s Shard) countShare(total int) int { return (total + s.Count - 1 - s.Index) / s.Count }
