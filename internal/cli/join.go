@@ -43,7 +43,7 @@ func newJoinCommand(app *application) *cobra.Command {
 	}
 	options.directory.addFlag(command)
 	command.Flags().StringVar(&options.invitationPath, "invite", "", "the invitation `file` from the administrator")
-	cobra.CheckErr(command.MarkFlagRequired("invite"))
+	requireFlags(command, "invite")
 	addSettingFlags(command.Flags(), &options.settings)
 	return command
 }

@@ -85,7 +85,7 @@ func (a *application) listOperatorProfiles() ([]string, error) {
 
 // renewPeers loads the profile again, because its previous certificate may have expired.
 func renewPeers(ctx context.Context, app *application, issuer *admin.Issuer) (int, []admin.RenewalFailure, error) {
-	operator, _, err := app.loadOperatorProfile()
+	operator, _, err := app.loadProfile()
 	if err != nil {
 		return 0, nil, err
 	}

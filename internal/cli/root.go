@@ -1,4 +1,5 @@
-// Package cli implements the custody command: flags, output and exit codes. Each file has one command.
+// Package cli implements the custody command: flags, output and exit codes. Each command has its own file.
+// A file whose name ends in _commands.go lists the commands of one audience, and has the code that they share.
 package cli
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"custody/internal/profile"
 	"custody/internal/version"
 )
 
@@ -127,4 +129,13 @@ func (a *application) applyTimeout(ctx context.Context, defaultTimeout time.Dura
 		return context.WithTimeout(ctx, timeout)
 	}
 	return context.WithCancel(ctx)
+}
+
+// loadProfile reads the file that getProfilePath names.
+func (a *application) loadProfile() (loaded *profile.Profile, path string, err error) {
+	if path, err = a.getProfilePath(); err != nil {
+		return nil, "", err
+	}
+	loaded, err = profile.Load(path)
+	return loaded, path, err
 }

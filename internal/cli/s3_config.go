@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"custody/internal/profile"
 )
 
 // s3Settings is the result of s3-config.
@@ -74,11 +72,7 @@ func (a *application) printS3Config(format, endpoint string) error {
 	if parsed, err := url.Parse(endpoint); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return newUsageError("--endpoint is %q, expected a URL such as http://%s", endpoint, defaultGatewayAddress)
 	}
-	path, err := a.getProfilePath()
-	if err != nil {
-		return err
-	}
-	loaded, err := profile.Load(path)
+	loaded, path, err := a.loadProfile()
 	if err != nil {
 		return err
 	}
@@ -96,6 +90,3 @@ func (a *application) printS3Config(format, endpoint string) error {
 	_, err = fmt.Fprintf(a.stdout, text, quoteValue(settings.Endpoint), settings.Region, quoteValue(settings.AccessKey), quoteValue(settings.SecretKey))
 	return err
 }
-
-// quoteShellWord returns text as one word of a POSIX shell command.
-func quoteShellWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -19,3 +19,12 @@ func newTransfersCommand(app *application) *cobra.Command {
 		return cmp.Or(printList(app, transfers), checkAllGroupsAnswered(groupsWithoutMajority))
 	})
 }
+
+// checkAllGroupsAnswered returns the error of a listing that omits the groups without a majority.
+func checkAllGroupsAnswered(groupsWithoutMajority int) error {
+	if groupsWithoutMajority == 0 {
+		return nil
+	}
+	return newExitError(exitRefused, errorIncomplete,
+		"the result omits %d groups without a majority, which 'custody groups' shows", groupsWithoutMajority)
+}

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"os"
-	"regexp"
-	"runtime"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -45,19 +43,6 @@ func (f *dataDirectoryFlag) formatCommand(arguments string) string {
 		return "custody " + arguments
 	}
 	return "custody " + arguments + " --data-dir " + quoteArgument(f.path)
-}
-
-var plainArgumentPattern = regexp.MustCompile(`^[\w./:@+-]+$`)
-
-// quoteArgument makes text one word of a shell command.
-func quoteArgument(text string) string {
-	switch {
-	case plainArgumentPattern.MatchString(text):
-		return text
-	case runtime.GOOS == "windows":
-		return `"` + text + `"`
-	}
-	return quoteShellWord(text)
 }
 
 func (f *dataDirectoryFlag) openDirectory() (*datadir.Directory, error) {
