@@ -77,7 +77,7 @@ func (s *copySearch) openCopyAt(ctx context.Context, peer PeerID) (*protocol.Rea
 }
 
 // acquireSlot does not report overload if the reads ahead are waiting for a holder that has no majority.
-func (s *copySearch) acquireSlot(ctx context.Context, peer PeerID) (release func(silence error), err error) {
+func (s *copySearch) acquireSlot(ctx context.Context, peer PeerID) (release func(stallErr error), err error) {
 	release, err = s.client.reads.acquireSlot(ctx, readDestination{peer: peer, group: s.group}, s.retrier.getCallTimeout())
 	if GetCode(err) == CodeOverloaded && peer == s.blockedHolder {
 		err = classifyError(CodeNoMajority, err, "holder %s could not confirm the previous attempt with group %d", peer, s.group)
@@ -94,19 +94,19 @@ func (s *copySearch) askPeer(ctx context.Context, peer PeerID, failureCount int)
 	ctx, monitor := s.client.monitorPeer(ctx, peer, failureCount, s.retrier.getCallTimeout())
 	startedAt := time.Now()
 	header, body, err := s.client.requestRead(ctx, peer, s.request)
-	silence := monitor.explainError(nil)
+	stallErr := monitor.explainError(nil)
 	// Before its reply a holder waits for its group, and may do so for longer than this attempt has left.
-	if GetCode(cmp.Or(silence, err)) == CodeUnreachable && monitor.isPeerBlocked() {
-		silence = protocol.NewError(CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", peer, s.group)
+	if GetCode(cmp.Or(stallErr, err)) == CodeUnreachable && monitor.isPeerBlocked() {
+		stallErr = protocol.NewError(CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", peer, s.group)
 	}
 	// The reads that wait for a slot need the same majority, and each would occupy its slot for as long.
 	if GetCode(err) == CodeNoMajority {
-		silence = cmp.Or(silence, err)
+		stallErr = cmp.Or(stallErr, err)
 	}
-	release(silence)
+	release(stallErr)
 	if err != nil {
 		defer monitor.releaseContext()
-		return nil, nil, cmp.Or(silence, err)
+		return nil, nil, cmp.Or(stallErr, err)
 	}
 	s.client.reads.recordReply(time.Since(startedAt))
 	monitor.stopProbes()

@@ -36,7 +36,7 @@ type readDestination struct {
 type readQueue struct {
 	slots     chan struct{}
 	failed    chan struct{} // Closed when the queue is retired because the peer is silent or has no majority.
-	silence   error         // Set before failed is closed.
+	stallErr  error         // Set before failed is closed.
 	userCount int           // Reads that have a slot or wait for one. Guarded by the limiter's mutex.
 }
 
@@ -44,19 +44,19 @@ type readQueue struct {
 // If it passes an error that explains why the peer cannot answer, the waiting reads fail with it, instead of each waiting in turn.
 func (l *readLimiter) acquireSlot(
 	ctx context.Context, destination readDestination, timeout time.Duration,
-) (release func(silence error), err error) {
+) (release func(stallErr error), err error) {
 	destination.scale = l.getScale()
 	queue := l.joinQueue(destination)
 	select {
 	case queue.slots <- struct{}{}:
-		return func(silence error) {
-			l.leaveQueue(destination, queue, silence)
-			if silence == nil {
+		return func(stallErr error) {
+			l.leaveQueue(destination, queue, stallErr)
+			if stallErr == nil {
 				<-queue.slots
 			}
 		}, nil
 	case <-queue.failed:
-		return nil, fmt.Errorf("an earlier read failed: %w", queue.silence)
+		return nil, fmt.Errorf("an earlier read failed: %w", queue.stallErr)
 	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
@@ -92,17 +92,17 @@ func (l *readLimiter) joinQueue(destination readDestination) *readQueue {
 	return queue
 }
 
-func (l *readLimiter) leaveQueue(destination readDestination, queue *readQueue, silence error) {
+func (l *readLimiter) leaveQueue(destination readDestination, queue *readQueue, stallErr error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queues[destination] != queue {
 		return
 	}
-	if silence != nil {
-		queue.silence = silence
+	if stallErr != nil {
+		queue.stallErr = stallErr
 		close(queue.failed)
 	}
-	if queue.userCount--; queue.userCount == 0 || silence != nil {
+	if queue.userCount--; queue.userCount == 0 || stallErr != nil {
 		delete(l.queues, destination)
 	}
 }

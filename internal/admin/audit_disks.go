@@ -86,7 +86,7 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 	verdicts := make([][]protocol.Verdict, len(groups))
 	err := concurrency.VisitItems(ctx, groups, verdictConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
 		verdicts[index], err = r.getVerdicts(ctx, group, peer, copiesByGroup[group])
-		return r.absorbMajorityLoss(group, err)
+		return r.recordMajorityLoss(group, err)
 	})
 	suspects := map[protocol.CopyRef]FindingKind{}
 	for groupIndex, group := range groups {

@@ -34,12 +34,12 @@ type expectedCopies struct {
 // checkGroups compares the records of the groups with their holders' disks.
 func (r *audit) checkGroups(ctx context.Context, groups []protocol.GroupID) error {
 	return concurrency.VisitItems(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
-		return r.absorbMajorityLoss(group, r.checkGroup(ctx, group))
+		return r.recordMajorityLoss(group, r.checkGroup(ctx, group))
 	})
 }
 
-// absorbMajorityLoss turns an error with CodeNoMajority into an entry of the report, and returns any other error.
-func (r *audit) absorbMajorityLoss(group protocol.GroupID, err error) error {
+// recordMajorityLoss turns an error with CodeNoMajority into an entry of the report, and returns any other error.
+func (r *audit) recordMajorityLoss(group protocol.GroupID, err error) error {
 	if protocol.GetCode(err) == protocol.CodeNoMajority {
 		r.incompleteGroups.addElement(group)
 		return nil

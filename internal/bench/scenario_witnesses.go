@@ -49,7 +49,7 @@ func (s *scenario) failLeader(ctx context.Context, inject func(*testbed.Peer) er
 	groups := make([]admin.Group, s.admin.GetArchive().GroupCount)
 	err := s.waitForEveryGroup(ctx, func(group admin.Group) error {
 		groups[group.ID] = group
-		return s.checkFullStrength(group)
+		return s.checkVotersReachable(group)
 	})
 	if err != nil {
 		return nil, err
@@ -70,8 +70,8 @@ func (s *scenario) failLeader(ctx context.Context, inject func(*testbed.Peer) er
 	return outages, errors.Join(err, leader.Restart(ctx))
 }
 
-// runChurn replaces peers by new ones at ChurnRate, and measures the time until their groups are at full
-// strength. The peers that vanished return at the end, so that the audit can account for their objects.
+// runChurn replaces peers by new ones at ChurnRate, and measures the time until all voters of their groups
+// are reachable. The peers that vanished return at the end, so that the audit can account for their objects.
 func (s *scenario) runChurn(ctx context.Context) error {
 	period := time.Duration(float64(time.Hour) * 100 / s.ChurnRate / float64(len(s.local.GetPeers())))
 	var mutex sync.Mutex
@@ -117,9 +117,9 @@ func (s *scenario) replacePeer(ctx context.Context, peer *testbed.Peer) ([]time.
 	groups = slices.DeleteFunc(groups, func(group admin.Group) bool { return !slices.Contains(group.Witnesses, peer.ID) })
 	start := time.Now()
 	peer.Kill()
-	newcomer, err := s.local.InvitePeer()
+	replacement, err := s.local.InvitePeer()
 	if err == nil {
-		err = newcomer.Start(ctx)
+		err = replacement.Start(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -132,12 +132,12 @@ func (s *scenario) replacePeer(ctx context.Context, peer *testbed.Peer) ([]time.
 		case slices.Contains(group.Witnesses, peer.ID):
 			return fmt.Errorf("peer %d is still a witness of group %d", peer.Index, group.ID)
 		default:
-			return s.checkFullStrength(group)
+			return s.checkVotersReachable(group)
 		}
 	})
 }
 
-func (s *scenario) checkFullStrength(group admin.Group) error {
+func (s *scenario) checkVotersReachable(group admin.Group) error {
 	if expected := s.admin.GetArchive().WitnessCount; group.ReachableVoterCount < expected {
 		return fmt.Errorf("group %d has %d reachable voters, expected %d", group.ID, group.ReachableVoterCount, expected)
 	}

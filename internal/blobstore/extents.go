@@ -14,7 +14,7 @@ type extent struct {
 
 func (e extent) getLength() int64 { return max(e.end-e.start, 0) }
 
-func (e extent) intersect(other extent) extent {
+func (e extent) getIntersection(other extent) extent {
 	return extent{max(e.start, other.start), min(e.end, other.end)}
 }
 
@@ -57,7 +57,7 @@ func (s *extentSet) addExtent(e extent) extent {
 func (s extentSet) getOverlapLength(e extent) (length int64) {
 	first, last := s.findTouching(e)
 	for _, element := range s[first:last] {
-		length += element.intersect(e).getLength()
+		length += element.getIntersection(e).getLength()
 	}
 	return length
 }

@@ -53,7 +53,7 @@ func (s *fileSpace) planAllocation(length int64) allocation {
 		return allocation{}
 	}
 	fit, container := s.free.findFirstFit(length, s.alignment)
-	pages := fit.getOuterPages().intersect(container.getInnerPages())
+	pages := fit.getOuterPages().getIntersection(container.getInnerPages())
 	return allocation{extent: fit, pages: pages, growthBytes: pages.getLength() - s.idle.getOverlapLength(pages)}
 }
 
@@ -72,7 +72,7 @@ func (s *fileSpace) applyAllocation(plan allocation) error {
 }
 
 func (s *fileSpace) freeExtent(freed extent) {
-	pages := s.free.addExtent(freed).getInnerPages().intersect(freed.getOuterPages())
+	pages := s.free.addExtent(freed).getInnerPages().getIntersection(freed.getOuterPages())
 	s.idle.addExtent(pages)
 	s.busyBytes -= pages.getLength()
 	s.idleBytes += pages.getLength()

@@ -76,7 +76,7 @@ func (c *storedCopy) getExtent() extent {
 
 func (c *storedCopy) getChunkExtent(index int64) extent {
 	start := c.offset + index*sealedChunkSize
-	return extent{start, start + sealedChunkSize}.intersect(c.getExtent())
+	return extent{start, start + sealedChunkSize}.getIntersection(c.getExtent())
 }
 
 func (c *storedCopy) getSlotExtent() extent { return extent{c.slotOffset, c.slotOffset + slotSize} }

@@ -92,7 +92,7 @@ func (s *Store) loadAllocations(slots []slot) error {
 	for i := range slots {
 		bytes := slots[i].getExtent()
 		if len(usedBytes) > 0 {
-			overlappedBytes.addExtent(bytes.intersect(usedBytes[len(usedBytes)-1]))
+			overlappedBytes.addExtent(bytes.getIntersection(usedBytes[len(usedBytes)-1]))
 		}
 		usedBytes.addExtent(bytes)
 	}

@@ -11,7 +11,7 @@ const (
 )
 
 // contactQueue paces the requests that probably need a TLS handshake. After a mass evacuation or a
-// power failure every holder wants to reach all of its groups at once, and each handshake
+// power failure every holder contacts all of its groups at once, and each handshake
 // costs a leader about a millisecond.
 type contactQueue struct {
 	// A group has at most two waiting requests: one check and one for advice. Those of blocked groups start last.

@@ -11,12 +11,12 @@ import (
 // If err is nil and location names this peer, the caller may send the copy with the given
 // label for this request. If location names another peer, the caller redirects the reader.
 func (h *Holder) ConfirmRead(object protocol.ObjectID, done func(location protocol.Location, label protocol.Label, err error)) {
-	h.confirmRead(object, 0, done)
+	h.runConfirmationRound(object, 0, done)
 }
 
-// confirmRead repeats the question if the confirmed copy is absent, because it may have moved during the reply.
+// runConfirmationRound repeats the question if the confirmed copy is absent, because it may have moved during the reply.
 // absent is the transfer whose copy the previous round did not find.
-func (h *Holder) confirmRead(object protocol.ObjectID, absent protocol.TransferID, done func(protocol.Location, protocol.Label, error)) {
+func (h *Holder) runConfirmationRound(object protocol.ObjectID, absent protocol.TransferID, done func(protocol.Location, protocol.Label, error)) {
 	id := object.GetGroup(h.table.GetArchive().GroupCount)
 	routing.Call(h.router, id, &protocol.ConfirmRead{Object: object}, h.reactor.ScaleTimeout(queryTimeout), func(location *protocol.Location, err error) {
 		if err != nil {
@@ -30,7 +30,7 @@ func (h *Holder) confirmRead(object protocol.ObjectID, absent protocol.TransferI
 		case held != nil && !held.isAbsent && !held.isObsolete():
 			done(*location, held.label, nil)
 		case location.Copy.Transfer != absent:
-			h.confirmRead(object, location.Copy.Transfer, done)
+			h.runConfirmationRound(object, location.Copy.Transfer, done)
 		default:
 			if held == nil {
 				h.addAbsentCopy(id, location.Copy)

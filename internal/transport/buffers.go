@@ -9,7 +9,7 @@ const (
 	bulkCapacity = bulkSize + 8<<10
 )
 
-// Buffers are borrowed only while they hold bytes, so an idle connection has none.
+// A connection has a buffer only while that holds bytes, so an idle one has none.
 var (
 	smallBuffers = bufferPool{capacity: 1 << 10}
 	bulkBuffers  = bufferPool{capacity: bulkCapacity}
@@ -25,16 +25,16 @@ type buffer struct {
 	owner *bufferPool
 }
 
-// borrowBuffer returns an empty buffer with at least the pool's capacity.
-func (p *bufferPool) borrowBuffer() *buffer {
+// acquireBuffer returns an empty buffer with at least the pool's capacity.
+func (p *bufferPool) acquireBuffer() *buffer {
 	if b, found := p.pool.Get().(*buffer); found {
 		return b
 	}
 	return &buffer{bytes: make([]byte, 0, p.capacity), owner: p}
 }
 
-// release returns the buffer, which may be nil, to its pool, unless it has grown too large to retain.
-func (b *buffer) release() {
+// releaseBuffer returns the buffer, which may be nil, to its pool, unless it has grown too large to retain.
+func (b *buffer) releaseBuffer() {
 	if b != nil && cap(b.bytes) <= bulkCapacity {
 		b.bytes = b.bytes[:0]
 		b.owner.pool.Put(b)

@@ -96,7 +96,7 @@ func (c *connection) transmitBytes(plaintext []byte, recordSize int) error {
 	if err != nil {
 		return err
 	}
-	defer records.release()
+	defer records.releaseBuffer()
 	return c.socket.writeAll(records.bytes)
 }
 

@@ -33,7 +33,7 @@ func (c *controlConnection) flushWithoutBlockingLocked() {
 	frames := c.takeFramesLocked()
 	e.mutex.Unlock()
 	records, err := c.encryptRecords(frames.bytes, controlRecordSize)
-	frames.release()
+	frames.releaseBuffer()
 	var unwritten []byte
 	if err == nil {
 		unwritten = records.bytes[c.socket.writeAvailable(records.bytes):]
@@ -43,7 +43,7 @@ func (c *controlConnection) flushWithoutBlockingLocked() {
 		e.startLocked(func() { c.writeBacklog(records, unwritten) })
 		return
 	}
-	records.release()
+	records.releaseBuffer()
 	c.finishFlushLocked(err)
 }
 
@@ -51,14 +51,14 @@ func (c *controlConnection) flushWithoutBlockingLocked() {
 func (c *controlConnection) writeBacklog(records *buffer, unwritten []byte) {
 	e := c.endpoint
 	err := c.socket.writeAll(unwritten)
-	records.release()
+	records.releaseBuffer()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for err == nil && !c.queue.isEmpty() {
 		frames := c.takeFramesLocked()
 		e.mutex.Unlock()
 		err = c.transmitBytes(frames.bytes, controlRecordSize)
-		frames.release()
+		frames.releaseBuffer()
 		e.mutex.Lock()
 	}
 	c.finishFlushLocked(err)

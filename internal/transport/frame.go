@@ -67,8 +67,8 @@ func readFrame(reader io.Reader, value msgp.Unmarshaler) (frameKind, error) {
 	case length > protocol.MaxMessageSize:
 		return 0, newOversizeError(length)
 	}
-	body := smallBuffers.borrowBuffer()
-	defer body.release()
+	body := smallBuffers.acquireBuffer()
+	defer body.releaseBuffer()
 	body.bytes = slices.Grow(body.bytes, length)[:length]
 	if _, err := io.ReadFull(reader, body.bytes); err != nil {
 		return 0, err

@@ -32,7 +32,7 @@ func (e *Endpoint) enqueueLocked(queue *sendQueue, envelope protocol.Envelope) {
 
 func (q *sendQueue) getFrames() *buffer {
 	if q.frames == nil {
-		q.frames = smallBuffers.borrowBuffer()
+		q.frames = smallBuffers.acquireBuffer()
 	}
 	return q.frames
 }
@@ -46,6 +46,6 @@ func (q *sendQueue) moveFrom(source *sendQueue) {
 		frames.bytes = append(frames.bytes, source.frames.bytes...)
 		q.callCount += source.callCount
 	}
-	source.frames.release()
+	source.frames.releaseBuffer()
 	*source = sendQueue{}
 }

@@ -56,7 +56,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 	}
 	count := copy(destination, s.unread)
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
-		s.input.release()
+		s.input.releaseBuffer()
 		s.input, s.unread = nil, nil
 	}
 	return count, nil
@@ -70,7 +70,7 @@ func (s *socket) Write(records []byte) (int, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	if s.output == nil {
-		s.output = bulkBuffers.borrowBuffer()
+		s.output = bulkBuffers.acquireBuffer()
 	}
 	s.output.bytes = append(s.output.bytes, records...)
 	return len(records), nil

@@ -26,7 +26,7 @@ func (s *socket) receiveBytes() (*buffer, error) {
 }
 
 func readAvailable(descriptor int) (*buffer, error) {
-	input := bulkBuffers.borrowBuffer()
+	input := bulkBuffers.acquireBuffer()
 	count, err := readDescriptor(descriptor, input.bytes[:bulkCapacity])
 	for errors.Is(err, syscall.EINTR) {
 		count, err = readDescriptor(descriptor, input.bytes[:bulkCapacity])
@@ -35,7 +35,7 @@ func readAvailable(descriptor int) (*buffer, error) {
 		input.bytes = input.bytes[:count]
 		return input, nil
 	}
-	input.release()
+	input.releaseBuffer()
 	switch {
 	case err == nil:
 		return nil, io.EOF

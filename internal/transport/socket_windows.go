@@ -12,7 +12,7 @@ const windowsReadSize = 16 << 10
 
 // receiveBytes returns at least one byte. Overlapped I/O holds the buffer while it waits, so the buffer is small.
 func (s *socket) receiveBytes() (*buffer, error) {
-	input := smallBuffers.borrowBuffer()
+	input := smallBuffers.acquireBuffer()
 	input.bytes = slices.Grow(input.bytes, windowsReadSize)[:windowsReadSize]
 	count, err := s.Conn.Read(input.bytes)
 	if count == 0 {

@@ -38,7 +38,7 @@ func (s *Stream) Write(source []byte) (written int, err error) {
 
 func (s *Stream) getOutput() *buffer {
 	if s.output == nil {
-		s.output = bulkBuffers.borrowBuffer()
+		s.output = bulkBuffers.acquireBuffer()
 	}
 	return s.output
 }
@@ -121,7 +121,7 @@ func (s *Stream) isStale(err error) bool {
 
 // confirmConnection discards the output, which no longer has to be sent again.
 func (s *Stream) confirmConnection() {
-	s.output.release()
+	s.output.releaseBuffer()
 	s.output, s.sentLength, s.mayBeStale = nil, 0, false
 }
 

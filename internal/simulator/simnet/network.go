@@ -47,10 +47,10 @@ func (p *Process) Dial(peer protocol.PeerID) *Process {
 
 // Send implements reactor.Network. Messages pass through the production codec.
 func (p *Process) Send(destination protocol.PeerID, envelope protocol.Envelope) {
-	p.transmit(destination, p.Dial(destination), envelope)
+	p.transmitEnvelope(destination, p.Dial(destination), envelope)
 }
 
-func (p *Process) transmit(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
+func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
 	w, encoded := p.world, protocol.Encode(&envelope)
 	if len(encoded) > protocol.MaxMessageSize {
 		panic(fmt.Sprintf("%s has %d bytes, the limit is %d", protocol.GetMessageName(envelope.Body.Message), len(encoded), protocol.MaxMessageSize))
@@ -70,23 +70,23 @@ func (p *Process) transmit(destination protocol.PeerID, target *Process, envelop
 	}
 	p.addConnection(target)
 	target.addConnection(p)
-	deliver := func() { p.deliver(target, encoded) }
-	if w.Intercept(p.Caller.ID, destination, envelope, deliver) {
+	deliverEnvelope := func() { p.deliverEnvelope(target, encoded) }
+	if w.Intercept(p.Caller.ID, destination, envelope, deliverEnvelope) {
 		return
 	}
-	deliver()
+	deliverEnvelope()
 	if w.DrawChance(w.Conditions.DuplicateProbability) {
-		deliver()
+		deliverEnvelope()
 	}
 }
 
-func (p *Process) deliver(target *Process, encoded []byte) {
+func (p *Process) deliverEnvelope(target *Process, encoded []byte) {
 	target.Post(p.world.DrawDelay(p.Caller.ID, target.Caller.ID), func() {
 		var envelope protocol.Envelope
 		if err := protocol.Decode(encoded, &envelope); err != nil {
 			panic(fmt.Sprintf("message from %s does not decode: %v", p.Caller.ID, err))
 		}
-		target.Reactor.Deliver(p.Caller, envelope, func(reply protocol.Envelope) { target.transmit(p.Caller.ID, p, reply) })
+		target.Reactor.Deliver(p.Caller, envelope, func(reply protocol.Envelope) { target.transmitEnvelope(p.Caller.ID, p, reply) })
 	})
 }
 
