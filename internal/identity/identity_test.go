@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 var (
@@ -15,25 +16,18 @@ var (
 	readerSubject = protocol.Caller{ID: 2, Role: protocol.RoleReader}
 )
 
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func issueIdentity(authority *Authority, subject protocol.Caller, lifetime time.Duration) *Identity {
-	return requireValue(Load(requireValue(authority.Issue(subject, time.Now().Add(lifetime)))))
+	return testassert.RequireValue(Load(testassert.RequireValue(authority.Issue(subject, time.Now().Add(lifetime)))))
 }
 
 // runHandshake returns the client's error, or else the server's.
 func runHandshake(t *testing.T, client, server *Identity, expected protocol.PeerID) error {
 	t.Helper()
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testassert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	clientSocket := requireValue(net.Dial("tcp", listener.Addr().String()))
+	clientSocket := testassert.RequireValue(net.Dial("tcp", listener.Addr().String()))
 	defer clientSocket.Close()
-	serverSocket := requireValue(listener.Accept())
+	serverSocket := testassert.RequireValue(listener.Accept())
 	defer serverSocket.Close()
 	accepted := tls.Server(serverSocket, server.NewServerConfig(func(protocol.Caller) error { return nil }))
 	serverResult := make(chan error, 1)
@@ -49,7 +43,7 @@ func runHandshake(t *testing.T, client, server *Identity, expected protocol.Peer
 }
 
 func TestHandshakeVerifiesBothSides(t *testing.T) {
-	authority, foreign := requireValue(CreateAuthority()), requireValue(CreateAuthority())
+	authority, foreign := testassert.RequireValue(CreateAuthority()), testassert.RequireValue(CreateAuthority())
 	peer, reader := issueIdentity(authority, peerSubject, time.Hour), issueIdentity(authority, readerSubject, time.Hour)
 	foreignClient := issueIdentity(foreign, readerSubject, time.Hour)
 	foreignClient.authority = authority.certificate
@@ -73,11 +67,11 @@ func TestHandshakeVerifiesBothSides(t *testing.T) {
 }
 
 func TestRenewalRestoresExpiredIdentity(t *testing.T) {
-	authority := requireValue(ParseAuthority(requireValue(CreateAuthority()).Encode()))
+	authority := testassert.RequireValue(ParseAuthority(testassert.RequireValue(CreateAuthority()).Encode()))
 	peer, reader := issueIdentity(authority, peerSubject, -time.Hour), issueIdentity(authority, readerSubject, time.Hour)
 	expiry := time.Now().Add(time.Hour).Truncate(time.Second)
-	renewed := requireValue(authority.Renew(peer.GetCertificate(), expiry))
-	if description := requireValue(DescribeCertificate(renewed)); description.Subject != peerSubject || !description.Expiry.Equal(expiry) {
+	renewed := testassert.RequireValue(authority.Renew(peer.GetCertificate(), expiry))
+	if description := testassert.RequireValue(DescribeCertificate(renewed)); description.Subject != peerSubject || !description.Expiry.Equal(expiry) {
 		t.Errorf("renewed certificate is %v, expected %v until %v", description, peerSubject, expiry)
 	}
 	if err := peer.ReplaceCertificate(renewed); err != nil {
@@ -89,17 +83,17 @@ func TestRenewalRestoresExpiredIdentity(t *testing.T) {
 	if err := peer.ReplaceCertificate(issueIdentity(authority, peerSubject, time.Hour).GetCertificate()); err == nil {
 		t.Error("a certificate for another key was accepted")
 	}
-	if _, err := requireValue(CreateAuthority()).Renew(renewed, expiry); protocol.GetCode(err) != protocol.CodeDenied {
+	if _, err := testassert.RequireValue(CreateAuthority()).Renew(renewed, expiry); protocol.GetCode(err) != protocol.CodeDenied {
 		t.Errorf("renewal by another authority returned %v, expected a denial", err)
 	}
 }
 
 func TestLoadNamesTheInconsistency(t *testing.T) {
-	authority, expiry := requireValue(CreateAuthority()), time.Now().Add(time.Hour)
-	valid, other := requireValue(authority.Issue(peerSubject, expiry)), requireValue(authority.Issue(peerSubject, expiry))
+	authority, expiry := testassert.RequireValue(CreateAuthority()), time.Now().Add(time.Hour)
+	valid, other := testassert.RequireValue(authority.Issue(peerSubject, expiry)), testassert.RequireValue(authority.Issue(peerSubject, expiry))
 	for expected, credentials := range map[string]Credentials{
 		"does not match":  {valid.Authority, valid.Certificate, other.PrivateKey},
-		"another archive": {requireValue(CreateAuthority()).GetCertificate(), valid.Certificate, valid.PrivateKey},
+		"another archive": {testassert.RequireValue(CreateAuthority()).GetCertificate(), valid.Certificate, valid.PrivateKey},
 		"no PEM block":    {valid.Authority, "", valid.PrivateKey},
 	} {
 		if _, err := Load(credentials); err == nil || !strings.Contains(err.Error(), expected) {
@@ -109,8 +103,8 @@ func TestLoadNamesTheInconsistency(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	authority := requireValue(CreateAuthority())
-	valid := requireValue(authority.Issue(peerSubject, time.Now()))
+	authority := testassert.RequireValue(CreateAuthority())
+	valid := testassert.RequireValue(authority.Issue(peerSubject, time.Now()))
 	f.Add(valid.Certificate, valid.PrivateKey)
 	f.Add(valid.Authority, authority.Encode())
 	f.Fuzz(func(t *testing.T, certificate, key string) {
@@ -121,8 +115,8 @@ func FuzzLoad(f *testing.F) {
 }
 
 func BenchmarkIssue(b *testing.B) {
-	authority := requireValue(CreateAuthority())
+	authority := testassert.RequireValue(CreateAuthority())
 	for b.Loop() {
-		requireValue(authority.Issue(peerSubject, time.Now()))
+		testassert.RequireValue(authority.Issue(peerSubject, time.Now()))
 	}
 }

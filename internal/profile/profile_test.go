@@ -14,14 +14,8 @@ import (
 	"custody/internal/directory"
 	"custody/internal/identity"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func createProfile() *Profile {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -32,7 +26,7 @@ func createProfile() *Profile {
 			Archive: ConvertArchive(directory.Archive{
 				GroupCount: 64, WitnessCount: 5, Epoch: time.Minute, OrderKey: key.Public().(ed25519.PublicKey),
 			}),
-			Credentials: requireValue(requireValue(identity.CreateAuthority()).Issue(subject, time.Now())),
+			Credentials: testassert.RequireValue(testassert.RequireValue(identity.CreateAuthority()).Issue(subject, time.Now())),
 			Contacts:    []Contact{{ID: 1<<63 + 1, Address: "127.0.0.1:7100"}},
 		},
 	}
@@ -43,23 +37,23 @@ func TestSavedProfileIsPrivateAndComplete(t *testing.T) {
 	if err := expected.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if actual := requireValue(Load(path)); !reflect.DeepEqual(actual, expected) {
+	if actual := testassert.RequireValue(Load(path)); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("loaded %+v, expected %+v", actual, expected)
 	}
-	if mode := requireValue(os.Stat(path)).Mode().Perm(); mode != 0o600 && runtime.GOOS != "windows" {
+	if mode := testassert.RequireValue(os.Stat(path)).Mode().Perm(); mode != 0o600 && runtime.GOOS != "windows" {
 		t.Errorf("mode is %o, expected 600", mode)
 	}
 }
 
 func TestParseAcceptsWindowsText(t *testing.T) {
-	text := string(requireValue(createProfile().Encode()))
+	text := string(testassert.RequireValue(createProfile().Encode()))
 	if _, err := Parse([]byte("\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"))); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestParseNamesTheCause(t *testing.T) {
-	text := string(requireValue(createProfile().Encode()))
+	text := string(testassert.RequireValue(createProfile().Encode()))
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"s3_access_key", "s3_key", `unknown key "s3_key" on line 3`},
 		{"group_count", "groups", `"archive.groups"`},
@@ -79,11 +73,11 @@ func TestParseNamesTheCause(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(requireValue(createProfile().Encode()))
+	f.Add(testassert.RequireValue(createProfile().Encode()))
 	f.Add([]byte("version = 1\n[[contacts]]\nid = 5"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if parsed, err := Parse(text); err == nil {
-			if _, err := Parse(requireValue(parsed.Encode())); err != nil {
+			if _, err := Parse(testassert.RequireValue(parsed.Encode())); err != nil {
 				t.Errorf("the encoding of a parsed profile is invalid: %v", err)
 			}
 		}

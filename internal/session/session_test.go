@@ -24,13 +24,6 @@ const (
 	testApplied protocol.Position = 42
 )
 
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 type testArchive struct {
 	t          *testing.T
 	authority  *identity.Authority
@@ -49,23 +42,23 @@ type testPeer struct {
 func newTestArchive(t *testing.T) *testArchive {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	return &testArchive{
-		t: t, authority: requireValue(identity.CreateAuthority()), orderKey: key, options: Options{CacheDirectory: t.TempDir()},
+		t: t, authority: testassert.RequireValue(identity.CreateAuthority()), orderKey: key, options: Options{CacheDirectory: t.TempDir()},
 		parameters: directory.Archive{GroupCount: 1, WitnessCount: 3, Epoch: time.Minute, OrderKey: key.Public().(ed25519.PublicKey)},
 	}
 }
 
 func (a *testArchive) issueCredentials(id protocol.PeerID, role protocol.Role) identity.Credentials {
-	return requireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
+	return testassert.RequireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
 }
 
 // startPeer starts a peer that all others know, and that answers group requests and streams with Done.
 func (a *testArchive) startPeer(id protocol.PeerID) *testPeer {
-	listener := requireValue(transport.Listen("127.0.0.1:0"))
+	listener := testassert.RequireValue(transport.Listen("127.0.0.1:0"))
 	peer := &testPeer{
 		table:  directory.NewTable(a.parameters),
 		record: protocol.PeerRecord{ID: id, Revision: uint64(len(a.peers) + 1), Address: listener.Addr().String()},
 	}
-	subject := requireValue(identity.Load(a.issueCredentials(id, protocol.RolePeer)))
+	subject := testassert.RequireValue(identity.Load(a.issueCredentials(id, protocol.RolePeer)))
 	peer.Host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: peer.table})
 	a.t.Cleanup(peer.Close)
 	peer.Endpoint.Serve(listener, func(stream *transport.Stream, _ protocol.Message) { _ = stream.WriteMessage(&protocol.Done{}) })
@@ -114,7 +107,7 @@ func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, er
 
 // createSilentContact returns an address that accepts connections and never answers.
 func createSilentContact(t *testing.T, id protocol.PeerID) protocol.PeerRecord {
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testassert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	return protocol.PeerRecord{ID: id, Revision: 1, Address: listener.Addr().String()}
 }
@@ -131,7 +124,7 @@ func TestOpenSkipsDeadAndSilentContacts(t *testing.T) {
 	dead.Close()
 	_, err := archive.openSession(dead.record)
 	testassert.RequireCode(t, err, protocol.CodeUnreachable)
-	s := requireValue(archive.openSession(dead.record, createSilentContact(t, 3), createSilentContact(t, 4), live.record))
+	s := testassert.RequireValue(archive.openSession(dead.record, createSilentContact(t, 3), createSilentContact(t, 4), live.record))
 	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
 }
 
@@ -141,17 +134,17 @@ func TestProfileOutlivesItsContacts(t *testing.T) {
 	previous := founder
 	for id := protocol.PeerID(2); id < 5; id++ {
 		next := archive.startPeer(id)
-		requireValue(archive.openSession(founder.record)).Close()
+		testassert.RequireValue(archive.openSession(founder.record)).Close()
 		previous.Close()
 		previous = next
 	}
-	testassert.RequireCode(t, pingPeer(t.Context(), requireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
+	testassert.RequireCode(t, pingPeer(t.Context(), testassert.RequireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
 }
 
 func TestContactOverridesStaleCachedAddress(t *testing.T) {
 	archive := newTestArchive(t)
 	original := archive.startPeer(1)
-	requireValue(archive.openSession(original.record)).Close()
+	testassert.RequireValue(archive.openSession(original.record)).Close()
 	moved := archive.startPeer(1)
 	original.Close()
 	_, err := archive.openSession(moved.record)
@@ -160,14 +153,14 @@ func TestContactOverridesStaleCachedAddress(t *testing.T) {
 
 func TestUnknownPeerCausesRefresh(t *testing.T) {
 	archive := newTestArchive(t)
-	s := requireValue(archive.openSession(archive.startPeer(1).record))
+	s := testassert.RequireValue(archive.openSession(archive.startPeer(1).record))
 	archive.startPeer(2)
 	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
 	archive.startPeer(3)
-	stream := requireValue(s.OpenStream(t.Context(), 3))
+	stream := testassert.RequireValue(s.OpenStream(t.Context(), 3))
 	defer stream.Close()
 	_ = stream.WriteMessage(&protocol.ReadRequest{})
-	requireValue(stream.ReadMessage())
+	testassert.RequireValue(stream.ReadMessage())
 	testassert.RequireCode(t, pingPeer(t.Context(), s, 9), protocol.CodeUnreachable)
 }
 
@@ -175,7 +168,7 @@ func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
 	archive := newTestArchive(t)
 	contact, witness := archive.startPeer(1), archive.startPeer(2)
 	archive.assignGroup(2)
-	s := requireValue(archive.openSession(contact.record))
+	s := testassert.RequireValue(archive.openSession(contact.record))
 	witness.Close()
 	archive.startPeer(3)
 	archive.assignGroup(3)
@@ -188,7 +181,7 @@ func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
 
 func TestCallsEndWithContextOrSession(t *testing.T) {
 	archive := newTestArchive(t)
-	s := requireValue(archive.openSession(archive.startPeer(1).record))
+	s := testassert.RequireValue(archive.openSession(archive.startPeer(1).record))
 	silent := createSilentContact(t, 2)
 	s.AccessTable(func(table *directory.Table) { table.MergePeer(silent) })
 	callGroup := func(ctx context.Context) error {
@@ -215,9 +208,9 @@ func TestCallsEndWithContextOrSession(t *testing.T) {
 func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 	archive := newTestArchive(t)
 	contact := archive.startPeer(1).record
-	s := requireValue(archive.openSession(contact))
+	s := testassert.RequireValue(archive.openSession(contact))
 	order := directory.SignOrder(archive.orderKey, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{clientID}})
-	archive.updateTables(func(table *directory.Table) { requireValue(table.MergeOrder(order)) })
+	archive.updateTables(func(table *directory.Table) { testassert.RequireValue(table.MergeOrder(order)) })
 	if pingPeer(t.Context(), s, 1) == nil {
 		t.Error("the open connection of a revoked client was served")
 	}
@@ -231,12 +224,12 @@ func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	archive := newTestArchive(t)
 	revoked := archive.startPeer(1)
-	opened := requireValue(archive.openSession(revoked.record))
+	opened := testassert.RequireValue(archive.openSession(revoked.record))
 	defer opened.Close()
 	other := archive.startPeer(2)
 	other.Run(func() {
 		order := protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}}
-		requireValue(other.table.MergeOrder(directory.SignOrder(archive.orderKey, order)))
+		testassert.RequireValue(other.table.MergeOrder(directory.SignOrder(archive.orderKey, order)))
 	})
 	isKnown := false
 	for attempt := 0; attempt < 100 && !isKnown; attempt++ {
@@ -253,7 +246,7 @@ func TestRefreshPrefersNoContact(t *testing.T) {
 	const peerCount, drawCount, leadingCount = 1000, 100, 8
 	archive := newTestArchive(t)
 	contact := archive.startPeer(1)
-	opened := requireValue(archive.openSession(contact.record))
+	opened := testassert.RequireValue(archive.openSession(contact.record))
 	opened.AccessTable(func(table *directory.Table) {
 		for id := range protocol.PeerID(peerCount) {
 			table.MergePeer(protocol.PeerRecord{ID: clientID + 1 + id, Address: contact.record.Address})

@@ -17,6 +17,14 @@ func RequireNoError(t testing.TB, err error) {
 	}
 }
 
+// RequireValue returns value, and panics if err is not nil. It has no testing.TB, so that a call can supply both arguments.
+func RequireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 // RequireErrorIs requires that err matches expected, as by errors.Is.
 func RequireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()

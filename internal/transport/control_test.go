@@ -198,8 +198,8 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 			"oversized": {0, 0xff, 0xff, 0xff}, "unknown kind": {9, 0, 0, 0}, "empty": {0, 0, 0, 0},
 			"not MessagePack": {0, 0, 0, 1, 0xc1}, "serving client": appendSignal(nil, frameServing),
 		} {
-			raw := requireValue(tls.Dial("tcp", peer.getAddress(), client.config.Identity.NewClientConfig(1, protocolName)))
-			requireValue(raw.Write(frame))
+			raw := testassert.RequireValue(tls.Dial("tcp", peer.getAddress(), client.config.Identity.NewClientConfig(1, protocolName)))
+			testassert.RequireValue(raw.Write(frame))
 			_ = raw.SetReadDeadline(time.Now().Add(testTimeout))
 			if _, err := io.ReadAll(raw); err != nil {
 				t.Errorf("%s frame on %s: %v, expected a close", name, protocolName, err)
@@ -214,7 +214,7 @@ func TestInboundLimitsRefuseConnections(t *testing.T) {
 	for _, options := range []Options{{MaxInboundCount: 1}, {MaxHandshakeCount: 1}} {
 		archive := newTestArchive(t)
 		peer, client := archive.startPeer(1, options), archive.createClient(Options{})
-		silent := requireValue(net.Dial("tcp", peer.getAddress()))
+		silent := testassert.RequireValue(net.Dial("tcp", peer.getAddress()))
 		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeUnreachable)
 		silent.Close()
 		waitUntil(t, "both connections are refused", func() bool { return peer.GetStatistics().RefusedCount == 2 })

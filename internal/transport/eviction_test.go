@@ -41,7 +41,7 @@ func TestConnectionLimitKeepsConnectionsInUse(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, busy, idle := startLimitedPeer(archive, 2, time.Millisecond), archive.createClient(Options{}), archive.createClient(Options{})
 	testassert.RequireCode(t, busy.exchangeEcho(t, 1, 1), protocol.CodeOK)
-	stream := requireValue(busy.OpenStream(t.Context(), 1))
+	stream := testassert.RequireValue(busy.OpenStream(t.Context(), 1))
 	defer stream.Close()
 	testassert.RequireCode(t, stream.WriteMessage(&protocol.ReadRequest{Length: 1}), protocol.CodeOK)
 	testassert.RequireCode(t, stream.Flush(), protocol.CodeOK) // The echo of its probe shows that the exchange has begun.
@@ -52,8 +52,8 @@ func TestConnectionLimitKeepsConnectionsInUse(t *testing.T) {
 	waitUntil(t, "the newest connection is evicted", func() bool { return idle.getConnectionCount() == 0 })
 	sendHeldReply()
 	receiveValue(t, busy.arrivals)
-	requireValue(stream.Write([]byte{0}))
-	requireValue(protocol.CastReply[*protocol.Done](stream.ReadMessage()))
+	testassert.RequireValue(stream.Write([]byte{0}))
+	testassert.RequireValue(protocol.CastReply[*protocol.Done](stream.ReadMessage()))
 	if count := busy.GetStatistics().DialCount; count != 2 {
 		t.Errorf("dial count is %d, expected 2", count)
 	}

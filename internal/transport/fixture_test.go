@@ -8,17 +8,11 @@ import (
 
 	"custody/internal/identity"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 // testTimeout only ends a test that would otherwise hang.
 const testTimeout = 30 * time.Second
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func receiveValue[Value any](t testing.TB, channel <-chan Value) Value {
 	t.Helper()
@@ -49,7 +43,7 @@ type testArchive struct {
 }
 
 func newTestArchive(t testing.TB) *testArchive {
-	return &testArchive{t: t, authority: requireValue(identity.CreateAuthority())}
+	return &testArchive{t: t, authority: testassert.RequireValue(identity.CreateAuthority())}
 }
 
 // testEndpoint echoes each call except Ping, whose reply functions it passes to heldReplies.
@@ -64,14 +58,14 @@ type testEndpoint struct {
 }
 
 func (a *testArchive) createEndpoint(id protocol.PeerID, role protocol.Role, options Options) *testEndpoint {
-	credentials := requireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
+	credentials := testassert.RequireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
 	e := &testEndpoint{
 		archive: a, id: id,
 		arrivals: make(chan protocol.Envelope, 1024), heldReplies: make(chan func(), 1), disconnects: make(chan error, 1024),
 	}
 	e.Endpoint = New(Config{
 		Options:  options,
-		Identity: requireValue(identity.Load(credentials)),
+		Identity: testassert.RequireValue(identity.Load(credentials)),
 		ResolveAddress: func(peer protocol.PeerID) string {
 			value, _ := a.addresses.Load(peer)
 			address, _ := value.(string)
@@ -94,7 +88,7 @@ func (a *testArchive) createClient(options Options) *testEndpoint {
 }
 
 func (e *testEndpoint) startServing(handler StreamHandler) *testEndpoint {
-	listener := requireValue(Listen("127.0.0.1:0"))
+	listener := testassert.RequireValue(Listen("127.0.0.1:0"))
 	e.archive.addresses.Store(e.id, listener.Addr().String())
 	e.Serve(listener, handler)
 	return e

@@ -28,9 +28,9 @@ func TestOfferAndStreamShareOneHandshake(t *testing.T) {
 	})
 	for range 2 {
 		expectOfferReply(t, sender, 2)
-		stream := requireValue(sender.OpenStream(t.Context(), 2))
+		stream := testassert.RequireValue(sender.OpenStream(t.Context(), 2))
 		testassert.RequireNoError(t, stream.WriteMessage(&protocol.StreamHeader{}))
-		requireValue(protocol.CastReply[*protocol.Outcome](stream.ReadMessage()))
+		testassert.RequireValue(protocol.CastReply[*protocol.Outcome](stream.ReadMessage()))
 		stream.Release()
 	}
 	if count := sender.GetStatistics().DialCount; count != 1 {
@@ -56,16 +56,16 @@ func TestOfferToAStoppedPeerReportsADisconnect(t *testing.T) {
 func TestOfferFallsBackToAControlConnection(t *testing.T) {
 	archive := newTestArchive(t)
 	sender, receiver := archive.startPeer(1, Options{}), archive.createEndpoint(2, protocol.RolePeer, Options{})
-	listener := requireValue(Listen("127.0.0.1:0"))
+	listener := testassert.RequireValue(Listen("127.0.0.1:0"))
 	defer listener.Close()
 	archive.addresses.Store(receiver.id, listener.Addr().String())
 	go func() {
 		config := receiver.config.Identity.NewServerConfig(func(protocol.Caller) error { return nil }, dataProtocol)
-		data := tls.Server(requireValue(listener.Accept()), config)
+		data := tls.Server(testassert.RequireValue(listener.Accept()), config)
 		defer data.Close()
-		requireValue(readFrame(data, &protocol.Payload{}))
+		testassert.RequireValue(readFrame(data, &protocol.Payload{}))
 		refusal := protocol.NewError(protocol.CodeInvalid, "Offer is not a data request")
-		requireValue(data.Write(requireValue(appendMessage(nil, protocol.Payload{Message: refusal}))))
+		testassert.RequireValue(data.Write(testassert.RequireValue(appendMessage(nil, protocol.Payload{Message: refusal}))))
 		receiver.Serve(listener, echoStream)
 	}()
 	expectOfferReply(t, sender, 2)

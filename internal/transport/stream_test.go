@@ -115,7 +115,7 @@ func TestSilentPeerEndsExchange(t *testing.T) {
 		receiveValue(t, requests)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	stream := requireValue(client.OpenStream(ctx, 1))
+	stream := testassert.RequireValue(client.OpenStream(ctx, 1))
 	stream.SetStallTimeout(testTimeout)
 	go func() { <-requests; cancel() }()
 	_ = stream.WriteMessage(&protocol.ReadRequest{})
@@ -138,7 +138,7 @@ func TestUploadLimiterCountsEveryByte(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(requireValue(appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: &protocol.ReadRequest{}}})))
+	f.Add(testassert.RequireValue(appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: &protocol.ReadRequest{}}})))
 	f.Add(appendSignal(nil, frameGoAway))
 	f.Add([]byte{0, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -163,10 +163,10 @@ func BenchmarkUpload(b *testing.B) {
 	client := archive.createClient(Options{})
 	b.SetBytes(int64(len(body)))
 	for b.Loop() {
-		stream := requireValue(client.OpenStream(b.Context(), 1))
+		stream := testassert.RequireValue(client.OpenStream(b.Context(), 1))
 		_ = stream.WriteMessage(&protocol.ReadRequest{})
 		_, _ = stream.Write(body)
-		requireValue(stream.ReadMessage())
+		testassert.RequireValue(stream.ReadMessage())
 		stream.Release()
 	}
 }
