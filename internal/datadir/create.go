@@ -44,7 +44,7 @@ func Create(path string, spec Spec) (*Directory, error) {
 		return nil, err
 	}
 	if err := d.writeContents(spec); err != nil {
-		for _, name := range []string{identityFileName, configFileName, snapshotFileName, stateFileName, witnessName, copiesName} {
+		for _, name := range []string{identityFileName, configFileName, tableFileName, stateFileName, witnessName, copiesName} {
 			os.RemoveAll(d.getFilePath(name))
 		}
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
@@ -81,8 +81,8 @@ func (d *Directory) writeContents(spec Spec) error {
 }
 
 func (d *Directory) writeFirstTable(spec Spec) error {
-	path := d.getFilePath(snapshotFileName)
-	if len(spec.Table) == 0 || spec.Sibling != nil && os.Link(spec.Sibling.getFilePath(snapshotFileName), path) == nil {
+	path := d.getFilePath(tableFileName)
+	if len(spec.Table) == 0 || spec.Sibling != nil && os.Link(spec.Sibling.getFilePath(tableFileName), path) == nil {
 		return nil
 	}
 	return fsutil.WriteFile(path, spec.Table, fileMode)

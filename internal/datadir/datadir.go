@@ -29,7 +29,7 @@ const (
 
 	identityFileName = "identity.toml"
 	configFileName   = "peer.toml"
-	snapshotFileName = "directory"
+	tableFileName    = "directory"
 	witnessName      = "witness"
 	copiesName       = "copies"
 
@@ -108,7 +108,7 @@ func (d *Directory) Lock() (*Locked, error) {
 		return nil, err
 	}
 	err = errors.Join(
-		fsutil.RemoveTemporaryFiles(d.getFilePath(snapshotFileName)),
+		fsutil.RemoveTemporaryFiles(d.getFilePath(tableFileName)),
 		fsutil.RemoveTemporaryFiles(d.getFilePath(identityFileName)),
 		d.createSubdirectories(),
 		fsutil.SyncDirectory(d.Path))

@@ -121,7 +121,7 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	defer locked.Close()
 	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("changed")}))
-	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(snapshotFileName)); string(contents) != "founding" {
+	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(tableFileName)); string(contents) != "founding" {
 		t.Errorf("the sibling's table is %q, expected the founding one", contents)
 	}
 }
@@ -132,7 +132,7 @@ func TestSavingATableErasesTheReplacedFile(t *testing.T) {
 	}
 	locked, _ := createLocked(t)
 	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("addresses")}))
-	replaced, err := os.Open(locked.getFilePath(snapshotFileName))
+	replaced, err := os.Open(locked.getFilePath(tableFileName))
 	testassert.RequireNoError(t, err)
 	defer replaced.Close()
 	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("few")}))

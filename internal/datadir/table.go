@@ -15,7 +15,7 @@ import (
 // If the file is unreadable, it returns the error and a table of the contacts alone.
 func (d *Directory) ReadTable() (*directory.Table, error) {
 	table := directory.NewTable(d.Invitation.GetArchive())
-	path := d.getFilePath(snapshotFileName)
+	path := d.getFilePath(tableFileName)
 	encoded, err := os.ReadFile(path)
 	if err == nil {
 		err = table.MergeEncoded(encoded)
@@ -76,7 +76,7 @@ func (l *Locked) SaveSnapshot(snapshot Snapshot) error {
 	if err := l.CheckPresent(); err != nil {
 		return err
 	}
-	err := fsutil.WriteFileErasingPrevious(l.getFilePath(snapshotFileName), snapshot.encoded, fileMode)
+	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), snapshot.encoded, fileMode)
 	if snapshot.retention == RetainNone {
 		err = errors.Join(err, l.eraseContacts())
 	}
