@@ -79,7 +79,7 @@ type CheckCopies struct {
 // Verdict is the status of one copy in a committed state of the ledger.
 type Verdict uint8
 
-// The verdicts. Only VerdictObsolete permits a wipe; it is final, so it needs no ReadIndex round.
+// The verdicts. Only VerdictObsolete permits a wipe; it is final within its generation, so it needs no ReadIndex round.
 const (
 	VerdictUnknown  Verdict = iota // The state has not reached the transfer, or recovery has not decided.
 	VerdictPending                 // The transfer that created the copy may still commit.

@@ -48,7 +48,7 @@ func (c *cluster) waitForRotation() {
 	})
 }
 
-// checkGroups returns an error unless every group is at full strength, and no other peer has a replica of it.
+// checkGroups returns an error unless every group has all its voters, and no other peer has a replica of it.
 func (c *cluster) checkGroups() error {
 	seatCounts := map[protocol.PeerID]int{}
 	for _, state := range c.oracle.groups {

@@ -102,7 +102,7 @@ func (d *disk) Append(record []byte, done func(error)) {
 	previousCount := len(d.records)
 	d.writeLog(func() { d.records = append(d.records, record) }, func(err error) {
 		if err != nil {
-			d.records = d.records[:previousCount] // The log truncates a failed append, so that it can be repeated.
+			d.records = d.records[:previousCount] // The repetition of a failed append overwrites it.
 		}
 		done(err)
 	})
