@@ -71,3 +71,23 @@ func TestClampRange(t *testing.T) {
 		}
 	}
 }
+
+func TestHeapTunerBridgesPeriodsWithoutATransfer(t *testing.T) {
+	const liveBytes, transferBytes, idleBytes = 6 << 20, 3 << 20, 100 << 10
+	var tuner heapTuner
+	for period := range 20 {
+		tuner.chooseGCPercent(transferBytes, liveBytes)
+		if percent := tuner.chooseGCPercent(idleBytes, liveBytes); period > 2 && percent < 2*minGCPercent {
+			t.Errorf("percent is %d one period after a transfer, expected at least %d", percent, 2*minGCPercent)
+		}
+	}
+	if percent := tuner.chooseGCPercent(100*liveBytes, liveBytes); percent != maxGCPercent {
+		t.Errorf("percent is %d under load, expected %d", percent, maxGCPercent)
+	}
+	for range 2 * averagedPeriodCount {
+		tuner.chooseGCPercent(idleBytes, liveBytes)
+	}
+	if percent := tuner.chooseGCPercent(idleBytes, liveBytes); percent != minGCPercent {
+		t.Errorf("percent is %d after the load has ended, expected %d", percent, minGCPercent)
+	}
+}

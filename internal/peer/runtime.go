@@ -11,8 +11,12 @@ import (
 const (
 	// maxProcessorCount is low because events are serialized: further processors add idle spinning and allocator caches.
 	maxProcessorCount = 2
-	gcPercentStep     = 25
+	gcPercentStep     = 10
+	minGCPercent      = 25
 	maxGCPercent      = 300
+	// The heap may also grow by the mean allocation of averagedPeriodCount periods, up to maxAveragedBytes.
+	averagedPeriodCount = 4
+	maxAveragedBytes    = 8 << 20
 )
 
 func limitProcessors() {
@@ -23,8 +27,10 @@ func limitProcessors() {
 
 // heapTuner lets the heap grow by what the process allocated in the last period. A quiet peer
 // therefore stays near its live heap, and a busy one spends memory to collect less often.
+// A moving average covers a peer whose transfers come about once a period, so that many periods have none.
 type heapTuner struct {
 	allocatedBytes uint64 // Cumulative, at the last call.
+	averagedBytes  uint64 // averagedPeriodCount times the moving average of a period's allocation.
 	gcPercent      int
 }
 
@@ -36,7 +42,7 @@ func (t *heapTuner) adjustGCPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	allocatedBytes, liveBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	if percent := chooseGCPercent(allocatedBytes-t.allocatedBytes, liveBytes); percent != t.gcPercent {
+	if percent := t.chooseGCPercent(allocatedBytes-t.allocatedBytes, liveBytes); percent != t.gcPercent {
 		t.gcPercent = percent
 		debug.SetGCPercent(percent)
 	}
@@ -44,7 +50,8 @@ func (t *heapTuner) adjustGCPercent() {
 }
 
 // chooseGCPercent rounds to steps, because each change stops the world.
-func chooseGCPercent(recentBytes, liveBytes uint64) int {
-	percent := min(100*recentBytes/max(liveBytes, 1), maxGCPercent)
-	return max(int(percent)/gcPercentStep, 1) * gcPercentStep
+func (t *heapTuner) chooseGCPercent(recentBytes, liveBytes uint64) int {
+	t.averagedBytes = min(t.averagedBytes-t.averagedBytes/averagedPeriodCount+recentBytes, maxAveragedBytes)
+	percent := min(100*max(recentBytes, t.averagedBytes)/max(liveBytes, 1), maxGCPercent)
+	return max(int(percent)/gcPercentStep*gcPercentStep, minGCPercent)
 }
