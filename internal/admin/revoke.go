@@ -42,7 +42,16 @@ func (a *Admin) RevokeID(ctx context.Context, id protocol.PeerID, mode RevokeMod
 		_, result.IsPeer = table.GetPeer(id)
 		return table.IsRevoked(id)
 	})
-	if result.IsPeer && !isRevoked && mode != RevokeForced {
+	needsDrain := !isRevoked && mode != RevokeForced
+	if needsDrain && !result.IsPeer {
+		// The directory comes from one peer, which may not have heard of a recent joiner.
+		sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true})
+		if err != nil {
+			return result, err
+		}
+		result.IsPeer = sweep.loads[id].ObjectCount > 0
+	}
+	if needsDrain && result.IsPeer {
 		if err := a.drainPeer(ctx, id, mode); err != nil {
 			return result, err
 		}

@@ -1,0 +1,32 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"custody/internal/admin"
+	"custody/internal/profile"
+	"custody/internal/testassert"
+	"custody/test/testcluster"
+)
+
+func TestRevokeRefusesHolderThatItsDirectoryLacks(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	operator, err := profile.Load(cluster.GetAdminProfilePath())
+	testcluster.ExpectNoError(t, err)
+	outdated, err := admin.Open(t.Context(), operator, admin.Options{CacheDirectory: t.TempDir()})
+	testcluster.ExpectNoError(t, err)
+	defer outdated.Close()
+
+	joiner := cluster.JoinPeer()
+	testcluster.WaitUntil(t, "the new peer holds objects", func(context.Context) error {
+		if len(listNamesOnPeer(cluster, storeGeneratedDocuments(cluster, 50), joiner)) == 0 {
+			return errors.New("no store chose the new peer")
+		}
+		return nil
+	})
+	_, err = outdated.RevokeID(t.Context(), joiner.ID, admin.RevokeIfUnused)
+	testassert.RequireErrorIs(t, err, admin.ErrPeerInUse)
+}
