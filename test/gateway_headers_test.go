@@ -3,10 +3,16 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
+	"custody/client"
 	"custody/test/testcluster"
 )
+
+const helloCompletion = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + helloETag + "</ETag></Part></CompleteMultipartUpload>"
 
 // TestGatewayIgnoresNoPartOfARequest covers the request fields that gofakes3 would drop silently.
 func TestGatewayIgnoresNoPartOfARequest(t *testing.T) {
@@ -60,12 +66,53 @@ func TestGatewayIgnoresNoPartOfARequest(t *testing.T) {
 	})
 	for header, expectedCode := range map[string]string{"X-Amz-Checksum-Crc32: AAAAAA==": "BadDigest", "X-Amz-Mp-Object-Size: 6": "InvalidRequest"} {
 		t.Run("completion with "+header, func(t *testing.T) {
-			const parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + helloETag + "</ETag></Part></CompleteMultipartUpload>"
 			uploadPath := gateway.createUpload("/bucket/parts", "X-Amz-Checksum-Algorithm: CRC32", "X-Amz-Checksum-Type: FULL_OBJECT")
 			storeHello(t, uploadPath+"&partNumber=1")
-			gateway.repeatRequest(http.MethodPost, uploadPath, parts, header).expectResult(t, http.StatusBadRequest, expectedCode)
-			gateway.repeatRequest(http.MethodPost, uploadPath, parts, "X-Amz-Checksum-Crc32: NhCmhg==", "X-Amz-Mp-Object-Size: 5").
+			gateway.repeatRequest(http.MethodPost, uploadPath, helloCompletion, header).expectResult(t, http.StatusBadRequest, expectedCode)
+			gateway.repeatRequest(http.MethodPost, uploadPath, helloCompletion, "X-Amz-Checksum-Crc32: NhCmhg==", "X-Amz-Mp-Object-Size: 5").
 				expectResult(t, http.StatusOK, "")
 		})
 	}
+}
+
+func TestGatewayComparesWholeETags(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{})
+	writer := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
+	for etag, otherETag := range map[string]string{"draft": "5d41402abc4b2a76b9719d911017c592", "0123-2": "0123-3"} {
+		_, err := writer.Put(t.Context(), "bucket/key", strings.NewReader("hello"), client.PutOptions{CustomETag: etag})
+		testcluster.ExpectNoError(t, err)
+		for header, expectedStatus := range map[string]int{
+			fmt.Sprintf("If-Match: %q", etag):                       http.StatusOK,
+			fmt.Sprintf("If-Match: %q", otherETag):                  http.StatusPreconditionFailed,
+			"If-Match: *":                                           http.StatusOK,
+			fmt.Sprintf("If-None-Match: %q, W/%q", otherETag, etag): http.StatusNotModified,
+		} {
+			response := gateway.repeatRequest(http.MethodGet, "/bucket/key", "", header)
+			if response.status != expectedStatus || response.header.Get("ETag") != strconv.Quote(etag) {
+				t.Errorf("response to %s is %d %v, expected %d with the ETag %s", header, response.status, response.header, expectedStatus, etag)
+			}
+		}
+		gateway.repeatRequest(http.MethodPut, "/bucket/copy", "", "X-Amz-Copy-Source: bucket/key", "X-Amz-Copy-Source-If-Match: "+etag).
+			expectResult(t, http.StatusOK, "")
+	}
+}
+
+func TestGatewayAnswersOverlappingAttemptsOfACompletionAlike(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{})
+	uploadPath := gateway.createUpload("/bucket/key")
+	gateway.sendRequest(http.MethodPut, uploadPath+"&partNumber=1", "hello").expectResult(t, http.StatusOK, "")
+	responses := make([]s3Response, 8)
+	var attempts sync.WaitGroup
+	for index := range responses {
+		attempts.Go(func() {
+			responses[index] = gateway.sendRequest(http.MethodPost, uploadPath, helloCompletion, "Amz-Sdk-Invocation-Id: completion")
+		})
+	}
+	attempts.Wait()
+	for _, response := range responses {
+		response.expectResult(t, http.StatusOK, "")
+	}
+	gateway.sendRequest(http.MethodGet, uploadPath, "").expectResult(t, http.StatusNotFound, "NoSuchUpload")
 }

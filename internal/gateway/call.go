@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"regexp"
 	"time"
 
 	"github.com/rclone/gofakes3"
@@ -21,9 +20,6 @@ const (
 	invocationIDHeader = "Amz-Sdk-Invocation-Id"
 	objectSizeHeader   = "X-Amz-Mp-Object-Size"
 )
-
-// partCountSuffix matches the end of a multipart ETag, such as "-12".
-var partCountSuffix = regexp.MustCompile(`-[0-9]+`)
 
 // call is the state of one request that the interfaces of gofakes3 do not carry.
 // Only the request's goroutine may modify it.
@@ -77,12 +73,7 @@ func (c *call) adaptHeaders(request *http.Request) error {
 	if c.conditions.ifNoneMatch != "" && c.conditions.ifNoneMatch != "*" {
 		return gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "If-None-Match is %q, but a write supports only *", c.conditions.ifNoneMatch)
 	}
-	// gofakes3 compares only the digest of an ETag.
-	for _, name := range []string{"If-Match", "If-None-Match", copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match"} {
-		if value := header.Get(name); value != "" {
-			header.Set(name, partCountSuffix.ReplaceAllString(value, ""))
-		}
-	}
+	encodeETagConditions(header)
 	return nil
 }
 

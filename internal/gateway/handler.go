@@ -66,7 +66,11 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 			return err
 		}
 	}
-	if current.operation == deleteObjects {
+	switch current.operation {
+	case completeMultipartUpload:
+		h.serveCompletion(response, request)
+		return nil
+	case deleteObjects:
 		if err := refuseVersionedDeletes(request); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"net/http"
 	"net/url"
 	"strings"
@@ -30,5 +31,22 @@ func normalizeCopySource(header http.Header) {
 	name, err := url.QueryUnescape(encoded)
 	if bucket, key, hasKey := strings.Cut(strings.TrimPrefix(name, "/"), "/"); err == nil && hasKey {
 		header.Set(copySourceHeader, "/"+joinName(bucket, url.QueryEscape(key)))
+	}
+}
+
+// encodeETagConditions converts each ETag of the read conditions to hexadecimal. gofakes3 compares
+// them with the hexadecimal form of Object.Hash, in which an ETag such as "digest-12" cannot be written.
+func encodeETagConditions(header http.Header) {
+	for _, name := range []string{"If-Match", "If-None-Match", copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match"} {
+		list := header.Get(name)
+		if list == "" || list == "*" {
+			continue
+		}
+		var encoded []string
+		for etag := range strings.SplitSeq(list, ",") {
+			etag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(etag), "W/"), `"`)
+			encoded = append(encoded, quoteETag(hex.EncodeToString([]byte(etag))))
+		}
+		header.Set(name, strings.Join(encoded, ","))
 	}
 }

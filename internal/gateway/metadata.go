@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/hex"
 	"net/http"
 	"strings"
 
@@ -48,7 +47,7 @@ func recordChecksum(body *payload.Reader) func(*client.Attributes) error {
 	}
 }
 
-// describeObject returns an object without contents.
+// describeObject returns an object without contents. Its Hash is the text of the ETag, as encodeETagConditions expects.
 func describeObject(key string, info *client.Info) *gofakes3.Object {
 	headers := map[string]string{
 		"Content-Type":  cmp.Or(info.ContentType, defaultContentType),
@@ -64,14 +63,5 @@ func describeObject(key string, info *client.Info) *gofakes3.Object {
 	for algorithm, value := range info.Checksums {
 		headers[payload.ChecksumPrefix+algorithm] = value
 	}
-	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Hash: getETagDigest(info), Contents: http.NoBody}
-}
-
-// getETagDigest returns the bytes of the ETag before its part count, or the MD5 if the ETag has another form.
-func getETagDigest(info *client.Info) []byte {
-	text, _, _ := strings.Cut(info.CustomETag, "-")
-	if digest, err := hex.DecodeString(text); err == nil && len(digest) > 0 {
-		return digest
-	}
-	return info.MD5[:]
+	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Hash: []byte(info.GetETag()), Contents: http.NoBody}
 }

@@ -44,13 +44,25 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 	return formatPartETag(part), current.convertError(err)
 }
 
-// CompleteMultipartUpload keeps the upload open after a failure, so that the call can be repeated.
+// serveCompletion makes overlapping attempts wait for each other: gofakes3 repeats the result of a
+// finished completion, but fails one that another overtakes. A failure leaves the upload open.
+func (h *handler) serveCompletion(response *responseWriter, request *http.Request) {
+	id := staging.UploadID(response.call.query.Get("uploadId"))
+	if upload, err := h.backend.uploads.GetUpload(id); err == nil {
+		upload.CompletionMutex.Lock()
+		defer upload.CompletionMutex.Unlock()
+	}
+	h.library.ServeHTTP(response, request)
+	if response.status == http.StatusOK {
+		h.backend.uploads.RemoveUpload(id)
+	}
+}
+
 func (b *backend) CompleteMultipartUpload(ctx context.Context, _, _ string, id gofakes3.UploadID, request *gofakes3.CompleteMultipartUploadRequest) (gofakes3.VersionID, string, error) {
 	info, err := b.assembleUpload(ctx, staging.UploadID(id), request.Parts)
 	if err != nil {
 		return "", "", getCall(ctx).convertError(err)
 	}
-	b.uploads.RemoveUpload(staging.UploadID(id))
 	return "", quoteETag(info.GetETag()), nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/sio"
@@ -22,6 +23,8 @@ type UploadID string
 type Upload struct {
 	ID     UploadID
 	Target Target
+	// CompletionMutex lets the caller run the attempts to complete the upload one at a time.
+	CompletionMutex sync.Mutex
 
 	area     *Area
 	file     *fsutil.TemporaryFile
