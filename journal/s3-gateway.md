@@ -28,12 +28,12 @@ The price is a list of corrections, found by reading the library's source. Each 
 | Evaluates write conditions before the write, so an SDK's retry fails its own condition; ignores them on a copy | The handler takes the headers, and the witness group evaluates a version |
 | Answers ACL, tag and version calls with fixed data | An allowlist of routes; the rest gets 501 |
 | Sends 500 for any code that it does not know, including 403 and 503 codes | The response writer replaces the status |
-| Cannot represent the ETag `digest-N` | The response writer sets it, and conditions compare the digest |
+| Cannot represent the ETag `digest-N` | The response writer sets it, and conditions compare its text in hexadecimal |
 | Ignores `Range` on HEAD; rejects a suffix longer than the object | HEAD is routed as GET; ranges are clamped |
 | ListParts includes its marker and slices past the end | Answered by the gateway |
 | Omits `KeyCount` when it is 0; allows every CORS origin | Corrected in the response |
 
-If this list grows, write the remaining handlers directly and keep only the library's signature and message packages.
+[interface-review.md](interface-review.md) adds nine more. If this list grows, write the remaining handlers directly and keep only the library's signature and message packages.
 
 ## Retries
 
