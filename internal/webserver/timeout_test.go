@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,9 +35,11 @@ func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func sendRawRequest(t *testing.T, handler http.HandlerFunc, request string) []byte {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
+	var server sync.WaitGroup
+	defer server.Wait()
 	defer cancel()
 	connections := make(pipeListener)
-	go func() { _ = (&Listener{Listener: connections}).Serve(ctx, handler, slog.New(slog.DiscardHandler)) }()
+	server.Go(func() { _ = (&Listener{Listener: connections}).Serve(ctx, handler, slog.New(slog.DiscardHandler)) })
 	clientConn, serverConn := net.Pipe()
 	defer clientConn.Close()
 	connections <- serverConn
