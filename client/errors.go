@@ -123,7 +123,7 @@ func newWriteError(code Code, precondition protocol.Precondition) error {
 	case code == CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
 	case code == CodeUnrecovered:
-		return protocol.NewError(code, "the group was rebuilt and cannot yet test the precondition")
+		return protocol.NewError(code, "the group is being rebuilt and cannot yet confirm the state of the name")
 	default:
 		return protocol.NewError(code, "the group did not apply the write: %s", code)
 	}

@@ -85,12 +85,14 @@ var accessRules = map[string]accessRule{
 	"RenewCertificate": {roles: administratorRole, path: controlPath},
 	"Adopt":            {roles: administratorRole, path: groupPath},
 	"Describe":         {roles: administratorRole, path: groupPath},
+	"GenerationClaim":  {roles: administratorRole, path: controlPath},
+	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "Verdicts": {}, "HandoffAdvice": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"SeatCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
-	"AbsentCopies": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {},
+	"AbsentCopies": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

@@ -1,14 +1,19 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"custody/client"
 	"custody/internal/admin"
 	"custody/internal/protocol"
+	"custody/internal/session"
 	"custody/test/testcluster"
 )
 
@@ -103,7 +108,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			destroyPeers(cluster, destroyed...)
 
 			report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
-			if report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
+			if report.IsOpen || report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
 				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
 			}
 			cluster.StartPeer(holder)
@@ -142,4 +147,153 @@ func TestRecoverGroupNeedsAnswersFromMostPeers(t *testing.T) {
 		cluster.StartPeer(peer)
 	}
 	cluster.ExpectDocuments(documents)
+}
+
+// loseGroupAfterOverwrite destroys every witness while two stopped peers have the old and the new version of papers/0.
+func loseGroupAfterOverwrite(cluster *testcluster.Cluster, documents testcluster.Documents) (stale, current *testcluster.Peer, destroyed []*testcluster.Peer) {
+	stale = cluster.GetHolder("papers/0")
+	stale.Kill()
+	documents["papers/0"] = []byte("second version")
+	cluster.PutDocuments(testcluster.Documents{"papers/0": documents["papers/0"]})
+	current, destroyed = cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
+	current.Kill()
+	destroyPeers(cluster, destroyed...)
+	return stale, current, destroyed
+}
+
+func expectUnrecovered(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
+	t.Helper()
+	if code := cluster.RunCommand(append(arguments, "--json")...).ExpectExitCode(4).GetErrorCode(); code != "unrecovered" {
+		t.Fatalf("%q has the error code %q, expected unrecovered", arguments, code)
+	}
+}
+
+func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	stale, current, destroyed := loseGroupAfterOverwrite(cluster, documents)
+	cluster.StartPeer(stale)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	path := writeInputFile(t, "document", "third version")
+	expectUnrecovered(t, cluster, "get", "papers/0", path)
+	expectUnrecovered(t, cluster, "put", "papers/0", path)
+	expectUnrecovered(t, cluster, "rm", "papers/0")
+
+	// The two holders never answer the same run.
+	stale.Kill()
+	cluster.StartPeer(current)
+	var report admin.RecoveryReport
+	testcluster.ExpectNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json").Stdout), &report))
+	if !report.IsOpen || len(report.UnreachablePeers) > 0 {
+		t.Fatalf("the second run reported %+v, expected an open group that has asked every peer", report)
+	}
+	cluster.ExpectDocuments(testcluster.Documents{"papers/0": documents["papers/0"]})
+	cluster.StartPeer(stale)
+	if !report.IsFinished { // The names of the documents on that peer are still unread.
+		cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	}
+	expectWorkingArchive(t, cluster, documents, destroyed...)
+}
+
+func TestRecoverGroupThatAcceptsStaleCopiesAdoptsNewerOnesLater(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	original := testcluster.Documents{"papers/0": documents["papers/0"]}
+	stale, current, destroyed := loseGroupAfterOverwrite(cluster, documents)
+	cluster.StartPeer(stale)
+	cluster.RunCommand("recover-group", "0", "--accept-stale").ExpectExitCode(4)
+	cluster.ExpectDocuments(original)
+	expectUnrecovered(t, cluster, "stat", "papers/absent")
+	cluster.StartPeer(current)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	expectWorkingArchive(t, cluster, documents, destroyed...)
+}
+
+func TestRecoverGroupRefusesDocumentWhoseNewestCopyIsUnreadable(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
+	testcluster.ExpectNoError(t, os.Truncate(filepath.Join(current.DataDirectory, "copies", "objects.v1"), 0))
+	cluster.StartPeer(stale)
+	cluster.StartPeer(current)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	expectUnrecovered(t, cluster, "stat", "papers/0")
+}
+
+func TestRecoverGroupFinishesOnceAnAskedHolderIsRevoked(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
+	cluster.StartPeer(current)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	destroyPeers(cluster, current)
+	cluster.StartPeer(stale)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("get", "papers/0", "-", "--timeout", "2s").ExpectExitCode(4)
+}
+
+func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	witnesses := cluster.GetWitnesses(0)
+	for _, peer := range witnesses {
+		peer.Kill()
+	}
+	destroyPeers(cluster, witnesses[1:]...)
+	if code := cluster.RunCommand("recover-group", "0", "--json").ExpectExitCode(4).GetErrorCode(); code != "unreachable" {
+		t.Fatalf("a recovery without a witness that is not revoked has the error code %q, expected unreachable", code)
+	}
+	cluster.StartPeer(witnesses[0])
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); len(report.Survivors) != 1 || report.Generation != 1 {
+		t.Fatalf("the recovery reported %+v, expected generation 1 from one survivor", report)
+	}
+	expectWorkingArchive(t, cluster, documents, witnesses[1:]...)
+}
+
+func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
+	t.Parallel()
+	const runCount = 6
+	cluster, documents := startRecoveryCluster(t)
+	witnesses := cluster.GetWitnesses(0)
+	destroyPeers(cluster, witnesses...)
+	reports := make([]admin.RecoveryReport, runCount)
+	var runs sync.WaitGroup
+	for index := range reports {
+		runs.Go(func() {
+			// A run that loses prints an error instead, which leaves its report zero.
+			_ = json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json", "--timeout", "1m").Stdout), &reports[index])
+		})
+	}
+	runs.Wait()
+	isFounded := map[protocol.Generation]bool{}
+	for _, report := range reports {
+		if report.Generation != 0 && !report.IsResumed {
+			if isFounded[report.Generation] {
+				t.Fatalf("two runs founded generation %d: %+v", report.Generation, reports)
+			}
+			isFounded[report.Generation] = true
+		}
+	}
+	if !slices.ContainsFunc(reports, func(report admin.RecoveryReport) bool { return report.IsFinished }) {
+		waitForExitCode(t, cluster, 0, "recover-group", "0")
+	}
+	expectWorkingArchive(t, cluster, documents, witnesses...)
+}
+
+func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	witnesses := cluster.GetWitnesses(0)
+	destroyPeers(cluster, witnesses...)
+	peers := slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
+	for _, peer := range peers {
+		_, err := session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.GenerationClaim{Generation: 1, Claimant: 1})
+		testcluster.ExpectNoError(t, err)
+		peer.Kill()
+		cluster.StartPeer(peer)
+	}
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.Generation != 2 {
+		t.Fatalf("the recovery reported %+v, expected generation 2", report)
+	}
+	expectWorkingArchive(t, cluster, documents, witnesses...)
 }

@@ -3,17 +3,24 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"custody/internal/concurrency"
 	"custody/internal/protocol"
+	"custody/internal/witness"
 )
 
-// ErrGroupIsAlive is matched by the error of RecoverGroup for a group that needs no recovery.
-var ErrGroupIsAlive = errors.New("the group is not rebuilt")
+// RecoveryOptions configures RecoverGroup.
+type RecoveryOptions struct {
+	// IsDryRun changes nothing.
+	IsDryRun bool
+	// AcceptsStale starts and opens the group although some peers cannot be asked. It may then serve superseded versions.
+	AcceptsStale bool
+}
 
 // RecoveryReport describes one run of RecoverGroup, or for a dry run what it would start from.
 type RecoveryReport struct {
@@ -21,6 +28,7 @@ type RecoveryReport struct {
 	Generation protocol.Generation `json:"generation"` // Of the rebuilt group.
 	IsDryRun   bool                `json:"is_dry_run"`
 	IsResumed  bool                `json:"is_resumed"`  // An earlier run created the generation.
+	IsOpen     bool                `json:"is_open"`     // The group answers reads and accepts writes.
 	IsFinished bool                `json:"is_finished"` // Every peer was asked, so the group answers "not found" again.
 	// Survivors have a replica of the lost group, the freshest first.
 	Survivors []protocol.PeerID `json:"survivors"`
@@ -29,17 +37,18 @@ type RecoveryReport struct {
 	AdoptedCount     int   `json:"adopted_count"`
 	UnrecoveredCount int64 `json:"unrecovered_count"` // Records for which no copy was found. Reads of them are refused.
 	NamelessCount    int64 `json:"nameless_count"`    // Adopted objects whose header could not be read.
-	// UnreachablePeers may hold copies of the group. Recovery finishes once each has returned or is revoked.
+	// UnreachablePeers may hold copies of the group, and no run has asked them. Recovery finishes once each has answered a run or is revoked.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 }
 
 // RecoverGroup rebuilds a group whose majority is gone for good, under a new generation, from the freshest surviving
-// replica and the labels on all disks. For a group that is already recovering, it resumes. With isDryRun it changes nothing.
-func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, isDryRun bool) (*RecoveryReport, error) {
+// replica and the labels on all disks. For a group that is already recovering, it resumes.
+// The error for a group that needs no recovery matches witness.ErrGroupIsAlive.
+func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, options RecoveryOptions) (*RecoveryReport, error) {
 	if err := cmp.Or(a.checkAdministrator(), a.checkGroupID(group)); err != nil {
 		return nil, err
 	}
-	run := &recovery{admin: a, report: RecoveryReport{Group: group, IsDryRun: isDryRun, Survivors: []protocol.PeerID{}}}
+	run := &recovery{admin: a, options: options, report: RecoveryReport{Group: group, IsDryRun: options.IsDryRun, Survivors: []protocol.PeerID{}}}
 	if err := run.discoverPeers(ctx); err != nil {
 		return nil, err
 	}
@@ -47,11 +56,14 @@ func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, isDryR
 		return nil, err
 	}
 	candidates, err := run.gatherCandidates(ctx)
-	if err != nil || isDryRun {
+	if err != nil || options.IsDryRun {
 		return &run.report, err
 	}
 	if err := run.adoptCandidates(ctx, candidates); err != nil {
 		return nil, err
+	}
+	if err := run.recordProgress(ctx); err != nil || !run.report.IsOpen {
+		return &run.report, err
 	}
 	isRetryable, err := run.describeRecords(ctx)
 	if err == nil && !isRetryable && len(run.report.UnreachablePeers) == 0 {
@@ -63,16 +75,13 @@ func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, isDryR
 
 // recovery is the state of one RecoverGroup call.
 type recovery struct {
-	admin  *Admin
-	report RecoveryReport
+	admin   *Admin
+	options RecoveryOptions
+	report  RecoveryReport
+	route   protocol.Route // Of report.Generation, unless this is a dry run.
 	// silentPeers are asked only once, so that each costs one timeout.
 	silentPeers concurrentSet[protocol.PeerID]
-}
-
-// polledReplica is one peer's answer about the group.
-type polledReplica struct {
-	peer  protocol.PeerID
-	state *protocol.ReplicaState
+	listedPeers concurrentSet[protocol.PeerID] // They have listed all their copies.
 }
 
 // discoverPeers pulls the directory from every peer, including those that it learns of on the way.
@@ -84,14 +93,11 @@ func (r *recovery) discoverPeers(ctx context.Context) error {
 		if len(peers) == 0 {
 			return nil
 		}
-		err := concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+		err := r.visitPeers(ctx, peers, func(ctx context.Context, _ int, peer protocol.PeerID) error {
 			ctx, cancel := context.WithTimeout(ctx, r.admin.replyTimeout)
 			defer cancel()
-			askedPeers.addElement(peer.ID)
-			if r.admin.session.Synchronize(ctx, peer.ID) != nil {
-				r.silentPeers.addElement(peer.ID)
-			}
-			return nil
+			askedPeers.addElement(peer)
+			return r.admin.session.Synchronize(ctx, peer)
 		})
 		if err != nil {
 			return err
@@ -102,123 +108,135 @@ func (r *recovery) discoverPeers(ctx context.Context) error {
 // establishGeneration finds the generation that an earlier run created, or else creates the next one.
 func (r *recovery) establishGeneration(ctx context.Context) error {
 	group := r.report.Group
-	answers, err := r.pollReplicas(ctx)
+	poll, err := r.pollReplicas(ctx)
 	if err != nil {
 		return err
 	}
 	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
-	route := r.admin.getRoute(group)
-	r.report.Generation = route.Position.GetGeneration()
-	silentPeers := r.silentPeers.listSorted()
-	switch liveCount := countLiveVoters(route, answers); {
+	r.route = r.admin.getRoute(group)
+	switch generation := r.route.Position.GetGeneration(); {
 	case err == nil && status.Recovering:
-		r.report.IsResumed = true
+		r.report.Generation, r.report.IsResumed = generation, true
 		return nil
 	case err == nil:
-		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, group)
+		return fmt.Errorf("%w: group %d has a majority and is not recovering", witness.ErrGroupIsAlive, group)
 	case protocol.GetCode(err) != protocol.CodeNoMajority || ctx.Err() != nil:
 		return err
-	case liveCount > route.CountVoters()/2:
-		return fmt.Errorf("%w: %d of the %d voters of group %d are alive, so wait for their election, and check that they reach each other",
-			ErrGroupIsAlive, liveCount, route.CountVoters(), group)
-	case len(answers) <= len(silentPeers):
-		// A minority may not know the newest generation, and a reused number would make that generation's copies obsolete.
-		return protocol.NewError(protocol.CodeUnreachable,
-			"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
-			len(answers), len(answers)+len(silentPeers), group)
 	}
-	slices.SortStableFunc(answers, compareFreshness)
-	for _, answer := range answers {
-		if answer.state.Replica != 0 {
-			r.report.Survivors = append(r.report.Survivors, answer.peer)
-		}
-	}
-	if r.report.Generation++; r.report.IsDryRun {
-		return nil
-	}
-	founded, err := callPeer[*protocol.Route](ctx, r.admin, answers[0].peer, &protocol.RecoverGroup{Group: group, Generation: r.report.Generation})
+	plan, err := witness.PlanGeneration(poll, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
-		return fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", r.report.Generation, answers[0].peer, err)
+		return err
 	}
-	r.admin.mergeRoute(*founded)
-	return nil
+	r.report.Generation, r.report.Survivors = plan.Claim.Generation, append(r.report.Survivors, plan.Survivors...)
+	switch {
+	case r.options.IsDryRun:
+		return nil
+	case len(plan.SilentWitnesses) > 0 && !r.options.AcceptsStale:
+		return protocol.NewError(protocol.CodeUnreachable,
+			"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", plan.SilentWitnesses, group)
+	default:
+		return r.foundGeneration(ctx, plan)
+	}
 }
 
 // pollReplicas asks every peer, because the known route may be older than the last one that the group committed.
-// The answers are in the order of listShuffledPeers.
-func (r *recovery) pollReplicas(ctx context.Context) ([]polledReplica, error) {
+func (r *recovery) pollReplicas(ctx context.Context) (witness.GroupPoll, error) {
 	peers := r.admin.listShuffledPeers()
-	answers := make([]polledReplica, len(peers))
-	err := concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
-		if r.silentPeers.hasElement(peer.ID) {
-			return nil
+	answers := make([]witness.PolledReplica, len(peers))
+	err := r.visitPeers(ctx, peers, func(ctx context.Context, index int, peer protocol.PeerID) error {
+		state, err := callPeer[*protocol.ReplicaState](ctx, r.admin, peer, &protocol.PollReplica{Group: r.report.Group})
+		if err == nil {
+			answers[index] = witness.PolledReplica{Peer: peer, ReplicaState: state}
+			r.admin.mergeRoute(state.Route)
 		}
-		state, err := callPeer[*protocol.ReplicaState](ctx, r.admin, peer.ID, &protocol.PollReplica{Group: r.report.Group})
-		if err != nil {
+		return err
+	})
+	return witness.GroupPoll{
+		Route: r.admin.getRoute(r.report.Group), SilentPeers: r.silentPeers.listSorted(),
+		Answers: slices.DeleteFunc(answers, func(answer witness.PolledReplica) bool { return answer.Peer == 0 }),
+	}, err
+}
+
+// visitPeers calls visit for each of peers that is not silent. A peer for which visit fails becomes silent.
+func (r *recovery) visitPeers(ctx context.Context, peers []Peer, visit func(ctx context.Context, index int, peer protocol.PeerID) error) error {
+	return concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
+		if !r.silentPeers.hasElement(peer.ID) && visit(ctx, index, peer.ID) != nil {
 			r.silentPeers.addElement(peer.ID)
-			return nil
 		}
-		answers[index] = polledReplica{peer.ID, state}
-		r.admin.mergeRoute(state.Route)
 		return nil
 	})
-	return slices.DeleteFunc(answers, func(answer polledReplica) bool { return answer.state == nil }), err
 }
 
-func countLiveVoters(route protocol.Route, answers []polledReplica) (count int) {
-	for _, answer := range answers {
-		member, isMember := route.FindReplica(answer.state.Replica)
-		count += countIf(isMember && !member.IsLearner && !answer.state.IsRetired)
+// foundGeneration claims the planned generation at every peer, and starts it if enough of them grant the claim.
+func (r *recovery) foundGeneration(ctx context.Context, plan *witness.GenerationPlan) error {
+	var grantCount atomic.Int64
+	err := r.visitPeers(ctx, r.admin.listShuffledPeers(), func(ctx context.Context, _ int, peer protocol.PeerID) error {
+		_, err := callPeer[*protocol.Done](ctx, r.admin, peer, &plan.Claim)
+		if err == nil {
+			grantCount.Add(1)
+		} else if protocol.GetCode(err) != protocol.CodeUnreachable {
+			return nil // A peer that refuses the claim can still list its copies.
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return count
-}
-
-// compareFreshness orders the freshest replica first, and peers without one last.
-func compareFreshness(left, right polledReplica) int {
-	if left.state.Replica == 0 || right.state.Replica == 0 {
-		return countIf(left.state.Replica == 0) - countIf(right.state.Replica == 0)
+	group, generation := plan.Claim.Group, plan.Claim.Generation
+	if count := int(grantCount.Load()); count < plan.RequiredGrantCount {
+		return protocol.NewError(protocol.CodeSuperseded,
+			"%d peers granted generation %d of group %d, expected at least %d: another recovery may be running, and the command is safe to repeat",
+			count, generation, group, plan.RequiredGrantCount)
 	}
-	return cmp.Or(
-		cmp.Compare(right.state.Route.Position.GetGeneration(), left.state.Route.Position.GetGeneration()),
-		cmp.Compare(right.state.LastTerm, left.state.LastTerm),
-		cmp.Compare(right.state.LastIndex, left.state.LastIndex))
+	founded, err := callPeer[*protocol.Route](ctx, r.admin, plan.Founder, &protocol.RecoverGroup{Group: group, Generation: generation})
+	if err != nil {
+		return fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", generation, plan.Founder, err)
+	}
+	r.route = *founded
+	r.admin.mergeRoute(r.route)
+	return nil
 }
 
 // candidate is a copy that the rebuilt group could adopt.
 type candidate struct {
-	holder protocol.PeerID
-	label  protocol.Label
+	candidateSource
+	label protocol.Label
 }
 
-// gatherCandidates returns each object's copies from earlier generations, the newest first.
+// candidateSource is what the candidates of one Adopt command share.
+type candidateSource struct {
+	holder     protocol.PeerID
+	lacksBytes bool
+}
+
+// gatherCandidates returns each object's copies from earlier generations, the newest version first, and within it the readable ones.
 func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID][]candidate, error) {
 	var mutex sync.Mutex
 	candidates := map[protocol.ObjectID][]candidate{}
 	query := protocol.ListCopies{Start: protocol.CopyCursor{Group: r.report.Group}, IsSingleGroup: true}
-	if !r.report.IsDryRun {
-		query.Fence = r.admin.getRoute(r.report.Group)
+	if !r.options.IsDryRun {
+		query.Fence = r.route
 	}
-	err := concurrency.VisitItems(ctx, r.admin.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		if r.silentPeers.hasElement(peer.ID) {
-			return nil
-		}
-		for copies, err := range r.admin.listCopies(ctx, peer.ID, query) {
+	err := r.visitPeers(ctx, r.admin.listShuffledPeers(), func(ctx context.Context, _ int, peer protocol.PeerID) error {
+		for copies, err := range r.admin.listCopies(ctx, peer, query) {
 			if err != nil {
-				r.silentPeers.addElement(peer.ID)
+				return err
 			}
 			mutex.Lock()
 			for _, listed := range copies {
-				if label := listed.Label; listed.HasBytes && protocol.Position(label.Transfer).GetGeneration() < r.report.Generation {
-					candidates[label.Object] = append(candidates[label.Object], candidate{peer.ID, label})
+				if label := listed.Label; protocol.Position(label.Transfer).GetGeneration() < r.report.Generation {
+					candidates[label.Object] = append(candidates[label.Object], candidate{candidateSource{peer, !listed.HasBytes}, label})
 				}
 			}
 			mutex.Unlock()
 		}
+		r.listedPeers.addElement(peer)
 		return nil
 	})
 	for _, copies := range candidates {
 		slices.SortFunc(copies, func(left, right candidate) int {
-			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), cmp.Compare(right.label.Transfer, left.label.Transfer))
+			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version),
+				countIf(left.lacksBytes)-countIf(right.lacksBytes), cmp.Compare(right.label.Transfer, left.label.Transfer))
 		})
 	}
 	r.report.FoundObjectCount, r.report.UnreachablePeers = len(candidates), r.silentPeers.listSorted()

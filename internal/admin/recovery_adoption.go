@@ -30,8 +30,8 @@ func commitCommand[Reply protocol.Message](ctx context.Context, r *recovery, com
 	}
 }
 
-// adoptCandidates offers each object's copies one at a time, the newest first, so that an older version is never served
-// in between. The ledger refuses a copy that it knows to be obsolete, such as that of an aborted transfer.
+// adoptCandidates offers each object's copies one at a time, the newest first.
+// The ledger refuses a copy that it knows to be obsolete, such as that of an aborted transfer.
 func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.ObjectID][]candidate) error {
 	for len(candidates) > 0 {
 		commands := createAdoptCommands(r.report.Generation, candidates)
@@ -46,7 +46,7 @@ func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.
 		for commandIndex, command := range commands {
 			for index, label := range command.Labels {
 				isAdopted := outcomes[commandIndex].Codes[index] == protocol.CodeOK
-				r.report.AdoptedCount += countIf(isAdopted)
+				r.report.AdoptedCount += countIf(isAdopted && !command.LacksBytes)
 				if candidates[label.Object] = candidates[label.Object][1:]; isAdopted || len(candidates[label.Object]) == 0 {
 					delete(candidates, label.Object)
 				}
@@ -58,19 +58,49 @@ func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.
 
 // createAdoptCommands offers the first candidate of each object.
 func createAdoptCommands(generation protocol.Generation, candidates map[protocol.ObjectID][]candidate) (commands []*protocol.Adopt) {
-	labelsByHolder := map[protocol.PeerID][]protocol.Label{}
+	labelsBySource := map[candidateSource][]protocol.Label{}
 	for copies := range maps.Values(candidates) {
-		labelsByHolder[copies[0].holder] = append(labelsByHolder[copies[0].holder], copies[0].label)
+		first := copies[0]
+		labelsBySource[first.candidateSource] = append(labelsBySource[first.candidateSource], first.label)
 	}
-	for holder, labels := range labelsByHolder {
+	for source, labels := range labelsBySource {
 		for chunk := range slices.Chunk(labels, protocol.MaxBatchCount) {
-			commands = append(commands, &protocol.Adopt{Holder: holder, Labels: chunk, Generation: generation})
+			commands = append(commands, &protocol.Adopt{Holder: source.holder, Labels: chunk, Generation: generation, LacksBytes: source.lacksBytes})
 		}
 	}
 	return commands
 }
 
-// describeRecords restores the names of adopted objects from their headers, and counts the records that have no copy.
+// recordProgress tells the group which peers this run has asked, and opens it once all runs together have asked every peer.
+func (r *recovery) recordProgress(ctx context.Context) error {
+	progress := &protocol.RecoveryProgress{}
+	commitProgress := func(command protocol.RecordProgress) (err error) {
+		command.Generation = r.report.Generation
+		progress, err = commitCommand[*protocol.RecoveryProgress](ctx, r, &command)
+		return err
+	}
+	for peers := range slices.Chunk(r.listedPeers.listSorted(), protocol.MaxAskedPeerCount) {
+		if err := commitProgress(protocol.RecordProgress{AskedPeers: peers}); err != nil {
+			return err
+		}
+	}
+	r.report.UnreachablePeers = []protocol.PeerID{}
+	for _, peer := range r.admin.listShuffledPeers() {
+		if _, isAsked := slices.BinarySearch(progress.AskedPeers, peer.ID); !isAsked {
+			r.report.UnreachablePeers = append(r.report.UnreachablePeers, peer.ID)
+		}
+	}
+	slices.Sort(r.report.UnreachablePeers)
+	if !progress.IsOpen && (len(r.report.UnreachablePeers) == 0 || r.options.AcceptsStale) {
+		if err := commitProgress(protocol.RecordProgress{OpensGroup: true}); err != nil {
+			return err
+		}
+	}
+	r.report.IsOpen, r.report.UnrecoveredCount = progress.IsOpen, progress.UnrecoveredCount
+	return nil
+}
+
+// describeRecords restores the names of adopted objects from their headers.
 // isRetryable reports that a later run could read a header that this one could not.
 func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err error) {
 	reader, err := client.NewFromSession(r.admin.session, r.admin.profile.SealingKey, client.Options{})
@@ -78,6 +108,10 @@ func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err e
 		return false, err
 	}
 	defer reader.Close()
+	isRetired := map[protocol.PeerID]bool{}
+	for _, peer := range r.admin.ListKnownPeers() {
+		isRetired[peer.ID] = peer.State.IsRetired()
+	}
 	var namelessCount atomic.Int64
 	var hasTransientFailure atomic.Bool
 	for page, err := range r.admin.listRecords(ctx, r.report.Group, protocol.ListRecords{}) {
@@ -86,9 +120,11 @@ func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err e
 		}
 		var nameless []protocol.ObjectID
 		for index := range page.Records {
-			if record := &page.Records[index]; record.Damage == protocol.CodeUnrecovered {
-				r.report.UnrecoveredCount++
-			} else if len(record.Name) == 0 {
+			switch record := &page.Records[index]; {
+			case record.Damage == protocol.CodeUnrecovered || len(record.Name) > 0:
+			case isRetired[record.GetHolder()]:
+				namelessCount.Add(1)
+			default:
 				nameless = append(nameless, record.Label.Object)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/admin"
+	"custody/internal/witness"
 )
 
 const (
@@ -17,23 +18,26 @@ const (
 
 func newRecoverGroupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover-group ID [--dry-run]",
+		Use:   "recover-group ID [--dry-run] [--accept-stale]",
 		Short: "Rebuild a group whose majority is gone for good",
 		Long: `Rebuild a group from its freshest surviving replica and the copies on all disks. Use it only if a majority of
 the group's witnesses will never return: during a network split, wait instead.
 
-The exit code is 4 while a peer that may hold copies is unreachable. Until each has returned or is revoked, the
-group refuses what it cannot confirm. Repeating the command resumes the recovery.`,
+The group refuses all reads and writes, and the exit code is 4, until every peer has answered one run of this
+command or is revoked. Repeating the command resumes the recovery.`,
 		Args: cobra.ExactArgs(1),
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "report what survives, and change nothing")
+	var options admin.RecoveryOptions
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "report what survives, and change nothing")
+	command.Flags().BoolVar(&options.AcceptsStale, "accept-stale", false,
+		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
 	return app.setAdminAction(command, defaultRecoveryTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
 		group, err := parseGroupID(arguments[0])
 		if err != nil {
 			return err
 		}
-		report, err := archive.RecoverGroup(ctx, group, *isDryRun)
-		if errors.Is(err, admin.ErrGroupIsAlive) {
+		report, err := archive.RecoverGroup(ctx, group, options)
+		if errors.Is(err, witness.ErrGroupIsAlive) {
 			return newExitError(exitFailure, errorGroupIsAlive, "%w", err)
 		} else if err != nil {
 			return err
@@ -41,9 +45,13 @@ group refuses what it cannot confirm. Repeating the command resumes the recovery
 		if err := app.printObject(report); err != nil || report.IsFinished || report.IsDryRun {
 			return err
 		}
+		state := "refuses all reads and writes"
+		if report.IsOpen {
+			state = "serves the copies that were found"
+		}
 		return newExitError(exitRefused, errorIncomplete,
-			"group %d works again, but its recovery is unfinished, with %d peers unreachable and %d objects nameless: "+
+			"group %d %s, and its recovery is unfinished, with %d peers unreachable and %d objects nameless: "+
 				"repeat the command after each peer has returned or is revoked with 'custody revoke ID --force'",
-			group, len(report.UnreachablePeers), report.NamelessCount)
+			group, state, len(report.UnreachablePeers), report.NamelessCount)
 	})
 }

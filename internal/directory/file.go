@@ -23,7 +23,7 @@ const (
 func (t *Table) Encode() []byte { return t.encodeWithPeers(t.peers) }
 
 func (t *Table) encodeWithPeers(peers []protocol.PeerRecord) []byte {
-	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}}
+	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}, Claims: t.claims}
 	for _, route := range t.routes {
 		if len(route.Members) > 0 {
 			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)
@@ -59,6 +59,7 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 	if !bytes.Equal(snapshot.OrderKey, t.archive.OrderKey) {
 		return protocol.NewError(protocol.CodeInvalid, "directory file belongs to another archive: its order key is %x", snapshot.OrderKey)
 	}
+	t.claims = snapshot.Claims
 	t.peers = slices.Grow(t.peers, max(0, len(snapshot.Entries.Peers)-len(t.peers)))
 	return t.mergeEntries(&snapshot.Entries)
 }

@@ -54,6 +54,7 @@ type Table struct {
 	seatCounts    map[protocol.PeerID]int32
 	orders        []storedOrder // In order of arrival.
 	effects       orderEffects
+	claims        []protocol.GenerationClaim // In group order. They are local, and outside the digests.
 
 	buckets    [bucketCount]bucket
 	rootDigest digest

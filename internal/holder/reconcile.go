@@ -173,7 +173,11 @@ func (h *Holder) reopenCopies(copies []*heldCopy) {
 
 // FenceGroup adds the route of a recovering group to the directory, after which the router discards the verdicts
 // of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
-func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool) {
+// It refuses the route of a generation that has been replaced.
+func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool, refusal *protocol.Error) {
+	if refusal := h.table.CheckGeneration(route.Group, route.Position.GetGeneration()); refusal != nil {
+		return nil, refusal
+	}
 	h.table.MergeRoute(route)
 	wiping = map[protocol.CopyRef]bool{}
 	if g := h.inventory.groups[route.Group]; g != nil {
@@ -189,7 +193,7 @@ func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]b
 			}
 		}
 	}
-	return wiping
+	return wiping, nil
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {

@@ -305,7 +305,8 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 	first := f.storeObjects(peerA, "moved", "deleted", "overwritten")
 	f.deleteObject("deleted")
 	lostHandoff, lostStore := protocol.TransferID(f.GetApplied()+1), protocol.TransferID(f.GetApplied()+3)
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1), Members: f.GetRoute().Members})
+	f.beginGeneration()
+	f.openGroup()
 	for range 10 {
 		f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
 	}
@@ -315,9 +316,6 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 	f.expectLookup("moved", protocol.CodeUnrecovered)
 	f.expectLookup("created", protocol.CodeUnrecovered)
 
-	newLabel := func(name string, transfer, version protocol.TransferID) protocol.Label {
-		return protocol.Label{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
-	}
 	f.expectCodes(f.deleteObject("removed"), protocol.CodeOK)
 	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{
 		newLabel("moved", lostHandoff, first), newLabel("overwritten", lostStore, lostStore), newLabel("created", lostStore, lostStore),
@@ -396,11 +394,13 @@ func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
 func TestSecondRecoveryKeepsObjectStoredAfterItsDelete(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "object")
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1), Members: f.GetRoute().Members})
+	f.beginGeneration()
+	f.openGroup()
 	f.expectCodes(f.deleteObject("object"), protocol.CodeOK)
 	f.expectLookup("object", protocol.CodeNotFound)
 	lostStore := protocol.TransferID(f.GetApplied() + 1)
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1), Members: f.GetRoute().Members})
+	f.beginGeneration()
+	f.openGroup()
 	f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
 	f.expectVerdict("object", lostStore, lostStore, unknown)
 	f.expectVerdict("object", lostStore-2, first, obsolete)

@@ -60,6 +60,9 @@ func (l *Ledger) IsPendingStore(id protocol.TransferID, object protocol.ObjectID
 func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Error) {
 	found := l.findObject(id)
 	switch {
+	case l.recovery.isClosed:
+		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
+			"group %d is being rebuilt, and waits for peers that may have a newer version of object %s", l.route.Group, id)
 	case l.isUnrecovered(id, found):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d was rebuilt and has not found a copy of object %s", l.route.Group, id)
@@ -130,6 +133,9 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			return true
 		}
 		listed := *record
+		if l.recovery.isClosed {
+			listed.Damage = protocol.CodeUnrecovered
+		}
 		if query.OmitDetails {
 			listed.Name, listed.Attributes = nil, nil
 		}

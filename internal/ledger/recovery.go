@@ -9,13 +9,29 @@ import (
 // recoveryState exists from the start of a generation until every peer's copies have been offered to it.
 type recoveryState struct {
 	isActive bool
-	// base is the position below which the surviving replica knew the outcome of every transfer.
+	// isClosed makes the group refuse all reads and writes, because a peer that was not asked may
+	// have a newer version, or may serve another generation. Adopted copies rotate meanwhile.
+	isClosed   bool
+	askedPeers []protocol.PeerID // Sorted.
+	// The surviving replicas knew the outcome of every transfer below base, and in the generation of each horizon
+	// up to that horizon. The exceptions are the copies in undecided, whose keys have no version.
 	base       protocol.Position
+	horizons   []protocol.Position
+	undecided  map[protocol.CopyRef]bool
 	tombstones map[protocol.ObjectID]protocol.Version // The lowest adoptable version of each object deleted since.
 }
 
 func newRecoveryState(base protocol.Position) recoveryState {
-	return recoveryState{isActive: true, base: base, tombstones: map[protocol.ObjectID]protocol.Version{}}
+	return recoveryState{isActive: true, base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
+}
+
+// isDecided reports whether a surviving replica knew the outcome of the transfer that created a copy.
+func (s *recoveryState) isDecided(ref protocol.CopyRef) bool {
+	position := protocol.Position(ref.Transfer)
+	return position < s.base || !s.undecided[protocol.CopyRef{Object: ref.Object, Transfer: ref.Transfer}] &&
+		slices.ContainsFunc(s.horizons, func(horizon protocol.Position) bool {
+			return position.GetGeneration() == horizon.GetGeneration() && position <= horizon
+		})
 }
 
 func (l *Ledger) addTombstone(id protocol.ObjectID) {
@@ -35,17 +51,29 @@ func (l *Ledger) getFirstUndecided() protocol.Position {
 // BeginGeneration turns the state of a surviving replica, or an empty ledger,
 // into the first state of the generation of route. The survivor may lack
 // committed entries, so each record is refused until Adopt confirms it.
-func (l *Ledger) BeginGeneration(route protocol.Route) {
+// deletes are those in the survivor's log that it does not know to be committed.
+func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delete) {
 	if !l.recovery.isActive {
 		l.recovery = newRecoveryState(l.getFirstUndecided())
+	}
+	for _, command := range deletes {
+		l.applyUnconfirmedDelete(command)
+	}
+	l.recovery.horizons = append(l.recovery.horizons, l.applied)
+	for len(l.transfers) > 0 {
+		pending := l.transfers[0]
+		for index, id := range pending.Objects {
+			if pending.Codes[index] == protocol.CodeOK {
+				l.recovery.undecided[protocol.CopyRef{Object: id, Transfer: pending.ID}] = true
+			}
+		}
+		l.closeTransfer(pending)
 	}
 	if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {
 		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
 		l.recovery = newRecoveryState(0)
 	}
-	for len(l.transfers) > 0 {
-		l.closeTransfer(l.transfers[0])
-	}
+	l.recovery.isClosed, l.recovery.askedPeers = true, nil
 	l.objects.Scan(func(entry indexEntry) bool {
 		entry.object.Damage = protocol.CodeUnrecovered
 		return true
@@ -54,21 +82,42 @@ func (l *Ledger) BeginGeneration(route protocol.Route) {
 	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
 }
 
-// CheckGeneration refuses a recovery command that was prepared for another generation.
+// applyUnconfirmedDelete deletes the recorded version, and no later one. If the lost majority committed
+// the command, that version is gone. If not, its outcome is unknown to the client, so it may apply late.
+func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
+	target := l.findObject(command.Object)
+	if target == nil || l.outcomes.findReply(command.Token) != nil || l.checkPrecondition(command.Object, target, command.Precondition) != protocol.CodeOK {
+		return
+	}
+	l.recovery.tombstones[command.Object] = target.Label.Version + 1
+	l.releaseCopy(target)
+	l.removeObject(target)
+}
+
+// CheckGeneration refuses a recovery command that was not prepared for this generation.
 // Its listing may lack copies that were made since, and name copies that were wiped since.
+// Only the leader calls it, because stored entries may name no generation.
 func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	var expected protocol.Generation
 	switch command := command.(type) {
 	case *protocol.Adopt:
 		expected = command.Generation
+	case *protocol.RecordProgress:
+		expected = command.Generation
 	case *protocol.FinishRecovery:
 		expected = command.Generation
+	default:
+		return nil
 	}
-	if actual := l.applied.GetGeneration(); expected != 0 && expected != actual {
+	switch actual := l.applied.GetGeneration(); {
+	case expected == 0:
+		return newInvalidError("%s names generation 0, expected that of a recovery", protocol.GetMessageName(command))
+	case expected != actual:
 		return protocol.NewError(protocol.CodeSuperseded,
 			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.route.Group, actual, expected)
+	default:
+		return nil
 	}
-	return nil
 }
 
 // IsRecovering reports whether some peer may hold a copy that the group has not been offered.
@@ -76,6 +125,9 @@ func (l *Ledger) IsRecovering() bool { return l.recovery.isActive }
 
 // isUnrecovered reports whether the ledger cannot vouch for an object. current is nil if it has no record.
 func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
+	if l.recovery.isClosed {
+		return true
+	}
 	if current != nil {
 		return current.Damage == protocol.CodeUnrecovered
 	}
@@ -86,13 +138,12 @@ func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
 // isAdoptable reports whether a copy that is not the vouched current one could still be adopted.
 // Once false for a copy, it stays false.
 func (l *Ledger) isAdoptable(ref protocol.CopyRef, current *object) bool {
-	position := protocol.Position(ref.Transfer)
 	switch {
-	case position.GetGeneration() >= l.applied.GetGeneration():
+	case protocol.Position(ref.Transfer).GetGeneration() >= l.applied.GetGeneration():
 		return false
 	case current != nil && current.Label.Transfer == ref.Transfer:
 		return current.Damage == protocol.CodeUnrecovered
-	case !l.recovery.isActive || position < l.recovery.base || ref.Version < l.recovery.tombstones[ref.Object]:
+	case !l.recovery.isActive || l.recovery.isDecided(ref) || ref.Version < l.recovery.tombstones[ref.Object]:
 		return false
 	case current == nil:
 		return true
@@ -106,7 +157,7 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 	codes := slices.Repeat([]protocol.Code{protocol.CodeSuperseded}, len(command.Labels))
 	for index, label := range command.Labels {
 		target := l.findObject(label.Object)
-		if !l.isAdoptable(label.GetRef(), target) {
+		if !l.isAdoptable(label.GetRef(), target) || command.LacksBytes && target != nil && target.Label.Version == label.Version {
 			continue
 		}
 		codes[index] = protocol.CodeOK
@@ -117,8 +168,26 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 			target.Name, target.Attributes = nil, nil
 		}
 		l.beginEpoch(target, label, command.Holder, now)
+		if command.LacksBytes {
+			target.Damage = protocol.CodeUnrecovered
+		}
 	}
 	return &protocol.Outcome{Codes: codes}
+}
+
+func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Message {
+	state := &l.recovery
+	if state.isActive {
+		state.askedPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.askedPeers, command.AskedPeers))))
+		state.isClosed = state.isClosed && !command.OpensGroup
+	}
+	progress := &protocol.RecoveryProgress{AskedPeers: state.askedPeers, IsOpen: !state.isClosed}
+	for record := range l.IterateRecords() {
+		if record.Damage == protocol.CodeUnrecovered {
+			progress.UnrecoveredCount++
+		}
+	}
+	return progress
 }
 
 func (l *Ledger) describeObject(command *protocol.Describe) protocol.Message {

@@ -67,6 +67,10 @@ func DecodeSnapshot(encoded []byte) (*Ledger, error) {
 	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	if snapshot.Recovering {
 		l.recovery = newRecoveryState(snapshot.RecoveryBase)
+		l.recovery.isClosed, l.recovery.askedPeers, l.recovery.horizons = snapshot.IsClosed, snapshot.AskedPeers, snapshot.RecoveryHorizons
+		for _, ref := range snapshot.UndecidedCopies {
+			l.recovery.undecided[ref] = true
+		}
 		for _, tombstone := range snapshot.Tombstones {
 			l.recovery.tombstones[tombstone.Object] = tombstone.MinVersion
 		}

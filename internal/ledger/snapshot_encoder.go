@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -98,6 +100,10 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		KeyOutcomes: l.keys.listOutcomes(), KeyHorizon: l.keys.horizon, Wipes: l.wipes,
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
+		IsClosed: l.recovery.isClosed, AskedPeers: l.recovery.askedPeers, RecoveryHorizons: l.recovery.horizons,
+		UndecidedCopies: slices.SortedFunc(maps.Keys(l.recovery.undecided), func(left, right protocol.CopyRef) int {
+			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))
+		}),
 	}
 	for id, version := range l.recovery.tombstones {
 		snapshot.Tombstones = append(snapshot.Tombstones, protocol.Tombstone{Object: id, MinVersion: version})

@@ -35,6 +35,11 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 			}
 		}
 		return checkCount(len(command.Labels), protocol.MaxCopyRefCount)
+	case *protocol.RecordProgress:
+		if count := len(command.AskedPeers); count > protocol.MaxAskedPeerCount {
+			return newInvalidError("command names %d peers, expected at most %d", count, protocol.MaxAskedPeerCount)
+		}
+		return nil
 	case *protocol.Describe:
 		return checkDetails(command.Name, command.Attributes)
 	default:

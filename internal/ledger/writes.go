@@ -36,7 +36,7 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 		opened.Objects[index] = item.Object
 		if earlierVersions != nil && earlierVersions[index] != 0 {
 			opened.Codes[index] = protocol.CodeAlreadyApplied
-		} else if item.Precondition.Condition != protocol.ConditionNone {
+		} else if item.Precondition.Condition != protocol.ConditionNone || l.recovery.isClosed {
 			opened.Codes[index] = l.checkPrecondition(item.Object, l.findObject(item.Object), item.Precondition)
 		}
 	}
@@ -53,13 +53,14 @@ func (l *Ledger) findStore(request protocol.RequestID) *transfer {
 }
 
 // checkPrecondition tests a precondition against current, which is nil if the object has no record.
+// In a closed group every write fails it.
 func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precondition protocol.Precondition) protocol.Code {
 	var version protocol.Version
 	if current != nil {
 		version = current.Label.Version
 	}
 	switch {
-	case precondition.Condition == protocol.ConditionNone:
+	case precondition.Condition == protocol.ConditionNone && !l.recovery.isClosed:
 		return protocol.CodeOK
 	case l.isUnrecovered(id, current):
 		return protocol.CodeUnrecovered

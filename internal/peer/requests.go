@@ -17,6 +17,7 @@ func (p *Peer) registerHandlers() {
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleObserveAddress)
 	reactor.Handle(r, p.handleListCopies)
+	reactor.Handle(r, p.handleGenerationClaim)
 	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
 	})
@@ -90,6 +91,14 @@ func (p *Peer) handleDirectoryPush(request reactor.Request, entries *protocol.Di
 	}
 }
 
+func (p *Peer) handleGenerationClaim(request reactor.Request, claim *protocol.GenerationClaim) {
+	if refusal := p.table.GrantClaim(*claim); refusal != nil {
+		request.Reply(refusal)
+	} else {
+		p.confirmAfterSave(request)
+	}
+}
+
 func (p *Peer) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
 	answer := func(wiping map[protocol.CopyRef]bool) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query, wiping) })
@@ -98,7 +107,11 @@ func (p *Peer) handleListCopies(request reactor.Request, query *protocol.ListCop
 		answer(nil)
 		return
 	}
-	wiping := p.node.Holder.FenceGroup(query.Fence)
+	wiping, refusal := p.node.Holder.FenceGroup(query.Fence)
+	if refusal != nil {
+		request.Reply(refusal)
+		return
+	}
 	// A peer with a full disk answers too, because its copies could otherwise never be adopted or leave.
 	p.answerAfterSave(request, func(bool) { answer(wiping) })
 }
@@ -122,8 +135,9 @@ func (p *Peer) listCopies(query *protocol.ListCopies, wiping map[protocol.CopyRe
 			page.HasMore = false
 			break
 		}
-		hasBytes := found.Damage == protocol.CodeOK && !wiping[found.Label.GetRef()]
-		page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: hasBytes})
+		if !wiping[found.Label.GetRef()] {
+			page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: found.Damage == protocol.CodeOK})
+		}
 		page.Next = protocol.CopyCursor{Group: found.Group, After: found.Label.GetRef()}
 	}
 	return page, nil

@@ -163,8 +163,8 @@ func (z *AbsentCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
 	for za0001 := range z.Labels {
@@ -175,6 +175,7 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendBool(o, z.LacksBytes)
 	return
 }
 
@@ -232,6 +233,14 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,7 +259,7 @@ func (z *Adopt) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -1649,13 +1658,21 @@ func (z *DirectoryPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.OrderKey)
 	o, err = z.Entries.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entries")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		o, err = z.Claims[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1685,6 +1702,27 @@ func (z *DirectorySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if cap(z.Claims) >= int(zb0002) {
+			z.Claims = (z.Claims)[:zb0002]
+		} else {
+			z.Claims = make([]GenerationClaim, zb0002)
+		}
+		for za0001 := range z.Claims {
+			bts, err = z.Claims[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1699,7 +1737,10 @@ func (z *DirectorySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectorySnapshot) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.OrderKey) + z.Entries.Msgsize()
+	s = 1 + msgp.BytesPrefixSize + len(z.OrderKey) + z.Entries.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Claims {
+		s += z.Claims[za0001].Msgsize()
+	}
 	return
 }
 
@@ -2090,6 +2131,93 @@ func (z *Generation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Generation) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GenerationClaim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendUint32(o, uint32(z.Replaced))
+	o = msgp.AppendUint64(o, uint64(z.Claimant))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GenerationClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+			z.Replaced = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claimant")
+				return
+			}
+			z.Claimant = ReplicaID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GenerationClaim) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -3273,8 +3401,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -3335,6 +3463,23 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.KeyHorizon))
+	o = msgp.AppendBool(o, z.IsClosed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
+	for za0007 := range z.AskedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0007]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecoveryHorizons)))
+	for za0008 := range z.RecoveryHorizons {
+		o = msgp.AppendUint64(o, uint64(z.RecoveryHorizons[za0008]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedCopies)))
+	for za0009 := range z.UndecidedCopies {
+		o, err = z.UndecidedCopies[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedCopies", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -3553,6 +3698,85 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsClosed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsClosed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedPeers")
+			return
+		}
+		if cap(z.AskedPeers) >= int(zb0012) {
+			z.AskedPeers = (z.AskedPeers)[:zb0012]
+		} else {
+			z.AskedPeers = make([]PeerID, zb0012)
+		}
+		for za0007 := range z.AskedPeers {
+			{
+				var zb0013 uint64
+				zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AskedPeers", za0007)
+					return
+				}
+				z.AskedPeers[za0007] = PeerID(zb0013)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryHorizons")
+			return
+		}
+		if cap(z.RecoveryHorizons) >= int(zb0014) {
+			z.RecoveryHorizons = (z.RecoveryHorizons)[:zb0014]
+		} else {
+			z.RecoveryHorizons = make([]Position, zb0014)
+		}
+		for za0008 := range z.RecoveryHorizons {
+			{
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoveryHorizons", za0008)
+					return
+				}
+				z.RecoveryHorizons[za0008] = Position(zb0015)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedCopies")
+			return
+		}
+		if cap(z.UndecidedCopies) >= int(zb0016) {
+			z.UndecidedCopies = (z.UndecidedCopies)[:zb0016]
+		} else {
+			z.UndecidedCopies = make([]CopyRef, zb0016)
+		}
+		for za0009 := range z.UndecidedCopies {
+			bts, err = z.UndecidedCopies[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndecidedCopies", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3567,7 +3791,7 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LedgerSnapshot) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + z.Route.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Records {
 		s += z.Records[za0001].Msgsize()
 	}
@@ -3591,7 +3815,10 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0006 := range z.KeyOutcomes {
 		s += z.KeyOutcomes[za0006].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0009 := range z.UndecidedCopies {
+		s += z.UndecidedCopies[za0009].Msgsize()
+	}
 	return
 }
 
@@ -7041,6 +7268,92 @@ func (z *RecordPage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
+	for za0001 := range z.AskedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
+	}
+	o = msgp.AppendBool(o, z.OpensGroup)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecordProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedPeers")
+			return
+		}
+		if cap(z.AskedPeers) >= int(zb0003) {
+			z.AskedPeers = (z.AskedPeers)[:zb0003]
+		} else {
+			z.AskedPeers = make([]PeerID, zb0003)
+		}
+		for za0001 := range z.AskedPeers {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AskedPeers", za0001)
+					return
+				}
+				z.AskedPeers[za0001] = PeerID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OpensGroup, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpensGroup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecordProgress) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RecordWatermarks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -7204,6 +7517,88 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RecoverGroup) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
+	for za0001 := range z.AskedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
+	}
+	o = msgp.AppendBool(o, z.IsOpen)
+	o = msgp.AppendInt64(o, z.UnrecoveredCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedPeers")
+			return
+		}
+		if cap(z.AskedPeers) >= int(zb0002) {
+			z.AskedPeers = (z.AskedPeers)[:zb0002]
+		} else {
+			z.AskedPeers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.AskedPeers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AskedPeers", za0001)
+					return
+				}
+				z.AskedPeers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOpen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOpen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnrecoveredCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnrecoveredCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecoveryProgress) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -7493,8 +7888,8 @@ func (z ReplicaID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -7513,6 +7908,11 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Watermarks[za0001].Sequence)
 	}
 	o = msgp.AppendUint64(o, z.Term)
+	o, err = z.Claim.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Claim")
+		return
+	}
 	return
 }
 
@@ -7640,6 +8040,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Claim.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7654,7 +8062,7 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + z.Claim.Msgsize()
 	return
 }
 

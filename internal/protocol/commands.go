@@ -125,8 +125,26 @@ type ConfirmWipes struct {
 type Adopt struct {
 	Holder PeerID
 	Labels []Label
-	// Generation, unless zero, is the one for which Labels were listed. Any other refuses the command.
+	// Generation is the one for which Labels were listed. The leader of any other refuses the command.
 	Generation Generation
+	// LacksBytes marks copies that are unreadable. Each only proves that its version exists, so its record stays unrecovered.
+	LacksBytes bool
+}
+
+// RecordProgress adds to the progress of a recovering group. The reply is RecoveryProgress.
+type RecordProgress struct {
+	Generation Generation // As in Adopt.
+	// AskedPeers have saved the generation's fence, and their copies were offered to it. At most MaxAskedPeerCount.
+	AskedPeers []PeerID
+	// OpensGroup makes the group answer reads and accept writes.
+	OpensGroup bool
+}
+
+// RecoveryProgress is the result of all RecordProgress commands of one generation.
+type RecoveryProgress struct {
+	AskedPeers       []PeerID // Sorted.
+	IsOpen           bool
+	UnrecoveredCount int64 // Records for which no copy was adopted.
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.
@@ -139,8 +157,7 @@ type Describe struct {
 
 // FinishRecovery declares that the copies of every peer were offered to the group. The reply is Done.
 type FinishRecovery struct {
-	// Generation, unless zero, is the one to which the copies were offered. Any other refuses the command.
-	Generation Generation
+	Generation Generation // As in Adopt.
 }
 
 func (*PrepareHandoff) markCommand() {}
@@ -151,5 +168,6 @@ func (*Delete) markCommand()         {}
 func (*ReportDamage) markCommand()   {}
 func (*ConfirmWipes) markCommand()   {}
 func (*Adopt) markCommand()          {}
+func (*RecordProgress) markCommand() {}
 func (*Describe) markCommand()       {}
 func (*FinishRecovery) markCommand() {}

@@ -109,4 +109,5 @@ type DirectoryEntries struct {
 type DirectorySnapshot struct {
 	OrderKey []byte // Identifies the archive.
 	Entries  DirectoryEntries
+	Claims   []GenerationClaim // Those that this peer granted, in group order. They are not gossiped.
 }

@@ -74,8 +74,11 @@ type Digest [32]byte
 // RequestID identifies one store or delete across its retries.
 type RequestID [16]byte
 
-// Generation counts the times that a group was rebuilt after losing its majority.
+// Generation increases each time that a group is rebuilt after losing its majority.
 type Generation uint32
+
+// MaxGeneration is the highest generation that fits in a Position.
+const MaxGeneration Generation = 1<<(64-positionIndexBits) - 1
 
 // Position locates a committed entry in a group's log: the generation in the
 // high bits and the Raft index in the low 40 bits. Positions are totally

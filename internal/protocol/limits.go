@@ -19,6 +19,8 @@ const (
 	MaxReadBatchCount = 128
 	// MaxCopyRefCount is the largest number of copies that one message may name.
 	MaxCopyRefCount = 4096
+	// MaxAskedPeerCount is the largest number of peers in one RecordProgress.
+	MaxAskedPeerCount = 65536
 	// MaxMessageSize is the largest encoded message, in bytes.
 	MaxMessageSize = 4 << 20
 	// MaxCommandSize is the largest encoded log command, in bytes.

@@ -87,7 +87,8 @@ type ListCopies struct {
 	// IsSingleGroup restricts the listing to Start.Group.
 	IsSingleGroup bool
 	// Fence, unless zero, is the route of a recovering group. Before it lists, the peer saves it, and so stops
-	// accepting the verdicts of earlier generations. It lists a copy whose wipe has begun as having no bytes.
+	// accepting the verdicts of earlier generations. It omits the copies whose wipe has begun.
+	// It refuses the request if it knows of a later generation.
 	Fence Route
 }
 

@@ -44,6 +44,8 @@ var custodyRegistrations = []registration{
 	register[Adopt](19, RoleAdministrator),
 	register[Describe](20, RoleAdministrator),
 	register[FinishRecovery](21, RoleAdministrator),
+	register[RecordProgress](22, RoleAdministrator),
+	register[RecoveryProgress](23, noRoles),
 
 	register[Locate](30, readerRoles),
 	register[ConfirmRead](31, allRoles),
@@ -83,6 +85,7 @@ var custodyRegistrations = []registration{
 	register[Member](69, noRoles),
 	register[RecoverGroup](70, RoleAdministrator),
 	register[Route](71, noRoles),
+	register[GenerationClaim](72, RoleAdministrator),
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(

@@ -17,6 +17,12 @@ type LedgerSnapshot struct {
 	Tombstones   []Tombstone      // In object ID order.
 	KeyOutcomes  []RequestOutcome // Of the applied store items that have a key. Oldest first.
 	KeyHorizon   Position         // Position of the newest discarded element of KeyOutcomes.
+	IsClosed     bool             // The recovering group refuses all reads and writes.
+	AskedPeers   []PeerID         // As in RecoveryProgress.
+	// RecoveryHorizons has the last position that a survivor applied in each generation since RecoveryBase. The recovered
+	// state knows the outcome of every transfer of that generation up to it, except for UndecidedCopies.
+	RecoveryHorizons []Position
+	UndecidedCopies  []CopyRef // Sorted by transfer and object, without versions.
 }
 
 // Tombstone records a delete during a recovery.

@@ -100,7 +100,8 @@ type ReplicaState struct {
 	IsRetired  bool
 	Leader     PeerID // Zero if unknown.
 	Watermarks []Watermark
-	Term       uint64 // The replica's current Raft term.
+	Term       uint64          // The replica's current Raft term.
+	Claim      GenerationClaim // The last one that the peer granted for the group, or zero.
 }
 
 // ProbeSeat asks whether a peer would become a witness of a group. The reply is SeatCount or a refusal.
@@ -121,8 +122,18 @@ type CreateReplica struct {
 	RoutePosition Position // Of the configuration in which the caller is the leader.
 }
 
-// RecoverGroup makes a peer the only witness of a new generation, built from its
-// surviving replica if it has one. Repair then adds witnesses. The reply is Route.
+// GenerationClaim asks a peer to grant the number of a generation to one claimant. The reply is Done once the grant is durable.
+type GenerationClaim struct {
+	Group      GroupID
+	Generation Generation
+	// Replaced is the newest generation that the caller knows to exist. A peer that knows of a later one refuses the claim.
+	Replaced Generation
+	// Claimant is the surviving replica that the generation starts from, or else a random ID.
+	Claimant ReplicaID
+}
+
+// RecoverGroup makes a peer the only witness of a new generation, built from its surviving replica if it has one.
+// Repair then adds witnesses. That peer and more than half of all peers must have granted its claim. The reply is Route.
 type RecoverGroup struct {
 	Group      GroupID
 	Generation Generation

@@ -2,12 +2,14 @@ package simulator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"custody/internal/directory"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
+	"custody/internal/witness"
 )
 
 const administratorTimeout = 5 * time.Second
@@ -16,8 +18,11 @@ const administratorTimeout = 5 * time.Second
 // Destroyed hosts count as revoked.
 type recoveryRun struct {
 	*client
-	generation  protocol.Generation
-	silentPeers map[protocol.PeerID]bool
+	acceptsStale bool
+	silentPeers  map[protocol.PeerID]bool
+	plan         *witness.GenerationPlan
+	route        protocol.Route
+	listedPeers  []protocol.PeerID
 	// candidates are the listed copies of earlier generations, the newest first.
 	candidates []candidate
 }
@@ -27,10 +32,7 @@ type candidate struct {
 	label  protocol.Label
 }
 
-type polledReplica struct {
-	peer protocol.PeerID
-	*protocol.ReplicaState
-}
+func (r *recoveryRun) getGeneration() protocol.Generation { return r.route.Position.GetGeneration() }
 
 // startRecoveryRun starts an administrator that has pulled the directory from contact.
 func (c *cluster) startRecoveryRun(contact *host) (run *recoveryRun, isStarted bool) {
@@ -89,23 +91,18 @@ func (r *recoveryRun) visitPeers(peers []protocol.PeerID, call func(peer protoco
 	r.cluster.assertTrue(r.cluster.RunUntil(5*time.Minute, func() bool { return activeCount == 0 }), "%d calls of the administrator never ended", activeCount)
 }
 
-// pollReplicas returns the answers of all peers, the freshest replica first.
-func (r *recoveryRun) pollReplicas() (answers []polledReplica) {
+func (r *recoveryRun) pollReplicas() (poll witness.GroupPoll) {
 	r.visitPeers(r.listPeers(), func(peer protocol.PeerID, done func(error)) {
 		reactor.Call(r.process.Reactor, peer, &protocol.PollReplica{}, administratorTimeout, func(state *protocol.ReplicaState, err error) {
 			if err == nil {
-				answers = append(answers, polledReplica{peer, state})
+				poll.Answers = append(poll.Answers, witness.PolledReplica{Peer: peer, ReplicaState: state})
 				r.table.MergeRoute(state.Route)
 			}
 			done(err)
 		})
 	})
-	slices.SortStableFunc(answers, func(left, right polledReplica) int {
-		return cmp.Or(cmp.Compare(min(right.Replica, 1), min(left.Replica, 1)),
-			cmp.Compare(right.Route.Position.GetGeneration(), left.Route.Position.GetGeneration()),
-			cmp.Compare(right.LastTerm, left.LastTerm), cmp.Compare(right.LastIndex, left.LastIndex))
-	})
-	return answers
+	poll.Route, poll.SilentPeers = r.table.GetRoute(0), slices.Sorted(maps.Keys(r.silentPeers))
+	return poll
 }
 
 // requestStatus returns nil if the group does not answer.
@@ -116,16 +113,41 @@ func (r *recoveryRun) requestStatus() (status *protocol.GroupStatus) {
 			done(nil)
 		})
 	})
-	r.generation = r.table.GetRoute(0).Position.GetGeneration()
+	r.route = r.table.GetRoute(0)
 	return status
 }
 
-func (r *recoveryRun) foundGeneration(founder protocol.PeerID) bool {
-	r.generation++
-	r.visitPeers([]protocol.PeerID{founder}, func(peer protocol.PeerID, done func(error)) {
-		reactor.Call(r.process.Reactor, peer, &protocol.RecoverGroup{Generation: r.generation}, administratorTimeout, func(route *protocol.Route, err error) {
+// planGeneration reports whether the run may start a generation.
+func (r *recoveryRun) planGeneration(poll witness.GroupPoll) bool {
+	plan, err := witness.PlanGeneration(poll, r.cluster.Random)
+	r.plan = plan
+	return err == nil && (len(plan.SilentWitnesses) == 0 || r.acceptsStale)
+}
+
+// claimGeneration reports whether enough peers granted the planned claim.
+func (r *recoveryRun) claimGeneration() bool {
+	grantCount := 0
+	r.visitPeers(r.listPeers(), func(peer protocol.PeerID, done func(error)) {
+		reactor.Call(r.process.Reactor, peer, &r.plan.Claim, administratorTimeout, func(_ *protocol.Done, err error) {
 			if err == nil {
-				r.table.MergeRoute(*route)
+				grantCount++
+			} else if protocol.GetCode(err) != protocol.CodeUnreachable {
+				err = nil
+			}
+			done(err)
+		})
+	})
+	return grantCount >= r.plan.RequiredGrantCount
+}
+
+func (r *recoveryRun) foundGeneration() bool {
+	founder, request := r.plan.Founder, &protocol.RecoverGroup{Generation: r.plan.Claim.Generation}
+	defer r.cluster.oracle.watchSurvivor(r.cluster.hostsByID[founder])()
+	r.visitPeers([]protocol.PeerID{founder}, func(peer protocol.PeerID, done func(error)) {
+		reactor.Call(r.process.Reactor, peer, request, administratorTimeout, func(route *protocol.Route, err error) {
+			if err == nil {
+				r.route = *route
+				r.table.MergeRoute(r.route)
 			}
 			done(err)
 		})
@@ -134,12 +156,15 @@ func (r *recoveryRun) foundGeneration(founder protocol.PeerID) bool {
 }
 
 func (r *recoveryRun) gatherCandidates() {
-	query := &protocol.ListCopies{IsSingleGroup: true, Fence: r.table.GetRoute(0)}
+	query := &protocol.ListCopies{IsSingleGroup: true, Fence: r.route}
 	r.visitPeers(r.listPeers(), func(peer protocol.PeerID, done func(error)) {
 		reactor.Call(r.process.Reactor, peer, query, administratorTimeout, func(page *protocol.CopyPage, err error) {
-			for index := 0; err == nil && index < len(page.Copies); index++ {
-				if listed := page.Copies[index]; listed.HasBytes && protocol.Position(listed.Label.Transfer).GetGeneration() < r.generation {
-					r.candidates = append(r.candidates, candidate{peer, listed.Label})
+			if err == nil {
+				r.listedPeers = append(r.listedPeers, peer)
+				for _, listed := range page.Copies {
+					if protocol.Position(listed.Label.Transfer).GetGeneration() < r.getGeneration() {
+						r.candidates = append(r.candidates, candidate{peer, listed.Label})
+					}
 				}
 			}
 			done(err)
@@ -154,7 +179,7 @@ func (r *recoveryRun) gatherCandidates() {
 func (r *recoveryRun) adoptNextCandidate() bool {
 	offered := r.candidates[0]
 	r.candidates = r.candidates[1:]
-	command := &protocol.Adopt{Holder: offered.holder, Labels: []protocol.Label{offered.label}, Generation: r.generation}
+	command := &protocol.Adopt{Holder: offered.holder, Labels: []protocol.Label{offered.label}, Generation: r.getGeneration()}
 	outcome, err := requestGroup[*protocol.Outcome](r.cluster, r.client, command)
 	if err == nil && outcome.Codes[0] == protocol.CodeOK {
 		r.candidates = slices.DeleteFunc(r.candidates, func(other candidate) bool { return other.label.Object == offered.label.Object })
@@ -162,7 +187,7 @@ func (r *recoveryRun) adoptNextCandidate() bool {
 	return err == nil
 }
 
-// completeRecovery offers the remaining candidates, and finishes the recovery if every peer has answered.
+// completeRecovery offers the remaining candidates, and finishes the recovery if all runs together have asked every peer.
 // It calls isInterrupted before each command.
 func (r *recoveryRun) completeRecovery(isInterrupted func() bool) bool {
 	for len(r.candidates) > 0 {
@@ -170,9 +195,21 @@ func (r *recoveryRun) completeRecovery(isInterrupted func() bool) bool {
 			return false
 		}
 	}
-	if len(r.silentPeers) > 0 || isInterrupted() {
+	if isInterrupted() {
 		return false
 	}
-	_, err := requestGroup[*protocol.Done](r.cluster, r.client, &protocol.FinishRecovery{Generation: r.generation})
+	progress, err := requestGroup[*protocol.RecoveryProgress](r.cluster, r.client, &protocol.RecordProgress{Generation: r.getGeneration(), AskedPeers: r.listedPeers})
+	if err != nil {
+		return false
+	}
+	isComplete := !slices.ContainsFunc(r.listPeers(), func(peer protocol.PeerID) bool { return !slices.Contains(progress.AskedPeers, peer) })
+	if !isComplete && !r.acceptsStale || isInterrupted() {
+		return false
+	}
+	_, err = requestGroup[*protocol.RecoveryProgress](r.cluster, r.client, &protocol.RecordProgress{Generation: r.getGeneration(), OpensGroup: true})
+	if err != nil || !isComplete || isInterrupted() {
+		return false
+	}
+	_, err = requestGroup[*protocol.Done](r.cluster, r.client, &protocol.FinishRecovery{Generation: r.getGeneration()})
 	return err == nil
 }

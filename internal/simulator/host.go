@@ -95,20 +95,35 @@ func (h *host) startPeer() {
 		c.assertNoError(err)
 		h.node = started
 		reactor.Handle(h.process.Reactor, h.handleListCopies)
+		reactor.Handle(h.process.Reactor, h.handleGenerationClaim)
 		c.oracle.watchReplicas(h)
 	})
 }
 
 // handleListCopies lists the copies of one group in one page, after saving the directory as the peer does for a fence.
 func (h *host) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
-	wiping, page := h.node.Holder.FenceGroup(query.Fence), &protocol.CopyPage{}
+	wiping, refusal := h.node.Holder.FenceGroup(query.Fence)
+	if refusal != nil {
+		request.Reply(refusal)
+		return
+	}
 	h.tableFile = h.table.Encode()
+	page := &protocol.CopyPage{}
 	for _, key := range h.disk.listCopyKeys() {
-		if label := h.disk.copies[key].label; h.cluster.getGroup(key.object) == query.Start.Group {
-			page.Copies = append(page.Copies, protocol.ListedCopy{Label: label, HasBytes: !wiping[label.GetRef()]})
+		if label := h.disk.copies[key].label; h.cluster.getGroup(key.object) == query.Start.Group && !wiping[label.GetRef()] {
+			page.Copies = append(page.Copies, protocol.ListedCopy{Label: label, HasBytes: true})
 		}
 	}
 	request.Reply(page)
+}
+
+func (h *host) handleGenerationClaim(request reactor.Request, claim *protocol.GenerationClaim) {
+	if refusal := h.table.GrantClaim(*claim); refusal != nil {
+		request.Reply(refusal)
+		return
+	}
+	h.tableFile = h.table.Encode()
+	request.Reply(&protocol.Done{})
 }
 
 // crashPeer ends the peer's process. Each write that was not yet durable is kept or lost at random.

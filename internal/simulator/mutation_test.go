@@ -119,7 +119,39 @@ var mutations = []mutation{
 	},
 	{
 		name: "command of an earlier recovery accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
-		original: "expected != 0 &&", replacement: "false &&",
+		original: "case expected != actual:", replacement: "case false:",
+	},
+	{
+		name: "command without a generation accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		original: "case expected == 0:", replacement: "case expected == 0:\nreturn nil\ncase false:",
+	},
+	{
+		name: "group opens before every peer was asked", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
+	},
+	{
+		name: "generation granted twice", file: "directory/claims.go", tests: "RecoverySeeds",
+		original: "claim.Generation <= granted.Generation &&", replacement: "claim.Generation < granted.Generation &&",
+	},
+	{
+		name: "claim granted to a run that missed a generation", file: "directory/claims.go", tests: "DelayedRecovery",
+		original: "known > expected {", replacement: "false {",
+	},
+	{
+		name: "claim forgotten in a restart", file: "directory/file.go", tests: "ConcurrentRecoveries",
+		original: "t.claims = snapshot.Claims", replacement: "",
+	},
+	{
+		name: "silent witnesses ignored", file: "witness/succession.go", tests: "WitnessesAreCutOff",
+		original: "if slices.Contains(poll.SilentPeers, member.Peer) {", replacement: "if false {",
+	},
+	{
+		name: "outcomes after a pending transfer forgotten", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		original: "l.recovery.horizons = append(l.recovery.horizons, l.applied)", replacement: "",
+	},
+	{
+		name: "unapplied delete ignored", file: "ledger/recovery.go", tests: "SurvivorHasNotApplied",
+		original: "range deletes {", replacement: "range deletes[:0] {",
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "ledger/recovery.go", tests: "SkippedGeneration",

@@ -31,6 +31,8 @@ type oracle struct {
 	replacedAt map[copyKey]time.Duration
 	// storedValues holds the values that a store has committed.
 	storedValues map[value]bool
+	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
+	acceptsStale bool
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -42,6 +44,7 @@ type groupState struct {
 	objects  []*objectState // Those that exist.
 	applied  map[protocol.Position]appliedState
 	prepared map[protocol.TransferID]protocol.PendingTransfer
+	founders map[protocol.Generation]protocol.Member
 }
 
 type appliedState struct {
@@ -68,6 +71,7 @@ func newOracle(c *cluster) *oracle {
 		o.groups = append(o.groups, &groupState{
 			ledger: ledger.New(route), position: route.Position, route: route,
 			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{},
+			founders: map[protocol.Generation]protocol.Member{},
 		})
 	}
 	return o
@@ -90,6 +94,7 @@ func (o *oracle) watchReplicas(h *host) {
 			o.cluster.failRun("log divergence: peer %s applied %+v at position %d of group %d, another replica %+v", h, actual, position, group, expected)
 		}
 		state.applied[position] = actual
+		o.checkFounder(state, applied.GetRoute())
 		o.advanceGroup(h, state, applied)
 	})
 }

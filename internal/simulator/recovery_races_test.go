@@ -64,11 +64,18 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 		c.recoverGroup(c.findRunningHost(holder))
 		suspended.pullDirectory(c.listWitnesses()[0].record.ID, func(error) {})
 		for _, command := range []protocol.Command{
-			&protocol.FinishRecovery{Generation: 1},
+			&protocol.FinishRecovery{Generation: 1}, &protocol.RecordProgress{Generation: 1, OpensGroup: true},
 			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}, Generation: 1},
 		} {
 			_, err := requestGroup[protocol.Message](c, suspended.client, command)
 			c.assertTrue(protocol.GetCode(err) == protocol.CodeSuperseded, "%+v returned %v, expected superseded", command, err)
+		}
+		for _, command := range []protocol.Command{
+			&protocol.FinishRecovery{}, &protocol.RecordProgress{OpensGroup: true},
+			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}},
+		} {
+			_, err := requestGroup[protocol.Message](c, suspended.client, command)
+			c.assertTrue(protocol.GetCode(err) == protocol.CodeInvalid, "%+v returned %v, expected invalid", command, err)
 		}
 		c.resumeRecovery(holder)
 		c.assertFirstObjectIs(1)
@@ -147,7 +154,7 @@ func TestLateVerdictOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })
-		sender.process.Run(func() { sender.node.Holder.FenceGroup(fence) })
+		sender.process.Run(func() { _, _ = sender.node.Holder.FenceGroup(fence) })
 		deliverVerdicts()
 		c.RunFor(time.Second)
 		c.assertTrue(len(sender.disk.copies) == 1, "a verdict of generation 0 wiped a copy that was listed for generation 1")

@@ -12,6 +12,7 @@ import (
 
 const (
 	maxMajorityLossCount = 3
+	stepTimeout          = 3 * time.Second
 	// recoveryTimeout bounds the runs of recover-group after the faults have ended.
 	recoveryTimeout = 5 * time.Minute
 )
@@ -36,17 +37,15 @@ type recoveryScenario struct {
 	lossCount int
 	// lostGeneration is the newest generation whose majority was destroyed.
 	lostGeneration protocol.Generation
-	// founder was asked to start the generation after lostGeneration, or is nil.
-	founder *host
-	// suspendedRuns were interrupted, and may continue with their old listings.
-	suspendedRuns []*recoveryRun
+	// suspendedRuns were interrupted, and may continue with their old polls, claims and listings.
+	suspendedRuns []func()
 }
 
 func runRecoveryScenario(c *cluster) {
 	c.loadObjects(smallObjectSize)
 	load := c.startWorkload(8 * time.Second >> c.Random.IntN(4))
 	s := &recoveryScenario{injector: c.startFaults(16 * time.Second >> c.Random.IntN(4)), group: c.oracle.groups[0]}
-	s.keepsDisks = true
+	s.keepsDisks, c.oracle.acceptsStale = true, c.DrawChance(0.3)
 	c.RunFor(c.DrawDuration(0, 20*time.Second))
 	s.loseMajority()
 	for end := c.GetNow() + c.DrawDuration(0, 2*time.Minute); c.GetNow() < end; {
@@ -83,15 +82,16 @@ func (s *recoveryScenario) loseMajority() {
 		s.scheduleUndo(s.isolateHosts(survivors...))
 		s.RunFor(s.DrawDuration(0, 16*time.Second>>s.Random.IntN(5)))
 	}
+	if s.DrawChance(0.5) {
+		s.retainObsoleteCopies()
+	}
 	s.runUntilStep(allSteps[s.Random.IntN(len(allSteps))])
 	if s.lossCount++; s.lossCount == 1 {
 		s.assertNoError(s.history.checkLinearizable(s.objects))
 	}
 	survivors = survivors[:min(len(survivors), (s.group.route.CountVoters()-1)/2)]
 	s.recordEvent("majority loss", "survivors", survivors)
-	if generation := s.group.position.GetGeneration(); generation > s.lostGeneration {
-		s.lostGeneration, s.founder = generation, nil
-	}
+	s.lostGeneration = s.group.position.GetGeneration()
 	for _, h := range s.listWitnesses() {
 		if !slices.Contains(survivors, h) && !h.isDestroyed {
 			s.destroyWitness(h)
@@ -104,14 +104,26 @@ func (s *recoveryScenario) loseMajority() {
 	}
 }
 
-// runUntilStep returns directly after a peer has reached a step, or after a few seconds.
+// retainObsoleteCopies stops some holders until a loss that follows, so that they keep the copies which clients replace meanwhile.
+func (s *recoveryScenario) retainObsoleteCopies() {
+	duration := s.DrawDuration(0, 10*time.Second)
+	for _, h := range s.listRunningHosts() {
+		if len(h.disk.copies) > 0 && s.DrawChance(0.5) {
+			h.crashPeer(false)
+			s.Schedule(duration+stepTimeout, h.startPeer)
+		}
+	}
+	s.RunFor(duration)
+}
+
+// runUntilStep returns directly after a peer has reached a step, or after stepTimeout.
 func (s *recoveryScenario) runUntilStep(expected step) {
 	observeStep, isReached := s.observeStep, false
 	s.observeStep = func(actual step, h *host) {
 		isReached = isReached || actual == expected
 		observeStep(actual, h)
 	}
-	s.RunUntil(3*time.Second, func() bool { return isReached })
+	s.RunUntil(stepTimeout, func() bool { return isReached })
 	s.observeStep = observeStep
 }
 
@@ -138,65 +150,87 @@ func (s *recoveryScenario) isInterrupted() bool {
 
 // runAdministrator starts a run of recover-group, or continues a suspended one.
 func (s *recoveryScenario) runAdministrator() {
-	var run *recoveryRun
 	if len(s.suspendedRuns) > 0 && s.DrawChance(0.3) {
 		s.recordEvent("recovery continued")
-		run, s.suspendedRuns = s.suspendedRuns[0], s.suspendedRuns[1:]
-	} else if run = s.establishGeneration(); run != nil {
-		run.gatherCandidates()
-	} else {
+		continueRun := s.suspendedRuns[0]
+		s.suspendedRuns = s.suspendedRuns[1:]
+		continueRun()
 		return
 	}
+	run, isResumed := s.pollGroup()
+	switch {
+	case isResumed:
+		s.recordEvent("recovery resumed")
+		run.gatherCandidates()
+		s.completeRun(run)
+	case run != nil:
+		s.runStep(func() { s.claimGeneration(run) })
+	}
+}
+
+// pollGroup returns a run that has found a recovering generation or has planned the next one, or else nil.
+func (s *recoveryScenario) pollGroup() (run *recoveryRun, isResumed bool) {
+	run, isStarted := s.startRecoveryRun(s.hosts[s.Random.IntN(len(s.hosts))])
+	if !isStarted {
+		return nil, false
+	}
+	run.acceptsStale = s.oracle.acceptsStale
+	poll := run.pollReplicas()
+	switch status := run.requestStatus(); {
+	case status != nil && status.Recovering:
+		return run, true
+	// With acceptsStale the promises exclude a recovery while a majority lives.
+	case status == nil && (!run.acceptsStale || s.isMajorityLost()) && run.planGeneration(poll):
+		return run, false
+	default:
+		return nil, false
+	}
+}
+
+// runStep runs the next step of a run now, or leaves it for later, so that other runs overtake it.
+func (s *recoveryScenario) runStep(runNextStep func()) {
+	if s.isStopped || !s.DrawChance(0.25) {
+		runNextStep()
+		return
+	}
+	s.recordEvent("recovery interrupted before a generation")
+	s.suspendedRuns = append(s.suspendedRuns, runNextStep)
+}
+
+// claimGeneration sometimes starts a concurrent run, whose request to its founder leaves at the same instant as that of run.
+func (s *recoveryScenario) claimGeneration(run *recoveryRun) {
+	var concurrent *recoveryRun
+	if !s.isStopped && s.DrawChance(0.25) {
+		concurrent, _ = s.pollGroup()
+	}
+	if !run.claimGeneration() {
+		s.recordEvent("claim refused", "claim", run.plan.Claim)
+		return
+	}
+	isConcurrentGranted := concurrent != nil && concurrent.plan != nil && concurrent.claimGeneration()
+	s.runStep(func() {
+		if isConcurrentGranted {
+			s.recordEvent("generation requested concurrently", "founder", concurrent.plan.Founder, "claim", concurrent.plan.Claim)
+			concurrent.process.Run(func() {
+				concurrent.process.Reactor.Notify(concurrent.plan.Founder, &protocol.RecoverGroup{Generation: concurrent.plan.Claim.Generation})
+			})
+		}
+		s.recordEvent("generation requested", "founder", run.plan.Founder, "claim", run.plan.Claim)
+		if run.foundGeneration() && !s.isInterrupted() {
+			run.gatherCandidates()
+			s.completeRun(run)
+		}
+	})
+}
+
+func (s *recoveryScenario) completeRun(run *recoveryRun) {
 	isSuspended := false
 	if run.completeRecovery(func() bool { isSuspended = s.isInterrupted(); return isSuspended }) {
 		s.recordEvent("recovery finished")
 	} else if isSuspended {
 		s.recordEvent("recovery interrupted")
-		s.suspendedRuns = append(s.suspendedRuns, run)
+		s.suspendedRuns = append(s.suspendedRuns, func() { s.completeRun(run) })
 	}
-}
-
-// establishGeneration returns a run whose generation is recovering, or nil.
-func (s *recoveryScenario) establishGeneration() *recoveryRun {
-	run, isStarted := s.startRecoveryRun(s.hosts[s.Random.IntN(len(s.hosts))])
-	if !isStarted {
-		return nil
-	}
-	answers := run.pollReplicas()
-	if status := run.requestStatus(); status != nil {
-		if !status.Recovering {
-			return nil
-		}
-		s.recordEvent("recovery resumed")
-		return run
-	}
-	if len(answers) <= len(run.silentPeers) {
-		return nil
-	}
-	// The promises exclude a recovery while a majority lives, and two founders at once.
-	if s.founder != nil && !s.founder.isDestroyed {
-		answers = slices.DeleteFunc(answers, func(answer polledReplica) bool { return answer.peer != s.founder.record.ID })
-	}
-	// A founder that crashed before its first fsync may have announced a generation of which it has no replica.
-	if !s.isMajorityLost() || len(answers) == 0 || answers[0].Replica != 0 && answers[0].Route.Position.GetGeneration() > s.lostGeneration {
-		return nil
-	}
-	if run.generation < s.lostGeneration {
-		// No peer that answered knows of the lost generation. The promises exclude that while a peer that does is away.
-		if len(run.silentPeers) > 0 {
-			s.recordEvent("generation unknown to the majority")
-			return nil
-		}
-		s.recordEvent("generation reused")
-		s.lostGeneration = run.generation
-		s.group.position, s.group.applied = protocol.NewPosition(run.generation+1, 0)-1, map[protocol.Position]appliedState{}
-	}
-	s.founder = s.hostsByID[answers[0].peer]
-	s.recordEvent("generation requested", "founder", s.founder, "state", *answers[0].ReplicaState)
-	if !run.foundGeneration(answers[0].peer) || s.isInterrupted() {
-		return nil
-	}
-	return run
 }
 
 // markHistory returns a function that makes the history start at this call, with the values that the records have now.

@@ -12,8 +12,10 @@ import (
 // recoverGroup starts the next generation of group 0 on a peer, and returns the administrator once the group answers.
 func (c *cluster) recoverGroup(founder *host) *client {
 	administrator := c.startClient(protocol.RoleAdministrator)
+	replaced := c.oracle.groups[0].position.GetGeneration()
+	c.assertTrue(founder.table.GrantClaim(protocol.GenerationClaim{Generation: replaced + 1, Replaced: replaced}) == nil, "peer %s refused the claim", founder)
 	administrator.process.Run(func() {
-		request := &protocol.RecoverGroup{Generation: c.oracle.groups[0].position.GetGeneration() + 1}
+		request := &protocol.RecoverGroup{Generation: replaced + 1}
 		reactor.Call(administrator.process.Reactor, founder.record.ID, request, time.Second, func(route *protocol.Route, err error) {
 			c.assertNoError(err)
 			administrator.table.MergeRoute(*route)
@@ -28,7 +30,8 @@ func (c *cluster) recoverGroup(founder *host) *client {
 func (c *cluster) adoptCopies(administrator *client) {
 	for _, h := range c.listRunningHosts() {
 		for _, batch := range h.disk.listBatches() {
-			_, err := requestGroup[*protocol.Outcome](c, administrator, &protocol.Adopt{Holder: h.record.ID, Labels: batch.Labels})
+			command := &protocol.Adopt{Holder: h.record.ID, Labels: batch.Labels, Generation: c.oracle.groups[0].position.GetGeneration()}
+			_, err := requestGroup[*protocol.Outcome](c, administrator, command)
 			c.assertNoError(err)
 		}
 	}
@@ -36,7 +39,7 @@ func (c *cluster) adoptCopies(administrator *client) {
 
 func (c *cluster) finishRecovery(administrator *client) {
 	c.adoptCopies(administrator)
-	_, err := requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{})
+	_, err := requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: c.oracle.groups[0].position.GetGeneration()})
 	c.assertNoError(err)
 }
 
@@ -183,6 +186,7 @@ func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 		abandoned := founders[0]
 		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
 		administrator := c.startClient(protocol.RoleAdministrator)
+		c.assertTrue(abandoned.table.GrantClaim(protocol.GenerationClaim{Generation: 1}) == nil, "peer %s refused the claim", abandoned)
 		administrator.process.Run(func() {
 			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
 		})
@@ -190,8 +194,10 @@ func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 		abandoned.process.Pause()
 		// The oracle follows one log per generation, so it must not know of the abandoned one.
 		c.oracle.groups[0].position, c.oracle.groups[0].applied = 0, map[protocol.Position]appliedState{}
+		clear(c.oracle.groups[0].founders)
 		c.finishRecovery(c.recoverGroup(founders[1]))
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		clear(c.oracle.groups[0].founders)
 		c.endFaults()
 		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
 		c.assertFirstObjectIs(stored.value)

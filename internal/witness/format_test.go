@@ -2,8 +2,10 @@ package witness
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"os"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,14 +15,25 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// recordFixturePath holds a WitnessRecord: the snapshot of a recovering group, every command, and a configuration change.
-	recordFixturePath = "testdata/v1/record"
-	// ledgerFixturePath holds the LedgerSnapshot that version 1 reaches from that record.
-	ledgerFixturePath = "testdata/v1/ledger"
+// fixture is a WitnessRecord with the snapshot of a recovering group, commands and a configuration change,
+// and the LedgerSnapshot that its release reaches from that record.
+type fixture struct {
+	recordPath, ledgerPath string
+	commands               []protocol.Command
+}
+
+var (
+	// The group of openFixture accepts writes from its founding snapshot on.
+	openFixture   = fixture{"testdata/v1/record", "testdata/v1/ledger", listFixtureCommands()}
+	closedFixture = fixture{"testdata/v1/closed_record", "testdata/v1/closed_ledger", []protocol.Command{
+		&protocol.Adopt{Holder: 1, Labels: []protocol.Label{{Object: protocol.ObjectID{1}, Transfer: 7, Version: 6}}, Generation: 1},
+		&protocol.Adopt{Holder: 2, Labels: []protocol.Label{{Object: protocol.ObjectID{2}, Transfer: 9, Version: 8}}, Generation: 1, LacksBytes: true},
+		&protocol.Delete{Token: protocol.WriteToken{Since: protocol.NewPosition(1, foundingIndex)}, Object: protocol.ObjectID{1}},
+		&protocol.RecordProgress{Generation: 1, AskedPeers: []protocol.PeerID{2, 1}},
+	}}
 )
 
-var writesFixtures = flag.Bool("write-fixtures", false, "replace the fixtures, which is an error once their format is released")
+var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
 
 // listFixtureCommands returns the commands of the entries that follow the founding snapshot of generation 1.
 func listFixtureCommands() []protocol.Command {
@@ -52,16 +65,16 @@ func listFixtureCommands() []protocol.Command {
 	}
 }
 
-func createFixtureRecord(t *testing.T) []byte {
+func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
 	initial := ledger.New(protocol.Route{})
-	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, foundingIndex), Members: members[:1]})
+	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, foundingIndex), Members: members[:1]}, nil)
 	write := newFoundingState(members[0].Replica, initial).newCompleteWrite()
 	appendEntry := func(entryType raftpb.EntryType, data []byte) {
 		write.Commit++
 		write.Entries = append(write.Entries, protocol.RaftEntry{Term: 1, Index: write.Commit, Type: int32(entryType), Data: data})
 	}
-	for index, command := range listFixtureCommands() {
+	for index, command := range commands {
 		appendEntry(raftpb.EntryNormal, protocol.Encode(&protocol.LogEntry{
 			Caller: protocol.Caller{ID: 1}, Time: protocol.Timestamp(1000 + index), Command: protocol.Operation{Message: command},
 		}))
@@ -81,25 +94,41 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
-	if *writesFixtures {
-		requireNoError(t, os.WriteFile(recordFixturePath, createFixtureRecord(t), 0o644))
+// replayRecord expects the record to replay to the snapshot, and returns that ledger.
+func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
+	_, err := os.Stat(f.recordPath)
+	isAdded := *addsFixtures && errors.Is(err, os.ErrNotExist)
+	if isAdded {
+		requireNoError(t, os.WriteFile(f.recordPath, createFixtureRecord(t, f.commands), 0o644))
 	}
-	record, err := os.ReadFile(recordFixturePath)
+	record, err := os.ReadFile(f.recordPath)
 	requireNoError(t, err)
 	states, err := restoreStates([][]byte{record})
 	requireNoError(t, err)
 	replayed := states[0].ledger
-	if *writesFixtures {
-		requireNoError(t, os.WriteFile(ledgerFixturePath, replayed.EncodeSnapshot(), 0o644))
+	if isAdded {
+		requireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
 	}
-	snapshot, err := os.ReadFile(ledgerFixturePath)
+	snapshot, err := os.ReadFile(f.ledgerPath)
 	requireNoError(t, err)
 	expected, err := ledger.DecodeSnapshot(snapshot)
 	requireNoError(t, err)
 	if !bytes.Equal(replayed.EncodeSnapshot(), expected.EncodeSnapshot()) {
-		t.Error("the record no longer replays to the ledger of version 1, so replicas of different releases would diverge")
+		t.Errorf("%s no longer replays to %s, so replicas of different releases would diverge", f.recordPath, f.ledgerPath)
 	}
+	return expected
+}
+
+func TestRecordOfClosedGroupReplaysToItsSnapshot(t *testing.T) {
+	expected := closedFixture.replayRecord(t)
+	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
+	if _, refusal := expected.GetRecord(protocol.ObjectID{1}); status.ObjectCount != 2 || status.DamagedCount != 1 || refusal == nil {
+		t.Errorf("the snapshot has the status %+v and the refusal %v, expected a closed group with 2 objects, 1 damaged", status, refusal)
+	}
+}
+
+func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
+	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
 	if status.ObjectCount != 2 || status.DamagedCount != 1 || status.PendingTransferCount != 2 || status.UnconfirmedWipeCount != 1 ||
 		status.Recovering || len(expected.GetRoute().Members) != 2 {
@@ -109,7 +138,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range listFixtureCommands() {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"custody/internal/ledger"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
@@ -61,26 +63,25 @@ func CreateFoundingRecords(self protocol.PeerID, routes []protocol.Route) [][]by
 // handleRecoverGroup founds a new generation of a group with this peer as its only witness.
 func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.RecoverGroup) {
 	survivor := s.replicas[message.Group]
-	known := s.table.GetRoute(message.Group).Position.GetGeneration()
-	if !s.isValidGroup(message.Group) || message.Generation != known+1 {
-		request.Reply(protocol.NewError(protocol.CodeInvalid,
-			"cannot recover group %d as generation %d: the known generation is %d", message.Group, message.Generation, known))
+	if err := s.checkFounding(message, survivor); err != nil {
+		request.Reply(err)
 		return
 	}
+	var deletes []*protocol.Delete
 	recovered := ledger.New(protocol.Route{Group: message.Group})
 	if survivor != nil {
 		s.deleteReplica(survivor)
 		if survivor.ledger != nil {
 			// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
 			assertNoError(survivor.applyThrough(survivor.commit))
-			recovered = survivor.ledger
+			recovered, deletes = survivor.ledger, survivor.listUnappliedDeletes()
 		}
 	}
 	member := protocol.Member{Peer: s.reactor.Self, Replica: newReplicaID(s.reactor.Random)}
 	route := protocol.Route{
 		Group: message.Group, Position: protocol.NewPosition(message.Generation, foundingIndex), Members: []protocol.Member{member},
 	}
-	recovered.BeginGeneration(route)
+	recovered.BeginGeneration(route, deletes)
 	seat := s.addReplica(newFoundingState(member.Replica, recovered))
 	s.writer.enqueueWrite(seat.newCompleteWrite(), func() {
 		if !seat.isDeleted {
@@ -90,4 +91,32 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 		request.Reply(&route)
 	})
 	s.writer.startWrite()
+}
+
+// checkFounding returns the reason why this peer cannot found a generation, or nil. survivor may be nil.
+func (s *Service) checkFounding(message *protocol.RecoverGroup, survivor *replica) *protocol.Error {
+	claim := s.table.GetClaim(message.Group)
+	switch {
+	case message.Generation == 0 || message.Generation > claim.Generation:
+		return protocol.NewError(protocol.CodeInvalid,
+			"peer %s has granted no claim for generation %d of group %d", s.reactor.Self, message.Generation, message.Group)
+	// The directory has the route of a new replica only once that is durable.
+	case message.Generation < claim.Generation || survivor != nil && survivor.getRoute().Position.GetGeneration() > claim.Replaced:
+		return protocol.NewError(protocol.CodeSuperseded, "another recovery has claimed generation %d of group %d", claim.Generation, message.Group)
+	default:
+		return s.table.CheckGeneration(message.Group, claim.Replaced)
+	}
+}
+
+func (s *replicaState) listUnappliedDeletes() (deletes []*protocol.Delete) {
+	for _, entry := range s.getEntries(s.getAppliedIndex()+1, s.getTail().index) {
+		var decoded protocol.LogEntry
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			assertNoError(protocol.Decode(entry.GetData(), &decoded))
+		}
+		if command, isDelete := decoded.Command.Message.(*protocol.Delete); isDelete {
+			deletes = append(deletes, command)
+		}
+	}
+	return deletes
 }

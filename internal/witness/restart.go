@@ -175,15 +175,15 @@ func (r *replica) retireReplica(reason string) {
 }
 
 func (s *Service) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	seat := s.replicas[query.Group]
+	seat, claim := s.replicas[query.Group], s.table.GetClaim(query.Group)
 	if seat == nil || seat.ledger == nil {
-		request.Reply(&protocol.ReplicaState{Route: s.table.GetRoute(query.Group), Watermarks: slices.Clone(s.monitored[query.Group])})
+		request.Reply(&protocol.ReplicaState{Route: s.table.GetRoute(query.Group), Watermarks: slices.Clone(s.monitored[query.Group]), Claim: claim})
 		return
 	}
 	tail := seat.getTail()
 	request.Reply(&protocol.ReplicaState{
 		Replica: seat.id, Route: seat.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks), Term: seat.term,
+		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks), Term: seat.term, Claim: claim,
 	})
 	member, isMember := seat.getRoute().FindPeer(request.Caller.ID)
 	if isMember && seat.leadership != nil {

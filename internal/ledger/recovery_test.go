@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"custody/internal/protocol"
+)
+
+func (f *fixture) beginGeneration(deletes ...*protocol.Delete) {
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, deletes)
+}
+
+func (f *fixture) openGroup() { f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true}) }
+
+func newLabel(name string, transfer, version protocol.TransferID) protocol.Label {
+	return protocol.Label{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
+}
+
+func TestClosedGroupRefusesReadsAndWritesButRotates(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a")
+	earlierDelete := &protocol.Delete{Token: f.newToken(), Object: getObjectID("a")}
+	f.beginGeneration()
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", first, first)}}), protocol.CodeOK)
+	f.expectLookup("a", protocol.CodeUnrecovered)
+	f.expectCodes(f.deleteObject("a"), protocol.CodeUnrecovered)
+	f.expectCodes(f.applyCommand(writer, f.newStore(peerB, "a", "b")), protocol.CodeUnrecovered, protocol.CodeUnrecovered)
+	f.expectCodes(f.applyCommand(writer, earlierDelete), protocol.CodeOutcomeUnknown)
+	if page := f.ListRecords(&protocol.ListRecords{}); page.Records[0].Damage != protocol.CodeUnrecovered {
+		t.Fatalf("the listing has %+v, expected an unrecovered record", page.Records)
+	}
+	f.expectCodes(f.prepareHandoff(peerB, 1, first, "a"), protocol.CodeOK)
+	f.openGroup()
+	f.expectLookup("a", protocol.CodeOK)
+}
+
+func TestAskedPeersAccumulateWithinOneGeneration(t *testing.T) {
+	f := newFixture(t)
+	expectAskedPeers := func(added []protocol.PeerID, expected ...protocol.PeerID) {
+		t.Helper()
+		progress := f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: added}).(*protocol.RecoveryProgress)
+		if !slices.Equal(progress.AskedPeers, expected) || progress.IsOpen {
+			t.Fatalf("progress is %+v, expected a closed group that has asked %v", progress, expected)
+		}
+	}
+	f.beginGeneration()
+	expectAskedPeers([]protocol.PeerID{peerC, peerA}, peerA, peerC)
+	expectAskedPeers([]protocol.PeerID{peerB, peerC}, peerA, peerB, peerC)
+	f.openGroup()
+	f.beginGeneration()
+	expectAskedPeers(nil)
+}
+
+func TestRecoveryKeepsOutcomesThatFollowAPendingTransfer(t *testing.T) {
+	f := newFixture(t)
+	for range 2 { // The second survivor is itself recovering.
+		undecided := f.prepareStore(f.newStore(peerA, "undecided"))
+		aborted := f.prepareStore(f.newStore(peerA, "aborted"))
+		f.applyCommand(writer, &protocol.Abort{Transfer: aborted})
+		deleted := f.storeObjects(peerA, "deleted")
+		f.deleteObject("deleted")
+		f.beginGeneration()
+		f.openGroup()
+		f.expectVerdict("undecided", undecided, undecided, unknown)
+		f.expectVerdict("aborted", aborted, aborted, obsolete)
+		f.expectVerdict("deleted", deleted, deleted, obsolete)
+	}
+}
+
+func TestUnconfirmedDeleteRemovesOnlyTheRecordedVersion(t *testing.T) {
+	f := newFixture(t)
+	repeated := &protocol.Delete{Token: f.newToken(), Object: getObjectID("repeated")}
+	f.applyCommand(writer, repeated)
+	first := f.storeObjects(peerA, "deleted", "guarded", "repeated")
+	lost := protocol.TransferID(f.GetApplied() + 1)
+	f.beginGeneration(repeated, &protocol.Delete{Token: f.newToken(), Object: getObjectID("deleted")},
+		&protocol.Delete{Token: f.newToken(), Object: getObjectID("guarded"), Precondition: protocol.Precondition{Condition: protocol.ConditionVersion}})
+	f.expectVerdict("deleted", first, first, obsolete)
+	f.expectVerdict("deleted", lost, first, obsolete)
+	f.expectVerdict("deleted", lost, lost, unknown)
+	f.expectVerdict("guarded", first, first, unknown)
+	f.expectVerdict("repeated", first, first, unknown)
+}
+
+func TestUnreadableCopyOutranksOnlyOlderVersions(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "overwritten", "unchanged")
+	lost := protocol.TransferID(f.GetApplied() + 1)
+	f.beginGeneration()
+	f.openGroup()
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerB, LacksBytes: true, Labels: []protocol.Label{
+		newLabel("overwritten", lost, lost), newLabel("unchanged", lost+1, first),
+	}}), protocol.CodeOK, protocol.CodeSuperseded)
+	f.expectLookup("overwritten", protocol.CodeUnrecovered)
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{
+		newLabel("overwritten", first, first), newLabel("overwritten", lost+2, lost), newLabel("unchanged", first, first),
+	}}), protocol.CodeSuperseded, protocol.CodeOK, protocol.CodeOK)
+}
