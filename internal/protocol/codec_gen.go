@@ -6609,10 +6609,11 @@ func (z *RaftPacket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Watermarks)))
 	for za0001 := range z.Watermarks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Watermarks[za0001].Replica))
-		o = msgp.AppendUint64(o, z.Watermarks[za0001].Sequence)
+		o, err = z.Watermarks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermarks", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBytes(o, z.Message)
 	return
@@ -6651,40 +6652,10 @@ func (z *RaftPacket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Watermarks = make([]Watermark, zb0003)
 		}
 		for za0001 := range z.Watermarks {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Watermarks[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Watermarks", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Watermarks", za0001, "Replica")
-						return
-					}
-					z.Watermarks[za0001].Replica = ReplicaID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Watermarks[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Watermarks", za0001, "Sequence")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6712,7 +6683,11 @@ func (z *RaftPacket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftPacket) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Message)
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Watermarks {
+		s += z.Watermarks[za0001].Msgsize()
+	}
+	s += msgp.BytesPrefixSize + len(z.Message)
 	return
 }
 
@@ -7361,10 +7336,11 @@ func (z *RecordWatermarks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Watermarks)))
 	for za0001 := range z.Watermarks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Watermarks[za0001].Replica))
-		o = msgp.AppendUint64(o, z.Watermarks[za0001].Sequence)
+		o, err = z.Watermarks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermarks", za0001)
+			return
+		}
 	}
 	return
 }
@@ -7402,40 +7378,10 @@ func (z *RecordWatermarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Watermarks = make([]Watermark, zb0003)
 		}
 		for za0001 := range z.Watermarks {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Watermarks[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Watermarks", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Watermarks", za0001, "Replica")
-						return
-					}
-					z.Watermarks[za0001].Replica = ReplicaID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Watermarks[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Watermarks", za0001, "Sequence")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7455,7 +7401,10 @@ func (z *RecordWatermarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecordWatermarks) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Watermarks {
+		s += z.Watermarks[za0001].Msgsize()
+	}
 	return
 }
 
@@ -7902,10 +7851,11 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Leader))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Watermarks)))
 	for za0001 := range z.Watermarks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Watermarks[za0001].Replica))
-		o = msgp.AppendUint64(o, z.Watermarks[za0001].Sequence)
+		o, err = z.Watermarks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermarks", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Claim.MarshalMsg(o)
@@ -7993,40 +7943,10 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Watermarks = make([]Watermark, zb0004)
 		}
 		for za0001 := range z.Watermarks {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Watermarks[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Watermarks", za0001)
 				return
-			}
-			for zb0005 > 0 {
-				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Watermarks", za0001, "Replica")
-						return
-					}
-					z.Watermarks[za0001].Replica = ReplicaID(zb0006)
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Watermarks[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Watermarks", za0001, "Sequence")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -8062,7 +7982,11 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicaState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + z.Claim.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Route.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Watermarks {
+		s += z.Watermarks[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + z.Claim.Msgsize()
 	return
 }
 
@@ -8090,10 +8014,11 @@ func (z *ReplicaWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Watermarks)))
 	for za0002 := range z.Watermarks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Watermarks[za0002].Replica))
-		o = msgp.AppendUint64(o, z.Watermarks[za0002].Sequence)
+		o, err = z.Watermarks[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermarks", za0002)
+			return
+		}
 	}
 	return
 }
@@ -8224,40 +8149,10 @@ func (z *ReplicaWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Watermarks = make([]Watermark, zb0006)
 		}
 		for za0002 := range z.Watermarks {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Watermarks[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Watermarks", za0002)
 				return
-			}
-			for zb0007 > 0 {
-				{
-					var zb0008 uint64
-					zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Watermarks", za0002, "Replica")
-						return
-					}
-					z.Watermarks[za0002].Replica = ReplicaID(zb0008)
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Watermarks[za0002].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Watermarks", za0002, "Sequence")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -8281,7 +8176,10 @@ func (z *ReplicaWrite) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Watermarks) * (18 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Watermarks {
+		s += z.Watermarks[za0002].Msgsize()
+	}
 	return
 }
 
@@ -9676,12 +9574,14 @@ func (z Version) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Watermark) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Watermark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint32(o, z.Boot)
+	o = msgp.AppendUint64(o, z.BootSequence)
 	return
 }
 
@@ -9714,6 +9614,22 @@ func (z *Watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Boot, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BootSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9727,8 +9643,8 @@ func (z *Watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Watermark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *Watermark) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

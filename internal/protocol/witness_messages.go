@@ -50,6 +50,9 @@ func (r Route) CountVoters() int {
 type Watermark struct {
 	Replica  ReplicaID
 	Sequence uint64
+	// Boot is a random ID of the replica's process, or zero if unknown. It found BootSequence writes on its disk.
+	Boot         uint32
+	BootSequence uint64
 }
 
 // RaftPacket carries one encoded Raft message and the watermarks that its sender knows.

@@ -86,7 +86,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "watermarks ignored", file: "witness/watermarks.go", tests: "RolledBack|AcrossRollback",
-		original: "mark.Sequence > r.durableSequence", replacement: "false",
+		original: "mark).Sequence > r.durableSequence", replacement: "mark).Sequence > r.durableSequence && false",
+	},
+	{
+		name: "boots of a watermark ignored", file: "witness/watermarks.go", tests: "WriteCountHasCaughtUp",
+		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
 	},
 	{
 		name: "vote not forfeited after restart", file: "witness/restart.go", tests: "VoteInFlight",

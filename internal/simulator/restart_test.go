@@ -268,3 +268,30 @@ func TestEveryFoundingWitnessIsReplacedInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestRolledBackReplicaRetiresAfterItsWriteCountHasCaughtUp(t *testing.T) {
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		oldLeader, followers := c.getRoles()
+		rolledBack := followers[0]
+		c.waitForCondition(time.Minute, "the follower has the last entry", func() bool {
+			return rolledBack.node.Witness.GetLedger(0).GetApplied() == c.oracle.groups[0].position
+		})
+		image := rolledBack.disk.takeImage()
+		// Only the old leader learns of the forgotten write, which never commits.
+		isPair := func(h *host) bool { return h == oldLeader || h == rolledBack }
+		c.holdMessages(func(from, to *host, _ protocol.Message) bool {
+			return from != nil && to != nil && isPair(from) != isPair(to)
+		})
+		c.proposeEntry(oldLeader)
+		c.holdMessages(func(from, to *host, _ protocol.Message) bool { return from == oldLeader || to == oldLeader })
+		rolledBack.restartOnImage(image)
+		c.RunFor(25 * time.Second)
+		leader, _ := c.getRoles()
+		for range 4 {
+			c.proposeEntry(leader)
+		}
+		c.assertTrue(rolledBack.node.Witness.GetStatus().RetiredCount == 0, "the replica retired without evidence")
+		c.passMessages()
+		c.waitForCondition(10*time.Second, "the replica has retired", func() bool { return rolledBack.node.Witness.GetStatus().RetiredCount == 1 })
+	})
+}

@@ -33,6 +33,8 @@ type replica struct {
 	isDirty    bool
 	isDeleted  bool
 
+	boot            uint32 // As in protocol.Watermark, as is bootSequence.
+	bootSequence    uint64
 	durableSequence uint64
 	durableRoute    protocol.Route
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
@@ -61,6 +63,7 @@ type replica struct {
 func newReplica(service *Service, state *replicaState) *replica {
 	r := &replica{
 		replicaState: state, service: service, durableSequence: state.sequence, durableRoute: state.getRoute(),
+		boot: service.reactor.Random.Uint32(), bootSequence: state.sequence,
 		lastLeaderTime: service.reactor.GetNow(), forwards: map[uint64]replyFunc{},
 	}
 	r.campaignTimer = service.reactor.NewTimer(r.campaignIfLeaderless)

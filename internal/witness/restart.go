@@ -12,7 +12,7 @@ import (
 //
 //  1. It resumes when every other voter of the newest reported configuration has
 //     answered, or after restartTimeout with a majority that counts itself.
-//  2. A watermark above its own retires it. The leader then replaces it.
+//  2. A watermark of a write that its disk lacks retires it. The leader then replaces it.
 //  3. While its log is behind the freshest reported, it does not campaign, votes
 //     only for logs that fresh, and polls again.
 //  4. It resumes in the highest reported term, and casts no new vote in that term.
@@ -152,7 +152,7 @@ func (r *replica) evaluatePoll(round *poll) {
 
 // forfeitVote makes the replica act as if it had voted in term. A vote that it cast before a
 // rollback may still be in flight, in which case no peer has a watermark that reveals it.
-// Nothing is written: the next restart polls again, and a write would catch up with such a watermark.
+// Nothing is written, because the next restart polls again.
 func (r *replica) forfeitVote(term uint64) {
 	if term > r.term || term == r.term && r.vote == 0 {
 		r.term, r.vote = term, r.id

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 
 	"custody/internal/protocol"
@@ -13,7 +14,22 @@ const (
 	// asks more of them, in case its directory differs from the leader's.
 	reportedMonitorCount = 3
 	polledMonitorCount   = 5
+	// rolledBackSequence records proof of a rollback. No replica catches up with it.
+	rolledBackSequence = math.MaxUint64
 )
+
+// joinWatermarks returns the higher of two watermarks of one replica. On an intact disk each boot begins
+// where the previous one ended, so two boots whose ranges of writes overlap prove a rollback.
+func joinWatermarks(known, mark protocol.Watermark) protocol.Watermark {
+	switch {
+	case known.Boot != mark.Boot && min(known.Boot, mark.Boot) != 0 && known.BootSequence < mark.Sequence && mark.BootSequence < known.Sequence:
+		return protocol.Watermark{Replica: known.Replica, Sequence: rolledBackSequence}
+	case mark.Sequence > known.Sequence:
+		return mark
+	default:
+		return known
+	}
+}
 
 // watermarkSet has the highest known watermark of each replica, least recently added first.
 type watermarkSet []protocol.Watermark
@@ -21,7 +37,7 @@ type watermarkSet []protocol.Watermark
 func (s *watermarkSet) mergeMarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if index := slices.IndexFunc(*s, func(known protocol.Watermark) bool { return known.Replica == mark.Replica }); index >= 0 {
-			(*s)[index].Sequence = max((*s)[index].Sequence, mark.Sequence)
+			(*s)[index] = joinWatermarks((*s)[index], mark)
 		} else {
 			*s = append(*s, mark)
 		}
@@ -31,11 +47,15 @@ func (s *watermarkSet) mergeMarks(marks []protocol.Watermark) {
 	}
 }
 
+func (r *replica) getOwnWatermark() protocol.Watermark {
+	return protocol.Watermark{Replica: r.id, Sequence: r.durableSequence, Boot: r.boot, BootSequence: r.bootSequence}
+}
+
 // getWatermarks returns the replica's own watermark and those that it knows of the other members.
 // Every vote and acknowledgement carries them, so whoever counts one also has evidence of the write behind it.
 func (r *replica) getWatermarks() []protocol.Watermark {
 	route := r.getRoute()
-	marks := append(make([]protocol.Watermark, 0, 1+len(route.Members)), protocol.Watermark{Replica: r.id, Sequence: r.durableSequence})
+	marks := append(make([]protocol.Watermark, 0, 1+len(route.Members)), r.getOwnWatermark())
 	for _, mark := range r.watermarks {
 		if _, isMember := route.FindReplica(mark.Replica); isMember && mark.Replica != r.id {
 			marks = append(marks, mark)
@@ -47,7 +67,7 @@ func (r *replica) getWatermarks() []protocol.Watermark {
 // mergeWatermarks records what another peer knows, and retires the replica if that proves a rollback.
 func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
-		if mark.Replica == r.id && mark.Sequence > r.durableSequence {
+		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
 			r.retireReplica("another peer remembers a write that the local log lacks")
 		}
 	}
