@@ -185,8 +185,13 @@ func (r *recovery) foundGeneration(ctx context.Context, plan *witness.Generation
 	group, generation := plan.Claim.Group, plan.Claim.Generation
 	if count := int(grantCount.Load()); count < plan.RequiredGrantCount {
 		return protocol.NewError(protocol.CodeSuperseded,
-			"%d peers granted generation %d of group %d, expected at least %d: another recovery may be running, and the command is safe to repeat",
+			"%d peers granted generation %d of group %d, expected at least %d: another recovery is running, or the others need an upgrade; the command is safe to repeat",
 			count, generation, group, plan.RequiredGrantCount)
+	}
+	if r.silentPeers.hasElement(plan.Founder) {
+		// A release without claims would found a group that is open from the start.
+		return protocol.NewError(protocol.CodeUnreachable,
+			"peer %s did not answer the claim for generation %d, so check that it is upgraded, and repeat the command", plan.Founder, generation)
 	}
 	founded, err := callPeer[*protocol.Route](ctx, r.admin, plan.Founder, &protocol.RecoverGroup{Group: group, Generation: generation})
 	if err != nil {

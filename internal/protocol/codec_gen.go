@@ -8509,9 +8509,10 @@ func (z SealedName) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SeatCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendBool(o, z.SupportsClosedGroups)
 	return
 }
 
@@ -8532,6 +8533,14 @@ func (z *SeatCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsClosedGroups, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsClosedGroups")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8546,7 +8555,7 @@ func (z *SeatCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SeatCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize
+	s = 1 + msgp.IntSize + msgp.BoolSize
 	return
 }
 

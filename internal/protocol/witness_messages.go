@@ -116,6 +116,8 @@ type ProbeSeat struct {
 // SeatCount is the number of replicas that a peer runs.
 type SeatCount struct {
 	Count int
+	// SupportsClosedGroups is false for a release that cannot apply RecordProgress. It gets no seat in a recovering group.
+	SupportsClosedGroups bool
 }
 
 // CreateReplica makes a peer create an empty replica. The reply is Member.

@@ -146,6 +146,10 @@ var mutations = []mutation{
 		original: "t.claims = snapshot.Claims", replacement: "",
 	},
 	{
+		name: "earlier release seated in a closed group", file: "witness/recruitment.go", tests: "EarlierRelease",
+		original: "(seats.SupportsClosedGroups ||", replacement: "(true ||",
+	},
+	{
 		name: "silent witnesses ignored", file: "witness/succession.go", tests: "WitnessesAreCutOff",
 		original: "if slices.Contains(poll.SilentPeers, member.Peer) {", replacement: "if false {",
 	},

@@ -125,3 +125,24 @@ func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
 		c.assertResult(c.readFirstObject(), resultNotFound)
 	})
 }
+
+func TestRecoveringGroupSeatsNoPeerOfAnEarlierRelease(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		c.destroyWitnesses()
+		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {
+			seats, isSeatCount := envelope.Body.Message.(*protocol.SeatCount)
+			if isReplaced = isSeatCount && seats.SupportsClosedGroups; isReplaced {
+				seats.SupportsClosedGroups = false
+				c.hostsByID[from].process.Send(to, envelope)
+			}
+			return isReplaced
+		}
+		run := c.requirePlan()
+		c.assertTrue(run.claimGeneration() && run.foundGeneration(), "the generation did not start")
+		c.RunFor(30 * time.Second)
+		c.assertTrue(len(c.listWitnesses()) == 1, "the route is %+v, expected only the founder", c.oracle.groups[0].route)
+		c.passMessages()
+		run.gatherCandidates()
+		c.assertTrue(run.completeUninterrupted(), "the recovery did not finish")
+	})
+}

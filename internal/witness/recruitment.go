@@ -73,7 +73,7 @@ func (l *leadership) recruitWitness(replaced protocol.Member, reason defect) {
 			if acceptedCount >= requiredCount || !l.isCurrent() {
 				return
 			}
-			if err == nil {
+			if err == nil && (seats.SupportsClosedGroups || !l.ledger.IsRecovering()) {
 				acceptedCount++
 				if penalty := l.getSeatPenalty(candidate, seats.Count, replaced); best == 0 || penalty < bestPenalty {
 					best, bestPenalty = candidate, penalty
@@ -165,7 +165,8 @@ func (s *Service) checkSeatEligibility(caller protocol.PeerID, group protocol.Gr
 }
 
 func (s *Service) handleProbeSeat(request reactor.Request, probe *protocol.ProbeSeat) {
-	request.Reply(selectReply(&protocol.SeatCount{Count: len(s.ordered)}, s.checkSeatEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
+	seats := &protocol.SeatCount{Count: len(s.ordered), SupportsClosedGroups: true}
+	request.Reply(selectReply(seats, s.checkSeatEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 
 func (s *Service) handleCreateReplica(request reactor.Request, message *protocol.CreateReplica) {
