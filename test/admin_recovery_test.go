@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -256,26 +257,27 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 	cluster, documents := startRecoveryCluster(t)
 	witnesses := cluster.GetWitnesses(0)
 	destroyPeers(cluster, witnesses...)
-	reports := make([]admin.RecoveryReport, runCount)
 	var runs sync.WaitGroup
-	for index := range reports {
-		runs.Go(func() {
-			// A run that loses prints an error instead, which leaves its report zero.
-			_ = json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json", "--timeout", "1m").Stdout), &reports[index])
-		})
+	exitCodes := make([]int, runCount)
+	for index := range exitCodes {
+		runs.Go(func() { exitCodes[index] = cluster.RunCommand("recover-group", "0", "--timeout", "1m").ExitCode })
 	}
 	runs.Wait()
-	isFounded := map[protocol.Generation]bool{}
-	for _, report := range reports {
-		if report.Generation != 0 && !report.IsResumed {
-			if isFounded[report.Generation] {
-				t.Fatalf("two runs founded generation %d: %+v", report.Generation, reports)
+	founders := map[string]protocol.PeerID{}
+	for _, peer := range cluster.GetPeers() {
+		log, err := os.ReadFile(peer.LogPath)
+		testcluster.ExpectNoError(t, err)
+		for _, match := range regexp.MustCompile(`founding a generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
+			if earlier, isFounded := founders[match[1]]; isFounded {
+				t.Fatalf("peers %s and %s both founded generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
 			}
-			isFounded[report.Generation] = true
+			founders[match[1]] = peer.ID
 		}
 	}
-	if !slices.ContainsFunc(reports, func(report admin.RecoveryReport) bool { return report.IsFinished }) {
-		waitForExitCode(t, cluster, 0, "recover-group", "0")
+	if !slices.Contains(exitCodes, 0) { // The runs may have split the grants.
+		cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	} else if len(founders) == 0 {
+		t.Fatalf("no log names a founder, although the exit codes are %v", exitCodes)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)
 }

@@ -81,6 +81,7 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 	route := protocol.Route{
 		Group: message.Group, Position: protocol.NewPosition(message.Generation, foundingIndex), Members: []protocol.Member{member},
 	}
+	s.reactor.Logger.Warn("founding a generation", "group", message.Group, "generation", message.Generation)
 	recovered.BeginGeneration(route, deletes)
 	seat := s.addReplica(newFoundingState(member.Replica, recovered))
 	s.writer.enqueueWrite(seat.newCompleteWrite(), func() {
