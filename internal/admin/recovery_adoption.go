@@ -86,7 +86,7 @@ func (r *recovery) recordProgress(ctx context.Context) error {
 	}
 	r.report.UnreachablePeers = []protocol.PeerID{}
 	for _, peer := range r.admin.listShuffledPeers() {
-		if _, isAsked := slices.BinarySearch(progress.AskedPeers, peer.ID); !isAsked {
+		if _, isAsked := slices.BinarySearch(progress.AskedPeers, peer.ID); !isAsked && !progress.IsFinished {
 			r.report.UnreachablePeers = append(r.report.UnreachablePeers, peer.ID)
 		}
 	}

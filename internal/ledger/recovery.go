@@ -181,7 +181,7 @@ func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Messa
 		state.askedPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.askedPeers, command.AskedPeers))))
 		state.isClosed = state.isClosed && !command.OpensGroup
 	}
-	progress := &protocol.RecoveryProgress{AskedPeers: state.askedPeers, IsOpen: !state.isClosed}
+	progress := &protocol.RecoveryProgress{AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive}
 	for record := range l.IterateRecords() {
 		if record.Damage == protocol.CodeUnrecovered {
 			progress.UnrecoveredCount++

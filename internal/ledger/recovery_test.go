@@ -50,6 +50,10 @@ func TestAskedPeersAccumulateWithinOneGeneration(t *testing.T) {
 	f.openGroup()
 	f.beginGeneration()
 	expectAskedPeers(nil)
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	if progress := f.applyCommand(writer, &protocol.RecordProgress{}).(*protocol.RecoveryProgress); !progress.IsFinished || !progress.IsOpen {
+		t.Fatalf("progress after FinishRecovery is %+v, expected a finished and open group", progress)
+	}
 }
 
 func TestRecoveryKeepsOutcomesThatFollowAPendingTransfer(t *testing.T) {

@@ -7472,14 +7472,15 @@ func (z RecoverGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
 		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
 	}
 	o = msgp.AppendBool(o, z.IsOpen)
 	o = msgp.AppendInt64(o, z.UnrecoveredCount)
+	o = msgp.AppendBool(o, z.IsFinished)
 	return
 }
 
@@ -7533,6 +7534,14 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFinished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7547,7 +7556,7 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryProgress) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -145,6 +145,7 @@ type RecoveryProgress struct {
 	AskedPeers       []PeerID // Sorted.
 	IsOpen           bool
 	UnrecoveredCount int64 // Records for which no copy was adopted.
+	IsFinished       bool  // The group has applied FinishRecovery, and has discarded AskedPeers.
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.
