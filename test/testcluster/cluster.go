@@ -52,6 +52,7 @@ type Cluster struct {
 
 	t         testing.TB
 	directory string
+	clients   []*client.Client
 }
 
 // Start creates an archive, starts its peers, and waits until every group answers.
@@ -76,6 +77,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Archive, err = testbed.Create(t.Context(), config)
 	ExpectNoError(t, err)
 	t.Cleanup(c.closeArchive)
+	t.Cleanup(c.closeClients)
 	if options.ConfigurePeers != nil {
 		options.ConfigurePeers(c.GetPeers())
 	}
@@ -138,8 +140,17 @@ func (c *Cluster) OpenClient(profilePath string, options client.Options) *client
 	c.t.Helper()
 	opened, err := client.Open(c.t.Context(), profilePath, options)
 	ExpectNoError(c.t, err)
-	c.t.Cleanup(func() { opened.Close() })
+	c.clients = append(c.clients, opened)
 	return opened
+}
+
+// closeClients also drops the references to them. Each client has a cache of megabytes,
+// and package testing retains a subtest's cleanup functions until its parent has ended.
+func (c *Cluster) closeClients() {
+	for _, opened := range c.clients {
+		opened.Close()
+	}
+	c.clients, c.Client = nil, nil
 }
 
 // PauseRotation orders the pause. Handoffs end shortly afterwards; see WaitForSingleCopies.
