@@ -28,6 +28,7 @@ type leadership struct {
 	proposals    map[uint64]replyFunc
 	lastProposal uint64
 	reads        readQueue
+	readQuorum   readQuorum
 	checks       []waitingCheck
 	storeDelays  map[protocol.ObjectID]*storeDelay
 	collector    collector
@@ -47,6 +48,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 		proposals: map[uint64]replyFunc{}, lastProposal: r.service.reactor.Random.Uint64() >> 1,
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
+	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
 	l.supervision = newSupervisionState(l.reactor, r.service.table.GetSettings().Epoch)
 	l.reactor.RunAfter(reminderRetryDelay, l.inheritReminders)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
@@ -146,6 +148,7 @@ func (l *leadership) handleApplied(applied appliedEntry) {
 		reply(applied.reply)
 	}
 	if applied.change != nil {
+		l.readQuorum.followers = nil
 		l.handleConfigurationChange()
 	}
 	l.finishChecks()

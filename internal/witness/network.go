@@ -72,6 +72,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
 		return
 	}
+	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.withholdHeartbeat(message) {
+		return
+	}
 	if isVoteRequest(message) {
 		r.scheduleElectionRetry()
 	}
@@ -142,6 +145,7 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {
 		r.leadership.recordContact(message)
+		r.leadership.rankFollower(message)
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)

@@ -26,6 +26,7 @@ type waitingRead struct {
 
 type readRound struct {
 	id          uint64
+	startedAt   reactor.Instant
 	isConfirmed bool
 	index       uint64 // The commit index to apply before the reads are evaluated.
 	reads       []waitingRead
@@ -57,7 +58,7 @@ func (l *leadership) startReadRound() {
 		return
 	}
 	queue.lastRoundID++
-	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, reads: queue.unstarted})
+	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, startedAt: l.reactor.GetNow(), reads: queue.unstarted})
 	queue.unstarted = nil
 	l.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), queue.lastRoundID))
 }
@@ -70,6 +71,7 @@ func (l *leadership) finishReads(states []raft.ReadState) {
 		for index := range queue.rounds {
 			if round := &queue.rounds[index]; term == l.term && round.id == id {
 				round.isConfirmed, round.index = true, state.Index
+				l.readQuorum.recordConfirmation(l.reactor.GetNow()-round.startedAt, index < len(queue.rounds)-1)
 			}
 		}
 	}
