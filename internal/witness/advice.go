@@ -14,6 +14,8 @@ type collector struct {
 	peer      protocol.PeerID
 	count     int
 	expiresAt reactor.Instant
+	// Until trustedUntil a store goes to the collector without an offer, because it has just accepted one.
+	trustedUntil reactor.Instant
 }
 
 func (l *leadership) getAdvice() *protocol.HandoffAdvice {

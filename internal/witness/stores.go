@@ -19,6 +19,8 @@ const (
 	maxLoadGrowth     = 64
 	maxSearchCount    = 4
 	assignmentTimeout = 2 * time.Second
+	// acceptanceLifetime is short, because a store to a collector that a split has cut off waits for the timeout of its Commit.
+	acceptanceLifetime = 250 * time.Millisecond
 )
 
 // prepareStore proposes a store once a candidate has accepted an offer. That shows that the receiver can reach
@@ -51,10 +53,17 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 	if collector != 0 {
 		// Concurrent stores must not all claim the same room.
 		l.recordBatch(collector, len(request.Items))
+		if l.reactor.GetNow() < l.collector.trustedUntil {
+			done(collector)
+			return
+		}
 	}
 	selectReceiver := func(receiver protocol.PeerID) {
 		if receiver != collector && l.isCurrent() {
 			l.recordBatch(receiver, len(request.Items))
+		}
+		if receiver == l.collector.peer {
+			l.collector.trustedUntil = l.reactor.GetNow() + acceptanceLifetime
 		}
 		done(receiver)
 	}
