@@ -37,9 +37,12 @@ type logWriter struct {
 	queued    []protocol.ReplicaWrite
 	callbacks []func() // Run in order once the queued writes, and all earlier ones, are durable.
 
-	isWriting bool
-	hasFailed bool
-	startedAt reactor.Instant
+	isWriting    bool
+	isDue        bool
+	lastDuration time.Duration
+	delayTimer   *reactor.Timer
+	hasFailed    bool
+	startedAt    reactor.Instant
 
 	size            int // Bytes in the log, including the running operation.
 	checkpointSize  int // The size at which the next checkpoint is due.
@@ -54,6 +57,10 @@ func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, encodeCheckpoin
 		w.needsCheckpoint = true
 		w.startWrite()
 	})
+	w.delayTimer = r.NewTimer(func() {
+		w.isDue = true
+		w.startWrite()
+	})
 	return w
 }
 
@@ -64,7 +71,12 @@ func (w *logWriter) isStalled() bool {
 }
 
 // enqueueWrite queues a write that the replica's state in memory already reflects.
-func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, done func()) {
+func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, mayWait bool, done func()) {
+	if mayWait {
+		w.delayTimer.RunWithin(min(4*w.lastDuration, 50*time.Millisecond))
+	} else {
+		w.isDue = true
+	}
 	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
 }
 
@@ -83,7 +95,7 @@ func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
 
 // startWrite starts the next operation, unless one is running or nothing is queued.
 func (w *logWriter) startWrite() {
-	if w.isWriting || len(w.queued) == 0 && !w.needsCheckpoint {
+	if w.isWriting || (len(w.queued) == 0 || !w.isDue) && !w.needsCheckpoint {
 		return
 	}
 	var operation func(done func(error))
@@ -101,7 +113,8 @@ func (w *logWriter) startWrite() {
 		operation = func(done func(error)) { w.log.Append(record, done) }
 	}
 	callbacks := w.callbacks
-	w.queued, w.callbacks = nil, nil
+	w.queued, w.callbacks, w.isDue = nil, nil, false
+	w.delayTimer.Stop()
 	w.isWriting, w.startedAt = true, w.reactor.GetNow()
 	w.runOperation(operation, callbacks)
 }
@@ -116,7 +129,7 @@ func (w *logWriter) runOperation(operation func(done func(error)), callbacks []f
 			w.reactor.RunAfter(writeRetryDelay, func() { w.runOperation(operation, callbacks) })
 			return
 		}
-		w.isWriting, w.hasFailed = false, false
+		w.isWriting, w.hasFailed, w.lastDuration = false, false, w.reactor.GetNow()-w.startedAt
 		for _, callback := range callbacks {
 			callback()
 		}
