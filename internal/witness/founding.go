@@ -84,7 +84,7 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 	s.reactor.Logger.Warn("founding a generation", "group", message.Group, "generation", message.Generation)
 	recovered.BeginGeneration(route, deletes)
 	seat := s.addReplica(newFoundingState(member.Replica, recovered))
-	s.writer.enqueueWrite(seat.newCompleteWrite(), false, func() {
+	s.writer.enqueueWrite(seat.newCompleteWrite(), func() {
 		if !seat.isDeleted {
 			s.table.MergeRoute(route)
 			seat.beginRestartCheck()

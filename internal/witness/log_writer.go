@@ -37,12 +37,9 @@ type logWriter struct {
 	queued    []protocol.ReplicaWrite
 	callbacks []func() // Run in order once the queued writes, and all earlier ones, are durable.
 
-	isWriting    bool
-	isDue        bool
-	lastDuration time.Duration
-	delayTimer   *reactor.Timer
-	hasFailed    bool
-	startedAt    reactor.Instant
+	isWriting bool
+	hasFailed bool
+	startedAt reactor.Instant
 
 	size            int // Bytes in the log, including the running operation.
 	checkpointSize  int // The size at which the next checkpoint is due.
@@ -57,10 +54,6 @@ func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, encodeCheckpoin
 		w.needsCheckpoint = true
 		w.startWrite()
 	})
-	w.delayTimer = r.NewTimer(func() {
-		w.isDue = true
-		w.startWrite()
-	})
 	return w
 }
 
@@ -71,12 +64,7 @@ func (w *logWriter) isStalled() bool {
 }
 
 // enqueueWrite queues a write that the replica's state in memory already reflects.
-func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, mayWait bool, done func()) {
-	if mayWait {
-		w.delayTimer.RunWithin(min(4*w.lastDuration, 50*time.Millisecond))
-	} else {
-		w.isDue = true
-	}
+func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, done func()) {
 	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
 }
 
@@ -95,7 +83,7 @@ func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
 
 // startWrite starts the next operation, unless one is running or nothing is queued.
 func (w *logWriter) startWrite() {
-	if w.isWriting || (len(w.queued) == 0 || !w.isDue) && !w.needsCheckpoint {
+	if w.isWriting || len(w.queued) == 0 && !w.needsCheckpoint {
 		return
 	}
 	var operation func(done func(error))
@@ -113,8 +101,7 @@ func (w *logWriter) startWrite() {
 		operation = func(done func(error)) { w.log.Append(record, done) }
 	}
 	callbacks := w.callbacks
-	w.queued, w.callbacks, w.isDue = nil, nil, false
-	w.delayTimer.Stop()
+	w.queued, w.callbacks = nil, nil
 	w.isWriting, w.startedAt = true, w.reactor.GetNow()
 	w.runOperation(operation, callbacks)
 }
@@ -129,7 +116,7 @@ func (w *logWriter) runOperation(operation func(done func(error)), callbacks []f
 			w.reactor.RunAfter(writeRetryDelay, func() { w.runOperation(operation, callbacks) })
 			return
 		}
-		w.isWriting, w.hasFailed, w.lastDuration = false, false, w.reactor.GetNow()-w.startedAt
+		w.isWriting, w.hasFailed = false, false
 		for _, callback := range callbacks {
 			callback()
 		}

@@ -218,7 +218,7 @@ func (r *replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.M
 	write.Sequence = r.sequence
 	sequence, route := r.sequence, r.getRoute()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
-	r.service.writer.enqueueWrite(write, len(write.Entries) > 0 && r.isSpare(), func() {
+	r.service.writer.enqueueWrite(write, func() {
 		r.durableSequence, r.durableRoute = sequence, route
 		responses := r.unsyncedResponses[0]
 		r.unsyncedResponses = r.unsyncedResponses[1:]
@@ -298,14 +298,4 @@ func (r *replica) compactLog() {
 			return
 		}
 	}
-}
-
-// isSpare reports whether the leader and the voters that follow it in the route make a majority without this replica.
-func (r *replica) isSpare() bool {
-	voters := slices.DeleteFunc(slices.Clone(r.getRoute().Members), func(member protocol.Member) bool { return member.IsLearner })
-	findIndex := func(id protocol.ReplicaID) int {
-		return slices.IndexFunc(voters, func(member protocol.Member) bool { return member.Replica == id })
-	}
-	leader, self := findIndex(r.leader), findIndex(r.id)
-	return leader >= 0 && self >= 0 && (self-leader+len(voters))%len(voters) > len(voters)/2
 }
