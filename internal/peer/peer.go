@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"custody/internal/concurrency"
 	"custody/internal/control"
 	"custody/internal/datadir"
 	"custody/internal/directory"
@@ -77,7 +78,7 @@ type Peer struct {
 // Start locks the data directory, binds the addresses and starts the peer. The caller must call Run.
 // The peer tunes the Go runtime, so it should be alone in its process.
 func Start(config Config) (*Peer, error) {
-	limitProcessors()
+	concurrency.LimitProcessors(maxProcessorCount)
 	setTimerSlack()
 	p := &Peer{config: config, logger: config.Logger, startedAt: protocol.NewTimestamp(time.Now())}
 	p.lifetime, p.stop = context.WithCancelCause(context.Background())
