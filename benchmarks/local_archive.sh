@@ -29,5 +29,5 @@ start_archive() {
   eval "$(./custody s3-config --format env --endpoint "http://$gateway_address")"
 }
 
-go -C "$repository" build -o "$run_directory/custody" ./cmd/custody
+CGO_ENABLED=0 go -C "$repository" build -o "$run_directory/custody" ./cmd/custody
 cd "$run_directory" || exit
