@@ -27,6 +27,8 @@ type Search struct {
 	Candidates []protocol.PeerID // In order of preference.
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
+	// TimeLimit, if not zero, ends the search although offers are pending.
+	TimeLimit time.Duration
 }
 
 // Receiver is the result of a search. ID is zero if no candidate accepted.
@@ -38,10 +40,11 @@ type Receiver struct {
 // runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
 type runningSearch struct {
 	Search
-	reactor   *reactor.Reactor
-	timer     *reactor.Timer
-	startedAt reactor.Instant
-	done      func(Receiver) // Nil once the search has ended.
+	reactor    *reactor.Reactor
+	timer      *reactor.Timer
+	limitTimer *reactor.Timer
+	startedAt  reactor.Instant
+	done       func(Receiver) // Nil once the search has ended.
 
 	offerCount, pendingCount, acceptedCount int
 	best                                    Receiver
@@ -50,7 +53,10 @@ type runningSearch struct {
 // FindReceiver offers a transfer to the candidates, and later passes the result to done.
 func FindReceiver(r *reactor.Reactor, search Search, done func(Receiver)) {
 	s := &runningSearch{Search: search, reactor: r, startedAt: r.GetNow(), done: done}
-	s.timer = r.RunAfter(0, s.widenSearch)
+	s.timer, s.limitTimer = r.RunAfter(0, s.widenSearch), r.NewTimer(s.finishSearch)
+	if search.TimeLimit != 0 {
+		s.limitTimer.Reset(search.TimeLimit)
+	}
 }
 
 // widenSearch doubles the offers in flight, so that a search in a split soon reaches a peer on its own side.
@@ -113,6 +119,7 @@ func (s *runningSearch) finishSearch() {
 	if done := s.done; done != nil {
 		s.done = nil
 		s.timer.Stop()
+		s.limitTimer.Stop()
 		done(s.best)
 	}
 }

@@ -48,3 +48,13 @@ func TestBulkStoresBalanceTheLoad(t *testing.T) {
 		c.assertTrue(highest <= limit, "the fullest peer holds %d objects, expected at most %d", highest, limit)
 	})
 }
+
+func TestStoreProceedsIfNoCandidateAnswersTheLeader(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isOffer := message.(*protocol.Offer)
+			return isOffer
+		})
+		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
+	})
+}

@@ -16,9 +16,11 @@ const (
 	maxChoiceCount   = 4
 	// A candidate refuses its assignment if its load has grown by more than maxLoadGrowth objects since
 	// its report, as when concurrent searches all find the same lowest load. The last search has no such limit.
-	maxLoadGrowth     = 64
-	maxSearchCount    = 4
-	assignmentTimeout = 2 * time.Second
+	maxLoadGrowth  = 64
+	maxSearchCount = 4
+	// searchTimeLimit and assignmentTimeout together leave time for the entry within forwardTimeout.
+	searchTimeLimit   = 3500 * time.Millisecond
+	assignmentTimeout = time.Second
 	// acceptanceLifetime is short, because a store to a collector that a split has cut off waits for the timeout of its Commit.
 	acceptanceLifetime = 250 * time.Millisecond
 )
@@ -82,8 +84,9 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 		if searchNumber < maxSearchCount {
 			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.ObjectCount
 		}
-		reactor.Call(l.reactor, receiver.ID, &assignment, l.reactor.ScaleTimeout(assignmentTimeout), func(_ protocol.Message, err error) {
-			if err != nil && searchNumber < maxSearchCount && l.isCurrent() {
+		reactor.Call(l.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
+			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
+			if isRefused && searchNumber < maxSearchCount && l.isCurrent() {
 				l.findReceiver(request, searchNumber+1, done)
 			} else {
 				selectReceiver(receiver.ID)
@@ -120,7 +123,7 @@ func (l *leadership) planSearch(request *protocol.PrepareStore) (search placemen
 	search.Candidates = placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), placement.CandidateCount,
 		func(peer protocol.PeerID) bool { return peer != collector },
 		func(record protocol.PeerRecord) int { return getPenalty(record.ID) })
-	search.ChoiceCount = 1
+	search.ChoiceCount, search.TimeLimit = 1, searchTimeLimit
 	if collector != 0 {
 		search.Candidates = slices.Insert(search.Candidates, 0, collector)
 		return search, collector
