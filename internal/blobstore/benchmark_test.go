@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 const benchmarkStoreCount = 32
@@ -171,17 +172,17 @@ func rotateStores(b *testing.B, stores []*rotatingStore, shouldContinue func(*ro
 			return err
 		})
 	}
-	requireNoError(b, group.Wait())
+	testassert.RequireNoError(b, group.Wait())
 }
 
 func readResourceUsage(b *testing.B) (cpu time.Duration, writtenBytes int64) {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testassert.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	counters, err := os.ReadFile("/proc/self/io")
-	requireNoError(b, err)
+	testassert.RequireNoError(b, err)
 	_, counter, _ := strings.Cut(string(counters), "\nwrite_bytes:")
 	_, err = fmt.Sscan(counter, &writtenBytes)
-	requireNoError(b, err)
+	testassert.RequireNoError(b, err)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), writtenBytes
 }
 

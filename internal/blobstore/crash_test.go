@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 const sectorSize = 512
@@ -75,7 +76,7 @@ func openRecordedStore(t *testing.T, afterWrite func()) *recordedStore {
 		*wrapper = recordingFile{File: file, afterWrite: afterWrite}
 		return wrapper
 	})
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	recorded.Store = store
 	return recorded
@@ -107,7 +108,7 @@ func (s *recordedStore) checkCrashStates(t *testing.T, expected expectation) {
 		if slices.Contains(slices.Collect(maps.Values(absent)), true) {
 			t.Fatalf("a crash lost a durable copy among %v", absent)
 		}
-		requireNoError(t, recovered.Close())
+		testassert.RequireNoError(t, recovered.Close())
 	}
 }
 
@@ -118,16 +119,16 @@ func TestEveryCrashStateIsConsistent(t *testing.T) {
 	store = openRecordedStore(t, checkCrashStates)
 	storeLabels := func(labels []protocol.Label) {
 		writer, err := writeBytes(store.Store, labels)
-		requireNoError(t, err)
+		testassert.RequireNoError(t, err)
 		checkCrashStates()
 		expected.setRequired(labels, false)
-		requireNoError(t, writer.WriteKeys(testStoredAt))
+		testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
 		expected.setRequired(labels, true)
 		checkCrashStates()
 	}
 	wipeLabels := func(labels ...protocol.Label) {
 		expected.setRequired(labels, false)
-		requireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 		maps.DeleteFunc(expected, func(_ protocol.Label, isRequired bool) bool { return !isRequired })
 		checkCrashStates()
 	}
@@ -144,16 +145,16 @@ func TestFailedSyncFailsEveryAffectedWriter(t *testing.T) {
 	store := openRecordedStore(t, func() {})
 	labels := createLabels(1, 2*bufferSize)
 	concurrent, err := store.CreateBatch(testGroup, 1, labels)
-	requireNoError(t, err)
-	requireNoError(t, concurrent.WriteObject(0, newContentsReader(labels[0])))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, concurrent.WriteObject(0, newContentsReader(labels[0])))
 	store.objectFile.nextSyncErr = syscall.EIO
-	requireErrorIs(t, writeBatch(store.Store, createLabels(2, 100)), syscall.EIO)
+	testassert.RequireErrorIs(t, writeBatch(store.Store, createLabels(2, 100)), syscall.EIO)
 	_, err = concurrent.SyncBytes()
-	requireErrorIs(t, err, syscall.EIO)
-	requireErrorIs(t, concurrent.WriteKeys(testStoredAt), syscall.EIO)
+	testassert.RequireErrorIs(t, err, syscall.EIO)
+	testassert.RequireErrorIs(t, concurrent.WriteKeys(testStoredAt), syscall.EIO)
 	concurrent.Discard()
 
-	requireNoError(t, writeBatch(store.Store, labels))
+	testassert.RequireNoError(t, writeBatch(store.Store, labels))
 	store.checkCrashStates(t, expectation{labels[0]: true})
 }
 
@@ -161,9 +162,9 @@ func TestCopyIsListedAsMissingAfterItsWipeFailed(t *testing.T) {
 	store := openRecordedStore(t, func() {})
 	labels := storeObjects(t, store.Store, 1, 100)
 	store.labelFile.nextSyncErr = syscall.EIO
-	requireErrorIs(t, store.Wipe(testGroup, getRefs(labels[0])), syscall.EIO)
+	testassert.RequireErrorIs(t, store.Wipe(testGroup, getRefs(labels[0])), syscall.EIO)
 	listed, err := store.ListCopies(protocol.CopyRef{}, 1)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	requireEqual(t, "damage", listed[0].Damage, protocol.CodeMissing)
 }
 
@@ -172,11 +173,11 @@ func TestFailedKeyWriteAndWipeCanBeWipedAgain(t *testing.T) {
 	labels := storeObjects(t, store.Store, 1, 100, 100)
 	unfinished := createLabels(2, 100)
 	store.labelFile.nextSyncErr = syscall.EIO
-	requireErrorIs(t, writeBatch(store.Store, unfinished), syscall.EIO)
+	testassert.RequireErrorIs(t, writeBatch(store.Store, unfinished), syscall.EIO)
 	refs := getRefs(labels[0], unfinished[0])
 	store.labelFile.nextSyncErr = syscall.EIO
-	requireErrorIs(t, store.Wipe(testGroup, refs), syscall.EIO)
+	testassert.RequireErrorIs(t, store.Wipe(testGroup, refs), syscall.EIO)
 	requireEqual(t, "copy count", store.GetUsage().CopyCount, 3)
-	requireNoError(t, store.Wipe(testGroup, refs))
+	testassert.RequireNoError(t, store.Wipe(testGroup, refs))
 	store.checkCrashStates(t, expectation{labels[1]: true})
 }

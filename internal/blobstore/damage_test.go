@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 func TestCorruptChunkIsNeverReturned(t *testing.T) {
@@ -25,7 +26,7 @@ func TestCorruptChunkIsNeverReturned(t *testing.T) {
 	defer reader.Close()
 	for i, expectedErr := range []error{nil, ErrCorrupt, nil} {
 		var contents bytes.Buffer
-		requireErrorIs(t, reader.CopyObject(&contents, i), expectedErr)
+		testassert.RequireErrorIs(t, reader.CopyObject(&contents, i), expectedErr)
 		requireEqual(t, "contents", contents.Bytes(), generateContents(labels[i])[:min(labels[i].Size, chunkSize)])
 	}
 	scanned.Damage = protocol.CodeCorrupt
@@ -40,7 +41,7 @@ func TestReorderedChunksAreCorrupt(t *testing.T) {
 	swapped := slices.Concat(contents[sealedChunkSize:2*sealedChunkSize], contents[:sealedChunkSize])
 	store, _ = openTestStore(t, createDirectory(t, readFile(t, directory, labelFileName), swapped), Options{})
 	err := readCopy(store, label)
-	requireErrorIs(t, err, ErrCorrupt)
+	testassert.RequireErrorIs(t, err, ErrCorrupt)
 }
 
 func TestLabelsOutliveTheirBytes(t *testing.T) {
@@ -55,8 +56,8 @@ func TestLabelsOutliveTheirBytes(t *testing.T) {
 			directory := t.TempDir()
 			store, _ := openTestStore(t, directory, Options{})
 			labels := storeObjects(t, store, 1, 5000, 5000, 5000)
-			requireNoError(t, store.Close())
-			requireNoError(t, test.loseBytes(filepath.Join(directory, objectFileName)))
+			testassert.RequireNoError(t, store.Close())
+			testassert.RequireNoError(t, test.loseBytes(filepath.Join(directory, objectFileName)))
 			requireEqual(t, "unreadable count", len(scanContents(t, directory).Unreadable), 3-test.intactCount)
 
 			store, batches := openTestStore(t, directory, Options{})
@@ -64,9 +65,9 @@ func TestLabelsOutliveTheirBytes(t *testing.T) {
 			for transfer := range protocol.TransferID(2) { // The second pass sees a file that was extended again.
 				for _, label := range labels[test.intactCount:] {
 					err := readCopy(store, label)
-					requireErrorIs(t, err, ErrMissing)
+					testassert.RequireErrorIs(t, err, ErrMissing)
 					listed, err := store.ListCopies(protocol.CopyRef{Object: label.Object}, 1)
-					requireNoError(t, err)
+					testassert.RequireNoError(t, err)
 					requireEqual(t, "listed damage", listed[0].Damage, protocol.CodeMissing)
 				}
 				requireReadable(t, store, storeObjects(t, store, transfer+2, 100)...)
@@ -80,7 +81,7 @@ func TestDamagedSlotAffectsOneCopy(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
 	labels := storeObjects(t, store, 1, 100, 100, 100, 100)
-	requireNoError(t, store.Close())
+	testassert.RequireNoError(t, store.Close())
 	flipBit(t, directory, labelFileName, 0)
 	flipBit(t, directory, labelFileName, 2*slotSize+keyOffset)
 	requireEqual(t, "scanned damage", scanContents(t, directory).DamagedLabelCount, 1)
@@ -91,7 +92,7 @@ func TestDamagedSlotAffectsOneCopy(t *testing.T) {
 	requireEqual(t, "damage after Open", scanContents(t, directory).DamagedLabelCount, 0)
 	requireReadable(t, store, labels[1], labels[3])
 	err := readCopy(store, labels[2])
-	requireErrorIs(t, err, ErrCorrupt)
+	testassert.RequireErrorIs(t, err, ErrCorrupt)
 }
 
 func TestWipingStaleLabelKeepsTheBytesThatReplacedIt(t *testing.T) {
@@ -99,12 +100,12 @@ func TestWipingStaleLabelKeepsTheBytesThatReplacedIt(t *testing.T) {
 	store, _ := openTestStore(t, directory, Options{})
 	stale := storeObjects(t, store, 1, 20_000)
 	staleSlot := readFile(t, directory, labelFileName)[:slotSize]
-	requireNoError(t, store.Wipe(testGroup, getRefs(stale...)))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stale...)))
 	current := storeObjects(t, store, 2, 10_000)
 
 	labelFile := slices.Concat(readFile(t, directory, labelFileName), staleSlot)
 	store, _ = openTestStore(t, createDirectory(t, labelFile, readFile(t, directory, objectFileName)), Options{})
-	requireNoError(t, store.Wipe(testGroup, getRefs(stale...)))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stale...)))
 	storeObjects(t, store, 3, 10_000)
 	requireReadable(t, store, current...)
 }
@@ -116,24 +117,24 @@ func TestRemovedDirectoryIsNotRecreated(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
 	storeObjects(t, store, 1, 100)
-	requireNoError(t, store.Wipe(testGroup, getRefs(storeObjects(t, store, 2, 100)...))) // Leaves space to reuse.
-	requireNoError(t, store.CheckFiles())
-	requireNoError(t, os.RemoveAll(directory))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(storeObjects(t, store, 2, 100)...))) // Leaves space to reuse.
+	testassert.RequireNoError(t, store.CheckFiles())
+	testassert.RequireNoError(t, os.RemoveAll(directory))
 
-	requireErrorIs(t, store.CheckFiles(), fs.ErrNotExist)
-	requireErrorIs(t, writeBatch(store, createLabels(3, 100)), fs.ErrNotExist)
+	testassert.RequireErrorIs(t, store.CheckFiles(), fs.ErrNotExist)
+	testassert.RequireErrorIs(t, writeBatch(store, createLabels(3, 100)), fs.ErrNotExist)
 	listed, err := store.ListCopies(protocol.CopyRef{}, 1)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	requireEqual(t, "listed damage", listed[0].Damage, protocol.CodeMissing)
 	_, _, err = Open(directory, Options{})
-	requireErrorIs(t, err, fs.ErrNotExist)
+	testassert.RequireErrorIs(t, err, fs.ErrNotExist)
 	_, err = Scan(directory, ScanOptions{})
-	requireErrorIs(t, err, fs.ErrNotExist)
+	testassert.RequireErrorIs(t, err, fs.ErrNotExist)
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "labels.v2"), nil, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "labels.v2"), nil, 0o600))
 	_, _, openErr := Open(directory, Options{})
 	if _, scanErr := Scan(directory, ScanOptions{}); openErr == nil || scanErr == nil {
 		t.Fatalf("errors are %v and %v, expected both Open and Scan to fail", openErr, scanErr)
@@ -157,10 +158,10 @@ func FuzzOpen(f *testing.F) {
 		store, batches := openTestStore(t, directory, Options{})
 		requireEqual(t, "copy count", store.GetUsage().CopyCount, len(scanned.Copies)+len(scanned.Unreadable))
 		added := createLabels(1<<63+12345, 5000)
-		requireNoError(t, writeBatch(store, added))
+		testassert.RequireNoError(t, writeBatch(store, added))
 		for _, batch := range batches {
 			for _, label := range batch.Labels {
-				requireNoError(t, store.Wipe(batch.Group, getRefs(label)))
+				testassert.RequireNoError(t, store.Wipe(batch.Group, getRefs(label)))
 			}
 		}
 		requireReadable(t, store, added...)

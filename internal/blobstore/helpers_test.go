@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 const (
@@ -46,17 +46,10 @@ func getRefs(labels ...protocol.Label) []protocol.CopyRef {
 	return refs
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStore(t testing.TB, directory string, options Options) (*Store, []Batch) {
 	t.Helper()
 	store, batches, err := Open(directory, options)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store, batches
 }
@@ -88,7 +81,7 @@ func writeBatch(store *Store, labels []protocol.Label) error {
 func storeObjects(t testing.TB, store *Store, transfer protocol.TransferID, sizes ...int64) []protocol.Label {
 	t.Helper()
 	labels := createLabels(transfer, sizes...)
-	requireNoError(t, writeBatch(store, labels))
+	testassert.RequireNoError(t, writeBatch(store, labels))
 	return labels
 }
 
@@ -98,17 +91,10 @@ func requireReadable(t testing.TB, store *Store, labels ...protocol.Label) {
 	defer reader.Close()
 	for i, label := range labels {
 		var contents bytes.Buffer
-		requireNoError(t, reader.CopyObject(&contents, i))
+		testassert.RequireNoError(t, reader.CopyObject(&contents, i))
 		if !bytes.Equal(contents.Bytes(), generateContents(label)) {
 			t.Fatalf("object %s has wrong contents", label.Object)
 		}
-	}
-}
-
-func requireErrorIs(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
 	}
 }
 
@@ -133,22 +119,22 @@ func collectLabels(batches []Batch) (labels []protocol.Label) {
 func scanContents(t testing.TB, directory string) ScanResult {
 	t.Helper()
 	result, err := Scan(directory, ScanOptions{VerifyContents: true})
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return result
 }
 
 func readFile(t testing.TB, directory, name string) []byte {
 	t.Helper()
 	contents, err := os.ReadFile(filepath.Join(directory, name))
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return contents
 }
 
 func createDirectory(t testing.TB, labelFile, objectFile []byte) string {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, labelFileName), labelFile, 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, objectFileName), objectFile, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, labelFileName), labelFile, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, objectFileName), objectFile, 0o600))
 	return directory
 }
 
@@ -156,7 +142,7 @@ func flipBit(t testing.TB, directory, name string, offset int64) {
 	t.Helper()
 	contents := readFile(t, directory, name)
 	contents[offset] ^= 1
-	requireNoError(t, os.WriteFile(filepath.Join(directory, name), contents, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), contents, 0o600))
 }
 
 type writerFunc func([]byte) (int, error)

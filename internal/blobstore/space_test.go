@@ -17,6 +17,7 @@ import (
 
 	"custody/internal/fsutil"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 // measureDiskUsage counts allocated blocks, like du. Only the allocator changes them, so its lock gives a consistent sum.
@@ -40,7 +41,7 @@ func fillStore(t *testing.T, store *Store, size int64) (stored []protocol.Label)
 	for transfer := protocol.TransferID(1); ; transfer++ {
 		labels, availableBytes := createLabels(transfer, size), store.GetAvailableBytes()
 		if err := writeBatch(store, labels); err != nil {
-			requireErrorIs(t, err, ErrFull)
+			testassert.RequireErrorIs(t, err, ErrFull)
 			requireEqual(t, "GetAvailableBytes below the refused size", availableBytes < size, true)
 			return stored
 		}
@@ -54,7 +55,7 @@ func TestQuotaHoldsUnderConcurrentWriters(t *testing.T) {
 	stored := fillStore(t, store, 100_000)
 	requireEqual(t, "stored count", len(stored), 40)
 	for i := range 10 {
-		requireNoError(t, store.Wipe(testGroup, getRefs(stored[i])))
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stored[i])))
 		stored = slices.Delete(stored, i, i+1) // Every second object, so no hole fits a larger batch.
 	}
 	var writers errgroup.Group
@@ -72,7 +73,7 @@ func TestQuotaHoldsUnderConcurrentWriters(t *testing.T) {
 			return err
 		})
 	}
-	requireNoError(t, writers.Wait())
+	testassert.RequireNoError(t, writers.Wait())
 	requireEqual(t, "accepted count", acceptedCount.Load(), int64(5))
 	requireReadable(t, store, stored...)
 }
@@ -82,12 +83,12 @@ func TestStoreWithoutSpaceStillReadsAndWipes(t *testing.T) {
 		directory := t.TempDir()
 		store, _ := openTestStore(t, directory, Options{})
 		labels := storeObjects(t, store, 1, 100_000)
-		requireNoError(t, store.Close())
+		testassert.RequireNoError(t, store.Close())
 		store, _ = openTestStore(t, directory, options)
 		requireEqual(t, "available bytes", store.GetAvailableBytes(), int64(0))
-		requireErrorIs(t, writeBatch(store, createLabels(2, 1)), ErrFull)
+		testassert.RequireErrorIs(t, writeBatch(store, createLabels(2, 1)), ErrFull)
 		requireReadable(t, store, labels...)
-		requireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 		requireEqual(t, "usage", store.GetUsage(), Usage{})
 	}
 }
@@ -96,12 +97,12 @@ func TestDiskSpaceIsReturned(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
 	labels := storeObjects(t, store, 1, 100, 2*minIdleObjectLimit, 100)
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels[1])))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[1])))
 	if diskBytes := measureDiskUsage(t, store); diskBytes > minIdleObjectLimit {
 		t.Fatalf("disk usage is %d bytes after shrinking, expected at most %d", diskBytes, minIdleObjectLimit)
 	}
 	requireReadable(t, store, labels[0], labels[2])
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 	requireEqual(t, "size of the files", len(readFile(t, directory, labelFileName))+len(readFile(t, directory, objectFileName)), 0)
 }
 
@@ -113,16 +114,16 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 	for transfer := range protocol.TransferID(400) {
 		labels := createLabels(transfer+1, random.Int64N(2)*random.Int64N(100), random.Int64N(10_000), random.Int64N(100_000))
 		if err := writeBatch(store, labels); !errors.Is(err, ErrFull) {
-			requireNoError(t, err)
+			testassert.RequireNoError(t, err)
 			stored = append(stored, labels...)
 		}
 		random.Shuffle(len(stored), func(i, j int) { stored[i], stored[j] = stored[j], stored[i] })
 		wipedCount := min(random.IntN(5), len(stored))
-		requireNoError(t, store.Wipe(testGroup, getRefs(stored[:wipedCount]...)))
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stored[:wipedCount]...)))
 		stored = stored[wipedCount:]
 		if transfer%50 == 49 {
 			busyBytes := store.allocator.busyBytes.Load()
-			requireNoError(t, store.Close())
+			testassert.RequireNoError(t, store.Close())
 			store, _ = openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
 			requireEqual(t, "disk bytes after reopening", store.GetUsage().DiskBytes, busyBytes)
 			requireReadable(t, store, stored...)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 func TestCopiesSurviveReopening(t *testing.T) {
@@ -24,7 +25,7 @@ func TestCopiesSurviveReopening(t *testing.T) {
 		{testGroup, 3, testStoredAt, storeObjects(t, store, 3, 0)},
 	}
 	requireReadable(t, store, collectLabels(expected)...)
-	requireNoError(t, store.Close())
+	testassert.RequireNoError(t, store.Close())
 	store, batches := openTestStore(t, directory, Options{})
 	requireEqual(t, "batches", batches, expected)
 	labels := collectLabels(batches)
@@ -40,13 +41,13 @@ func TestLargestObjectRoundTrips(t *testing.T) {
 	_, _ = io.CopyN(hash, rand.NewChaCha8([32]byte{}), label.Size)
 	hash.Sum(label.Digest[:0])
 	writer, err := store.CreateBatch(testGroup, 1, []protocol.Label{label})
-	requireNoError(t, err)
-	requireNoError(t, writer.WriteObject(0, rand.NewChaCha8([32]byte{})))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, writer.WriteObject(0, rand.NewChaCha8([32]byte{})))
 	_, err = writer.SyncBytes()
-	requireNoError(t, err)
-	requireNoError(t, writer.WriteKeys(testStoredAt))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
 	hash.Reset()
-	requireNoError(t, store.CopyRange(hash, testGroup, label.GetRef(), 0, -1))
+	testassert.RequireNoError(t, store.CopyRange(hash, testGroup, label.GetRef(), 0, -1))
 	requireEqual(t, "digest", protocol.Digest(hash.Sum(nil)), label.Digest)
 }
 
@@ -63,7 +64,7 @@ func TestCopyRangeClampsToObject(t *testing.T) {
 				expected = expected[:min(length, int64(len(expected)))]
 			}
 			var actual bytes.Buffer
-			requireNoError(t, store.CopyRange(&actual, testGroup, label.GetRef(), offset, length))
+			testassert.RequireNoError(t, store.CopyRange(&actual, testGroup, label.GetRef(), offset, length))
 			if !bytes.Equal(actual.Bytes(), expected) {
 				t.Fatalf("offset %d and length %d returned %d bytes that differ from the %d expected", offset, length, actual.Len(), len(expected))
 			}
@@ -76,20 +77,20 @@ func TestDroppedObjectsLeaveOthersIntactAndNoPlaintext(t *testing.T) {
 	store, _ := openTestStore(t, directory, Options{})
 	labels := createLabels(1, 5000, 2*bufferSize, 5000, 5000, 2*bufferSize, 100, 5000)
 	writer, err := store.CreateBatch(testGroup, 1, labels)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	writePrefix := func(index int, missingCount int64) error {
 		return writer.WriteObject(index, bytes.NewReader(generateContents(labels[index])[:labels[index].Size-missingCount]))
 	}
-	requireNoError(t, writePrefix(0, 0))
-	requireErrorIs(t, writer.WriteObject(1, bytes.NewReader(make([]byte, labels[1].Size))), ErrDigestMismatch)
-	requireNoError(t, writePrefix(3, 0))
-	requireErrorIs(t, writePrefix(4, 1), io.ErrUnexpectedEOF)
-	requireNoError(t, writePrefix(5, 0))
-	requireErrorIs(t, writePrefix(6, 1), io.ErrUnexpectedEOF)
+	testassert.RequireNoError(t, writePrefix(0, 0))
+	testassert.RequireErrorIs(t, writer.WriteObject(1, bytes.NewReader(make([]byte, labels[1].Size))), ErrDigestMismatch)
+	testassert.RequireNoError(t, writePrefix(3, 0))
+	testassert.RequireErrorIs(t, writePrefix(4, 1), io.ErrUnexpectedEOF)
+	testassert.RequireNoError(t, writePrefix(5, 0))
+	testassert.RequireErrorIs(t, writePrefix(6, 1), io.ErrUnexpectedEOF)
 	verified, err := writer.SyncBytes()
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	requireEqual(t, "verified", verified, []protocol.Label{labels[0], labels[3], labels[5]})
-	requireNoError(t, writer.WriteKeys(testStoredAt))
+	testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
 	writer.Discard()
 	requireReadable(t, store, verified...)
 	requireEqual(t, "scanned copy count", len(scanContents(t, directory).Copies), len(verified))
@@ -102,7 +103,7 @@ func TestDroppedObjectsLeaveOthersIntactAndNoPlaintext(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 	requireEqual(t, "usage", store.GetUsage(), Usage{})
 }
 
@@ -110,17 +111,17 @@ func TestBatchIsNeverReplaced(t *testing.T) {
 	directory, labels := t.TempDir(), createLabels(1, 100, 100)
 	store, _ := openTestStore(t, directory, Options{})
 	writer, err := writeBytes(store, labels)
-	requireNoError(t, err)
-	requireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
+	testassert.RequireNoError(t, err)
+	testassert.RequireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
 	writer.Discard()
-	requireErrorIs(t, writer.WriteKeys(testStoredAt), errWriterState)
+	testassert.RequireErrorIs(t, writer.WriteKeys(testStoredAt), errWriterState)
 	requireEqual(t, "usage after Discard", store.GetUsage(), Usage{})
 
-	requireNoError(t, writeBatch(store, labels))
-	requireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
-	requireNoError(t, store.Close())
+	testassert.RequireNoError(t, writeBatch(store, labels))
+	testassert.RequireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
+	testassert.RequireNoError(t, store.Close())
 	store, _ = openTestStore(t, directory, Options{})
-	requireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
+	testassert.RequireErrorIs(t, writeBatch(store, labels), ErrBatchExists)
 	requireReadable(t, store, labels...)
 }
 
@@ -143,12 +144,12 @@ func TestWipeErasesOnlyItsKey(t *testing.T) {
 	store, _ := openTestStore(t, directory, Options{})
 	labels := storeObjects(t, store, 1, 100, 100, 100)
 	key := store.findCopies(testGroup, getRefs(labels[1]))[0].key
-	requireNoError(t, store.Wipe(testGroup+1, getRefs(labels...)))
+	testassert.RequireNoError(t, store.Wipe(testGroup+1, getRefs(labels...)))
 	requireEqual(t, "presence of the key", bytes.Contains(readFile(t, directory, labelFileName), key[:]), true)
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels[1], labels[1], createLabels(2, 1)[0])))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[1], labels[1], createLabels(2, 1)[0])))
 	requireEqual(t, "presence of the wiped key", bytes.Contains(readFile(t, directory, labelFileName), key[:]), false)
 	err := readCopy(store, labels[1])
-	requireErrorIs(t, err, ErrWiped)
+	testassert.RequireErrorIs(t, err, ErrWiped)
 	storeObjects(t, store, 3, 100)
 	requireReadable(t, store, labels[0], labels[2])
 	requireEqual(t, "copy count", store.GetUsage().CopyCount, 3)
@@ -157,7 +158,7 @@ func TestWipeErasesOnlyItsKey(t *testing.T) {
 func TestPaddingNeverOverwritesTheNextCopy(t *testing.T) {
 	store, _ := openTestStore(t, t.TempDir(), Options{})
 	labels := storeObjects(t, store, 1, 5000, 5000)
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
 	storeObjects(t, store, 2, 5000) // Fits in the freed bytes, but its last page does not.
 	requireReadable(t, store, labels[1])
 }
@@ -168,12 +169,12 @@ func TestWipeAndReuseDuringReadIsNotCorruption(t *testing.T) {
 	var received []byte
 	err := store.CopyRange(writerFunc(func(chunk []byte) (int, error) {
 		if received = append(received, chunk...); len(received) == 4*chunkSize { // The buffer is exhausted.
-			requireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
-			requireNoError(t, writeBatch(store, labels))
+			testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+			testassert.RequireNoError(t, writeBatch(store, labels))
 		}
 		return len(chunk), nil
 	}), testGroup, labels[0].GetRef(), 0, -1)
-	requireErrorIs(t, err, ErrWiped)
+	testassert.RequireErrorIs(t, err, ErrWiped)
 	requireEqual(t, "correctness of the prefix", bytes.HasPrefix(generateContents(labels[0]), received), true)
 }
 
@@ -183,8 +184,8 @@ func TestReadsEndBeforeTheKeyLeavesTheFile(t *testing.T) {
 	labels := storeObjects(t, store.Store, 1, 100, 100)
 	var readErr error
 	afterWrite = func() { readErr = readCopy(store.Store, labels[0]) }
-	requireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
-	requireErrorIs(t, readErr, ErrWiped)
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+	testassert.RequireErrorIs(t, readErr, ErrWiped)
 	requireReadable(t, store.Store, labels[1])
 }
 
@@ -215,7 +216,7 @@ func TestConcurrentRotationNeverReportsDamage(t *testing.T) {
 			return wipes.Wait()
 		})
 	}
-	requireNoError(t, workers.Wait())
+	testassert.RequireNoError(t, workers.Wait())
 	requireEqual(t, "readable copy count", len(scanContents(t, directory).Copies), 200)
 }
 
@@ -227,14 +228,14 @@ func TestListCopiesPagesInOrder(t *testing.T) {
 		for i := range labels {
 			labels[i].Transfer = transfer + 1
 		}
-		requireNoError(t, writeBatch(store, labels))
+		testassert.RequireNoError(t, writeBatch(store, labels))
 	}
 	scanned := scanContents(t, directory).Copies
 	requireEqual(t, "scanned copy count", len(scanned), 50)
 	var after protocol.CopyRef
 	for expected := range slices.Chunk(scanned, 7) {
 		page, err := store.ListCopies(after, 7)
-		requireNoError(t, err)
+		testassert.RequireNoError(t, err)
 		requireEqual(t, "page length", len(page), len(expected))
 		for i, listed := range page {
 			requireEqual(t, "listed copy", listed, expected[i].ListedCopy)
@@ -247,7 +248,7 @@ func TestListCopiesPagesInOrder(t *testing.T) {
 // The fixture was written by the first release and must never be regenerated.
 func TestVersion1FixtureOpens(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
+	testassert.RequireNoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
 	store, batches := openTestStore(t, directory, Options{})
 	requireEqual(t, "batches", batches, []Batch{
 		{testGroup, 11, testStoredAt, slices.Delete(createLabels(11, 0, 100, 200, 65537), 2, 3)},

@@ -12,14 +12,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"custody/internal/testassert"
+)
 
 func createRecords(sizes ...int) (records [][]byte) {
 	for i, size := range sizes {
@@ -32,7 +27,7 @@ func createRecords(sizes ...int) (records [][]byte) {
 func openLog(t testing.TB, directory string, expected [][]byte) *Log {
 	t.Helper()
 	log, records, err := Open(directory)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	if !slices.EqualFunc(records, expected, bytes.Equal) {
 		t.Fatalf("the log's %d records differ from the %d expected", len(records), len(expected))
@@ -44,19 +39,19 @@ func openLog(t testing.TB, directory string, expected [][]byte) *Log {
 func encodeLog(t testing.TB, base, appended [][]byte) []byte {
 	t.Helper()
 	log := openLog(t, t.TempDir(), nil)
-	requireNoError(t, log.Rewrite(base))
+	testassert.RequireNoError(t, log.Rewrite(base))
 	for _, record := range appended {
-		requireNoError(t, log.Append(record))
+		testassert.RequireNoError(t, log.Append(record))
 	}
 	contents, err := os.ReadFile(log.path)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return contents[:log.end]
 }
 
 func createDirectory(t testing.TB, contents []byte) string {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, FileName), contents, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, FileName), contents, 0o600))
 	return directory
 }
 
@@ -72,22 +67,22 @@ func TestRecordsSurviveReopening(t *testing.T) {
 	records := createRecords(0, 1, sectorSize-frameHeaderSize, sectorSize, 3*growthSize, 0, 100)
 	for i, record := range records {
 		log := openLog(t, directory, records[:i])
-		requireNoError(t, errors.Join(log.Append(record), log.Close()))
+		testassert.RequireNoError(t, errors.Join(log.Append(record), log.Close()))
 	}
 	log := openLog(t, directory, records)
-	requireNoError(t, errors.Join(log.Rewrite(records[3:5]), log.Append(records[5]), log.Close()))
+	testassert.RequireNoError(t, errors.Join(log.Rewrite(records[3:5]), log.Append(records[5]), log.Close()))
 	openLog(t, directory, records[3:6])
 }
 
 func TestLogWithoutRecordsHasNoFile(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, FileName+".tmp-1"), []byte("interrupted rewrite"), 0o600))
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, FileName+".tmp-1"), []byte("interrupted rewrite"), 0o600))
 	log := openLog(t, directory, nil)
 	requireEmptyDirectory(t, directory)
 	records := createRecords(10, 20)
-	requireNoError(t, errors.Join(log.Append(records[0]), log.Rewrite(nil)))
+	testassert.RequireNoError(t, errors.Join(log.Append(records[0]), log.Rewrite(nil)))
 	requireEmptyDirectory(t, directory)
-	requireNoError(t, log.Append(records[1]))
+	testassert.RequireNoError(t, log.Append(records[1]))
 	openLog(t, directory, records[1:])
 }
 
@@ -110,7 +105,7 @@ func TestTornTailIsDropped(t *testing.T) {
 	}
 	for _, state := range crashStates {
 		directory := createDirectory(t, state)
-		requireNoError(t, openLog(t, directory, records[:2]).Append(records[3]))
+		testassert.RequireNoError(t, openLog(t, directory, records[:2]).Append(records[3]))
 		openLog(t, directory, [][]byte{records[0], records[1], records[3]})
 	}
 }
@@ -144,7 +139,7 @@ func TestDamageBeforeTailIsCorruption(t *testing.T) {
 		if _, _, err := Open(directory); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
 		}
-		requireNoError(t, Discard(directory))
+		testassert.RequireNoError(t, Discard(directory))
 		openLog(t, directory, nil)
 	}
 }
@@ -161,7 +156,7 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 func TestAppendRewritesRecordAfterFailedSync(t *testing.T) {
 	directory, records := t.TempDir(), createRecords(100, 2000, 100)
 	log := openLog(t, directory, nil)
-	requireNoError(t, log.Append(records[0]))
+	testassert.RequireNoError(t, log.Append(records[0]))
 	syncData := log.syncData
 	log.syncData = func(file *os.File) error { // Loses the written bytes, as the kernel may.
 		log.syncData = syncData
@@ -170,14 +165,14 @@ func TestAppendRewritesRecordAfterFailedSync(t *testing.T) {
 	if err := log.Append(records[1]); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("error is %v, expected ENOSPC", err)
 	}
-	requireNoError(t, errors.Join(log.Append(records[1]), log.Append(records[2])))
+	testassert.RequireNoError(t, errors.Join(log.Append(records[1]), log.Append(records[2])))
 	openLog(t, directory, records)
 }
 
 func TestAppendFailsUntilFailedRewriteIsRepeated(t *testing.T) {
 	directory, records := t.TempDir(), createRecords(100, 200, 300)
 	log := openLog(t, directory, nil)
-	requireNoError(t, log.Append(records[0]))
+	testassert.RequireNoError(t, log.Append(records[0]))
 	syncData := log.syncData
 	log.syncData = func(*os.File) error { return syscall.EIO }
 	if err := log.Rewrite(records[1:2]); !errors.Is(err, syscall.EIO) {
@@ -187,7 +182,7 @@ func TestAppendFailsUntilFailedRewriteIsRepeated(t *testing.T) {
 	if err := log.Append(records[2]); !errors.Is(err, errRewriteIncomplete) {
 		t.Fatalf("error is %v, expected %v", err, errRewriteIncomplete)
 	}
-	requireNoError(t, errors.Join(log.Rewrite(records[1:2]), log.Append(records[2])))
+	testassert.RequireNoError(t, errors.Join(log.Rewrite(records[1:2]), log.Append(records[2])))
 	openLog(t, directory, records[1:])
 }
 
@@ -197,7 +192,7 @@ func TestRemovedDirectoryFailsEveryOperation(t *testing.T) {
 	}
 	directory, records := t.TempDir(), createRecords(100)
 	log := openLog(t, directory, nil)
-	requireNoError(t, errors.Join(log.Append(records[0]), os.RemoveAll(directory)))
+	testassert.RequireNoError(t, errors.Join(log.Append(records[0]), os.RemoveAll(directory)))
 	errs := []error{log.Append(records[0]), log.Rewrite(records), log.Rewrite(nil)}
 	_, _, openErr := Open(directory)
 	for i, err := range append(errs, openErr) {
@@ -210,7 +205,7 @@ func TestRemovedDirectoryFailsEveryOperation(t *testing.T) {
 // The fixture was written by the first release and must never be regenerated.
 func TestVersion1FixtureOpens(t *testing.T) {
 	contents, err := os.ReadFile("testdata/v1.witness")
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	openLog(t, createDirectory(t, contents), createRecords(10, 600, 0, 1000))
 }
 
@@ -227,7 +222,7 @@ func FuzzDecodeRecords(f *testing.F) {
 			return
 		}
 		var encoded bytes.Buffer
-		requireNoError(t, writeRecords(&encoded, header, records))
+		testassert.RequireNoError(t, writeRecords(&encoded, header, records))
 		decoded, decodedEnd, err := header.decodeRecords(encoded.Bytes())
 		if err != nil || decodedEnd != end || !slices.EqualFunc(decoded, records, bytes.Equal) {
 			t.Fatalf("re-encoded records end at %d with error %v, expected the same records and end %d", decodedEnd, err, end)

@@ -9,6 +9,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"custody/internal/testassert"
 )
 
 func newTestArea(t *testing.T, onExpiry func(*Upload)) *Area {
@@ -34,20 +36,13 @@ func writePart(upload *Upload, number int, content string) error {
 	return err
 }
 
-func requireError(t *testing.T, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
-}
-
 func TestPartsAreEncryptedAndReadInOrder(t *testing.T) {
 	upload := createUpload(t, newTestArea(t, nil))
 	large := strings.Repeat("plaintext ", 15_000)
-	requireError(t, writePart(upload, 7, "replaced"), nil)
-	requireError(t, writePart(upload, 3, ""), nil)
-	requireError(t, writePart(upload, 2, large), nil)
-	requireError(t, writePart(upload, 7, "last"), nil)
+	testassert.RequireErrorIs(t, writePart(upload, 7, "replaced"), nil)
+	testassert.RequireErrorIs(t, writePart(upload, 3, ""), nil)
+	testassert.RequireErrorIs(t, writePart(upload, 2, large), nil)
+	testassert.RequireErrorIs(t, writePart(upload, 7, "last"), nil)
 
 	content, err := io.ReadAll(upload.OpenParts(upload.ListParts()))
 	if err != nil || string(content) != large+"last" {
@@ -76,16 +71,16 @@ func TestLimitsApplyUntilAnUploadIsRemoved(t *testing.T) {
 	area := newTestArea(t, nil)
 	first, second := createUpload(t, area), createUpload(t, area)
 	_, err := area.CreateUpload(Target{})
-	requireError(t, err, ErrFull)
+	testassert.RequireErrorIs(t, err, ErrFull)
 
 	content := strings.Repeat("x", 160_000)
-	requireError(t, writePart(first, 1, content), nil)
-	requireError(t, writePart(first, 2, content), ErrTooLarge)
-	requireError(t, writePart(second, 1, content), ErrFull)
+	testassert.RequireErrorIs(t, writePart(first, 1, content), nil)
+	testassert.RequireErrorIs(t, writePart(first, 2, content), ErrTooLarge)
+	testassert.RequireErrorIs(t, writePart(second, 1, content), ErrFull)
 
 	area.RemoveUpload(first.ID)
-	requireError(t, writePart(first, 1, ""), ErrUnknownUpload)
-	requireError(t, writePart(second, 1, content), nil)
+	testassert.RequireErrorIs(t, writePart(first, 1, ""), ErrUnknownUpload)
+	testassert.RequireErrorIs(t, writePart(second, 1, content), nil)
 	createUpload(t, area)
 }
 
@@ -96,14 +91,14 @@ func TestOnlyIdleUploadsExpire(t *testing.T) {
 		active, idle := createUpload(t, area), createUpload(t, area)
 		time.Sleep(time.Minute) // Advances the simulated clock.
 		_, err := area.GetUpload(active.ID)
-		requireError(t, err, nil)
+		testassert.RequireErrorIs(t, err, nil)
 
 		if first := <-expired; first != idle {
 			t.Fatal("the active upload expired before the idle upload")
 		}
 		_, err = area.GetUpload(idle.ID)
-		requireError(t, err, ErrUnknownUpload)
+		testassert.RequireErrorIs(t, err, ErrUnknownUpload)
 		_, err = area.GetUpload(active.ID)
-		requireError(t, err, nil)
+		testassert.RequireErrorIs(t, err, nil)
 	})
 }
