@@ -30,9 +30,10 @@ import (
 )
 
 const (
-	// uploadBurstSize is two TLS records, so that a late wake-up loses no bandwidth.
-	uploadBurstSize  = 32 << 10
-	stopPollInterval = 20 * time.Millisecond
+	// An upload burst is two TLS records or the limit's bytes for uploadBurstPeriod, so that a late wake-up loses no bandwidth.
+	minUploadBurstSize = 32 << 10
+	uploadBurstPeriod  = 5 * time.Millisecond
+	stopPollInterval   = 20 * time.Millisecond
 	// maintenanceInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
 	maintenanceInterval = 5 * time.Second
 	// holderConnectionLimit leaves a margin below 200 for connections that are closing.
@@ -124,7 +125,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	if err := directory.ValidatePeer(self); err != nil {
 		return err
 	}
-	p.limiter = rate.NewLimiter(rate.Inf, uploadBurstSize)
+	p.limiter = rate.NewLimiter(rate.Inf, max(minUploadBurstSize, int(float64(p.config.Settings.MaxUpload)*uploadBurstPeriod.Seconds())))
 	p.host = eventloop.NewHost(eventloop.HostConfig{
 		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{UploadLimiter: p.limiter},
 	})
