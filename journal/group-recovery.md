@@ -71,3 +71,6 @@ Each planted bug restores one fault; the seed is the first of `TestRecoverySeeds
 Two wrong guesses. Interleaving whole steps of two runs did not catch the second bug in 2,000 seeds, because gossip carries the first route before the
 second run continues; the two requests must leave at one instant. And the third check first failed on correct code, in 19 of 4,074 seeds: a second recovery
 may adopt any copy of the recorded version, which has the same contents.
+
+After the last change, `scripts/simulate.sh 12000 920001 6 TestRecoverySeeds` passed, with 17,885 lost majorities, 1,238 simultaneous founding requests and
+1,716 refused claims. With claims disabled, the real-process test of six concurrent runs found two founders of one generation in 1 of 4 runs.

@@ -198,6 +198,13 @@ func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 		c.finishRecovery(c.recoverGroup(founders[1]))
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		clear(c.oracle.groups[0].founders)
+		// The first founder tries to recruit before a poll tells it that it was replaced.
+		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			_, isPoll := message.(*protocol.PollReplica)
+			return from == abandoned && isPoll
+		})
+		abandoned.process.Resume()
+		c.RunFor(20 * time.Second)
 		c.endFaults()
 		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
 		c.assertFirstObjectIs(stored.value)
