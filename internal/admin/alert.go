@@ -130,7 +130,7 @@ func summarizeEvacuation(peers []protocol.PeerID, statuses []*protocol.PeerStatu
 		switch {
 		case status == nil:
 			progress.UnreachablePeerCount++
-		case status.IsFleeing && status.IsEmpty:
+		case status.IsEvacuated():
 			continue
 		default:
 			progress.CopyCount += status.Holder.CopyCount

@@ -88,7 +88,7 @@ func (a *Admin) drainPeer(ctx context.Context, id protocol.PeerID, mode RevokeMo
 // describePeerUse returns what the archive still needs a peer for, or the empty string.
 func (a *Admin) describePeerUse(ctx context.Context, id protocol.PeerID, requiresEmptyDisk bool) (string, error) {
 	status, _ := a.GetPeerStatus(ctx, id, protocol.GetPeerStatus{}) // Nil if the peer is unreachable.
-	if status != nil && requiresEmptyDisk && (!status.IsFleeing || !status.IsEmpty) {
+	if status != nil && requiresEmptyDisk && !status.IsEvacuated() {
 		return fmt.Sprintf("it has %d copies and %d witness seats", status.Holder.CopyCount, status.Witness.SeatCount), nil
 	}
 	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})

@@ -49,7 +49,7 @@ func (s *scenario) evacuatePeers(ctx context.Context, peers []*testbed.Peer, tim
 	}
 	_, err := waitForEach(ctx, time.Now(), timeout, peers, func(ctx context.Context, peer *testbed.Peer) error {
 		status, err := s.admin.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{})
-		if err == nil && (!status.IsFleeing || !status.IsEmpty) {
+		if err == nil && !status.IsEvacuated() {
 			return fmt.Errorf("peer %d still has %d copies and %d seats", peer.Index, status.Holder.CopyCount, status.Witness.SeatCount)
 		}
 		return err

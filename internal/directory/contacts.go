@@ -20,7 +20,7 @@ func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byt
 		return 0
 	}
 	kept := slices.DeleteFunc(slices.Clone(t.peers), func(record protocol.PeerRecord) bool {
-		return record.ID == self || record.State == protocol.PeerLeft || t.IsRevoked(record.ID)
+		return record.ID == self || t.IsRetired(record.ID)
 	})
 	// The distance from self keeps the choice stable, and makes it differ between peers.
 	slices.SortFunc(kept, func(left, right protocol.PeerRecord) int {

@@ -40,6 +40,9 @@ type PeerStatus struct {
 	Overlap Histogram
 }
 
+// IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.
+func (s *PeerStatus) IsEvacuated() bool { return s.IsFleeing && s.IsEmpty }
+
 // HolderCounters describes a peer's copies and transfers.
 type HolderCounters struct {
 	CopyCount          int
