@@ -58,7 +58,7 @@ func (t *Table) MergeRoute(route protocol.Route) bool {
 }
 
 func (t *Table) isRouteValid(route protocol.Route) bool {
-	_, hasZeroPeer := route.FindPeer(0)
+	hasZeroPeer := route.HasPeer(0)
 	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !hasZeroPeer
 }
 
@@ -80,7 +80,7 @@ func (t *Table) GetMonitors(group protocol.GroupID, count int) []protocol.PeerID
 		if len(monitors) >= count {
 			break
 		}
-		if _, isMember := route.FindPeer(record.ID); !isMember && t.isRecordEligible(record) {
+		if !route.HasPeer(record.ID) && t.isRecordEligible(record) {
 			monitors = append(monitors, record.ID)
 		}
 	}

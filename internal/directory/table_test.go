@@ -130,7 +130,7 @@ func TestMonitorsAreFirstEligibleNonMembersOnRing(t *testing.T) {
 	for group := range protocol.GroupID(64) {
 		start, _ := slices.BinarySearch(ids, getRingStart(group))
 		expected := slices.DeleteFunc(slices.Concat(ids[start:], ids[:start]), func(id protocol.PeerID) bool {
-			_, isMember := table.GetRoute(group).FindPeer(id)
+			isMember := table.GetRoute(group).HasPeer(id)
 			return isMember || !table.IsEligible(id)
 		})
 		for _, count := range []int{0, 3, 1000} {

@@ -96,8 +96,7 @@ func (h *Holder) BeginStop() {
 func (h *Holder) isEvacuating() bool { return h.isStopping || h.table.IsFleeing(h.reactor.Self) }
 
 func (h *Holder) isWitness(id protocol.GroupID) bool {
-	_, isMember := h.table.GetRoute(id).FindPeer(h.reactor.Self)
-	return isMember
+	return h.table.GetRoute(id).HasPeer(h.reactor.Self)
 }
 
 func (h *Holder) handleDirectoryChange(change directory.Change) {

@@ -6,7 +6,7 @@ import (
 )
 
 func (h *Holder) handleRemind(request reactor.Request, reminder *protocol.Remind) {
-	if _, isWitness := h.table.GetRoute(reminder.Group).FindPeer(request.Caller.ID); !isWitness {
+	if !h.table.GetRoute(reminder.Group).HasPeer(request.Caller.ID) {
 		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, reminder.Group))
 		return
 	}

@@ -202,7 +202,7 @@ func (l *Ledger) abortTransfer(caller protocol.PeerID, command *protocol.Abort) 
 	if pending == nil {
 		return &protocol.Done{}
 	}
-	if _, isWitness := l.route.FindPeer(caller); !isWitness && caller != pending.Sender && caller != pending.Receiver {
+	if !l.route.HasPeer(caller) && caller != pending.Sender && caller != pending.Receiver {
 		return protocol.NewError(protocol.CodeDenied, "%s is not a party to transfer %d", caller, pending.ID)
 	}
 	l.closeTransfer(pending)

@@ -28,7 +28,7 @@ func ChoosePeers(
 	candidates := make([]candidate, 0, sampleSize)
 	addCandidate := func(index int) {
 		record := table.GetPeerAt(index)
-		if _, isWitness := route.FindPeer(record.ID); isWitness || !table.IsEligible(record.ID) || !isAllowed(record.ID) ||
+		if route.HasPeer(record.ID) || !table.IsEligible(record.ID) || !isAllowed(record.ID) ||
 			slices.ContainsFunc(candidates, func(c candidate) bool { return c.id == record.ID }) {
 			return
 		}

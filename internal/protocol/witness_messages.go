@@ -24,6 +24,12 @@ func (r Route) FindPeer(peer PeerID) (Member, bool) {
 	return Member{}, false
 }
 
+// HasPeer reports whether a member runs on a peer.
+func (r Route) HasPeer(peer PeerID) bool {
+	_, found := r.FindPeer(peer)
+	return found
+}
+
 // FindReplica returns the member with a replica ID.
 func (r Route) FindReplica(replica ReplicaID) (Member, bool) {
 	for _, member := range r.Members {

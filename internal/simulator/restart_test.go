@@ -229,7 +229,7 @@ func TestRemovedWitnessVotesUntilRemovalIsWidelyApplied(t *testing.T) {
 		// Only the removed witness learns from the leader that its removal has committed.
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
 			applied := leader.node.Witness.GetLedger(0).GetRoute()
-			_, isMember := applied.FindPeer(removed.record.ID)
+			isMember := applied.HasPeer(removed.record.ID)
 			return !isMember && from == leader && to != removed && hasRaftMessage(message)
 		})
 		for c.isWitness(removed, 0) {

@@ -141,8 +141,7 @@ func (c *cluster) listWitnesses() []*host {
 }
 
 func (c *cluster) isWitness(h *host, group protocol.GroupID) bool {
-	_, isMember := c.oracle.groups[group].route.FindPeer(h.record.ID)
-	return isMember
+	return c.oracle.groups[group].route.HasPeer(h.record.ID)
 }
 
 func isLeader(h *host) bool { return h.isRunning() && h.node.Witness.GetStatus().LeaderCount > 0 }

@@ -24,7 +24,7 @@ func (l *leadership) getAdvice() *protocol.HandoffAdvice {
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
 	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / l.ledger.GetMeanObjectSize())
 	advice := &protocol.HandoffAdvice{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
-	_, isWitness := l.getRoute().FindPeer(l.collector.peer)
+	isWitness := l.getRoute().HasPeer(l.collector.peer)
 	if l.reactor.GetNow() < l.collector.expiresAt && l.collector.count < advice.BatchLimit && table.IsEligible(l.collector.peer) && !isWitness {
 		advice.Collector, advice.CollectorRoom = l.collector.peer, advice.BatchLimit-l.collector.count
 	}

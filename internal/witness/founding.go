@@ -34,7 +34,7 @@ func PlanFoundingRoutes(peers []protocol.PeerRecord, groupCount, witnessCount in
 				queue = slices.Clone(peers)
 				random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
 			}
-			isNew := func(peer protocol.PeerRecord) bool { _, isMember := route.FindPeer(peer.ID); return !isMember }
+			isNew := func(peer protocol.PeerRecord) bool { return !route.HasPeer(peer.ID) }
 			index := slices.IndexFunc(queue, func(peer protocol.PeerRecord) bool { return isNew(peer) && !slices.Contains(domains, peer.Domain) })
 			if index < 0 {
 				index = slices.IndexFunc(queue, isNew)

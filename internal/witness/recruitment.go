@@ -97,7 +97,7 @@ func (l *leadership) addLearner(peer protocol.PeerID, replaced protocol.Member, 
 		if !l.isCurrent() {
 			return
 		}
-		if _, isMember := l.getRoute().FindPeer(peer); err != nil || isMember || created.Replica == 0 {
+		if err != nil || l.getRoute().HasPeer(peer) || created.Replica == 0 {
 			l.failRecruitment()
 			return
 		}
@@ -148,7 +148,7 @@ func (l *leadership) balanceSeats() {
 // routePosition identifies the caller's configuration, which gossip may not yet have delivered.
 func (s *Service) checkSeatEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
 	known := s.table.GetRoute(group)
-	_, isWitness := known.FindPeer(caller)
+	isWitness := known.HasPeer(caller)
 	switch seat := s.replicas[group]; {
 	case !s.isValidGroup(group):
 		return protocol.NewError(protocol.CodeInvalid, "group %d does not exist", group)

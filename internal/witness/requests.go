@@ -32,7 +32,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		return
 	}
 	if isForwarded {
-		if _, isWitness := seat.getRoute().FindPeer(caller.ID); !isWitness || caller.Role != protocol.RolePeer {
+		if !seat.getRoute().HasPeer(caller.ID) || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}
