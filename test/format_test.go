@@ -123,7 +123,7 @@ func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (
 		}
 		locked, err := directory.Lock()
 		testcluster.ExpectNoError(t, err)
-		testcluster.ExpectNoError(t, errors.Join(locked.SaveSnapshot(directory.NewSnapshot(table, datadir.RetainAll)), locked.Close()))
+		testcluster.ExpectNoError(t, errors.Join(locked.SaveTable(directory.EncodeTable(table, datadir.RetainAll)), locked.Close()))
 	}
 	for _, path := range []string{layout.GetAdminProfilePath(), layout.GetClientProfilePath()} {
 		moved, err := profile.Load(path)

@@ -102,7 +102,7 @@ func TestDamagedStateIsNeverReadAsActive(t *testing.T) {
 
 func TestDamagedTableFallsBackToContacts(t *testing.T) {
 	locked, _ := createLocked(t)
-	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("garbage")}))
+	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("garbage")}))
 	table, err := locked.ReadTable()
 	if _, isKnown := table.GetPeer(2); err == nil || !isKnown {
 		t.Errorf("error is %v and the contact is known: %t; expected both", err, isKnown)
@@ -120,7 +120,7 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	locked, err := second.Lock()
 	testassert.RequireNoError(t, err)
 	defer locked.Close()
-	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("changed")}))
+	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("changed")}))
 	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(tableFileName)); string(contents) != "founding" {
 		t.Errorf("the sibling's table is %q, expected the founding one", contents)
 	}
@@ -131,11 +131,11 @@ func TestSavingATableErasesTheReplacedFile(t *testing.T) {
 		t.Skip("Windows does not replace an open file")
 	}
 	locked, _ := createLocked(t)
-	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("addresses")}))
+	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("addresses")}))
 	replaced, err := os.Open(locked.getFilePath(tableFileName))
 	testassert.RequireNoError(t, err)
 	defer replaced.Close()
-	testassert.RequireNoError(t, locked.SaveSnapshot(Snapshot{encoded: []byte("few")}))
+	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("few")}))
 	remains, err := io.ReadAll(replaced)
 	testassert.RequireNoError(t, err)
 	if !bytes.Equal(remains, make([]byte, len("addresses"))) {
@@ -146,7 +146,7 @@ func TestSavingATableErasesTheReplacedFile(t *testing.T) {
 func TestReplacedDirectoryReceivesNoWrite(t *testing.T) {
 	locked, _ := createLocked(t)
 	testassert.RequireNoError(t, errors.Join(os.RemoveAll(locked.Path), os.Mkdir(locked.Path, directoryMode)))
-	if err := locked.SaveSnapshot(Snapshot{}); !errors.Is(err, fs.ErrNotExist) {
+	if err := locked.SaveTable(EncodedTable{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error is %v, expected fs.ErrNotExist", err)
 	}
 	if entries, _ := os.ReadDir(locked.Path); len(entries) > 0 {

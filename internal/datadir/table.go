@@ -53,31 +53,31 @@ func GetEmptyRetention(state protocol.PeerState) Retention {
 	return RetainContacts
 }
 
-// Snapshot is an encoded table, which no longer depends on the table.
-type Snapshot struct {
+// EncodedTable is the contents of a directory file. Later changes of the table do not affect it.
+type EncodedTable struct {
 	encoded   []byte
 	retention Retention
 }
 
-// NewSnapshot encodes the orders and routes of table, and the peers that retention permits.
-func (d *Directory) NewSnapshot(table *directory.Table, retention Retention) Snapshot {
+// EncodeTable encodes the orders and routes of table, and the peers that retention permits.
+func (d *Directory) EncodeTable(table *directory.Table, retention Retention) EncodedTable {
 	switch retention {
 	case RetainContacts:
-		return Snapshot{table.EncodeWithContacts(d.Identity.ID, retainedContactCount), retention}
+		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, retainedContactCount), retention}
 	case RetainNone:
-		return Snapshot{table.EncodeWithContacts(d.Identity.ID, 0), retention}
+		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, 0), retention}
 	}
-	return Snapshot{table.Encode(), retention}
+	return EncodedTable{table.Encode(), retention}
 }
 
-// SaveSnapshot durably replaces the directory file, which other directories may share. It always erases
+// SaveTable durably replaces the directory file, which other directories may share. It always erases
 // the replaced one, because free blocks would otherwise keep the addresses that a later Retention removes.
-func (l *Locked) SaveSnapshot(snapshot Snapshot) error {
+func (l *Locked) SaveTable(table EncodedTable) error {
 	if err := l.CheckPresent(); err != nil {
 		return err
 	}
-	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), snapshot.encoded, fileMode)
-	if snapshot.retention == RetainNone {
+	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), table.encoded, fileMode)
+	if table.retention == RetainNone {
 		err = errors.Join(err, l.eraseContacts())
 	}
 	return err
@@ -94,5 +94,5 @@ func (d *Directory) ReduceAddresses(state protocol.PeerState) error {
 		return err
 	}
 	table, _ := d.ReadTable() // An unreadable file is replaced, as the peer would replace it.
-	return errors.Join(locked.SaveSnapshot(d.NewSnapshot(table, GetEmptyRetention(state))), locked.Close())
+	return errors.Join(locked.SaveTable(d.EncodeTable(table, GetEmptyRetention(state))), locked.Close())
 }

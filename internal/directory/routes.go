@@ -58,8 +58,7 @@ func (t *Table) MergeRoute(route protocol.Route) bool {
 }
 
 func (t *Table) isRouteValid(route protocol.Route) bool {
-	hasZeroPeer := route.HasPeer(0)
-	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !hasZeroPeer
+	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !route.HasPeer(0)
 }
 
 func (t *Table) addSeats(route protocol.Route, delta int32) {

@@ -18,8 +18,8 @@ func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []
 	}
 }
 
-// reportDamage has the group mark damaged copies, so that operators can list them.
-func (h *Holder) reportDamage(g *group, copies []*heldCopy) {
+// sendDamageReports has the group mark damaged copies, so that operators can list them.
+func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 	for _, damage := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt} {
 		selected := slices.DeleteFunc(slices.Clone(copies), func(held *heldCopy) bool { return held.damage != damage })
 		if len(selected) == 0 {

@@ -134,7 +134,7 @@ func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol
 	}
 	h.removeCopies(unrecoverable)
 	h.wipeCopies(g.id, obsolete)
-	h.reportDamage(g, unreported)
+	h.sendDamageReports(g, unreported)
 	h.requestScheduling()
 }
 

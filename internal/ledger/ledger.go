@@ -5,7 +5,7 @@
 //
 //   - An object has one current copy, named by the transfer that created it.
 //   - An object has at most one pending handoff. A store or delete cancels it.
-//   - A copy that is neither current nor pending never becomes either again.
+//   - A copy that is neither current nor pending never becomes either again in the same generation.
 package ledger
 
 import (

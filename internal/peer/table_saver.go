@@ -87,9 +87,9 @@ func (s *tableSaver) saveTable() {
 	}
 	s.isDirty, s.isSaving = false, true
 	retention, waiters := s.getDueRetention(), s.waiters
-	snapshot := s.peer.disk.NewSnapshot(s.peer.table, retention)
+	encoded := s.peer.disk.EncodeTable(s.peer.table, retention)
 	s.waiters, s.retention = nil, min(s.retention, retention)
-	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveSnapshot(snapshot)) }, func(err error) {
+	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveTable(encoded)) }, func(err error) {
 		if err != nil {
 			s.reportFailure(err)
 			s.isDirty = true
@@ -105,7 +105,7 @@ func (s *tableSaver) saveTable() {
 // saveFinalTable must be called after the event loop and its background work have stopped.
 func (s *tableSaver) saveFinalTable() {
 	if (s.isDirty || s.isReductionDue()) && s.peer.checkDisk() == nil {
-		if err := s.peer.disk.SaveSnapshot(s.peer.disk.NewSnapshot(s.peer.table, s.getDueRetention())); err != nil {
+		if err := s.peer.disk.SaveTable(s.peer.disk.EncodeTable(s.peer.table, s.getDueRetention())); err != nil {
 			s.reportFailure(err)
 		}
 	}

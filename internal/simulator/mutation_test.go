@@ -150,7 +150,7 @@ var mutations = []mutation{
 		original: "(seats.SupportsClosedGroups ||", replacement: "(true ||",
 	},
 	{
-		name: "silent witnesses ignored", file: "witness/succession.go", tests: "WitnessesAreCutOff",
+		name: "silent witnesses ignored", file: "witness/generation_plan.go", tests: "WitnessesAreCutOff",
 		original: "if slices.Contains(poll.SilentPeers, member.Peer) {", replacement: "if false {",
 	},
 	{
