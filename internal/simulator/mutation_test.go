@@ -231,6 +231,12 @@ func (m mutation) writeOverlay(t *testing.T) string {
 	return overlayPath
 }
 
+func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs the flag -mutations")
