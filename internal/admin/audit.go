@@ -90,7 +90,7 @@ type audit struct {
 func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 	retrying := a.copyWithTimeoutFactor(auditTimeoutFactor)
 	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
-		period: retrying.replyTimeout, maxPingCount: peerConcurrency,
+		period: retrying.replyTimeout, maxPingCount: limitToCores(peerConcurrency),
 		isTransient: func(err error) bool { return err != nil },
 		sendPing: func(ctx context.Context, peer protocol.PeerID) error {
 			_, err := session.Call[*protocol.Done](ctx, a.session, peer, &protocol.Ping{})
@@ -98,7 +98,7 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 		},
 	})
 	retrying.groupRetrier = newRetrier(lifetime, retryPolicy[protocol.GroupID]{
-		period: retrying.replyTimeout, maxPingCount: groupConcurrency,
+		period: retrying.replyTimeout, maxPingCount: limitToCores(groupConcurrency),
 		isTransient: func(err error) bool { return protocol.GetCode(err) == protocol.CodeNoMajority },
 		sendPing: func(ctx context.Context, group protocol.GroupID) error {
 			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, protocol.NewMajorityProbe())

@@ -38,7 +38,7 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
 		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},
 	}
-	err := concurrency.VisitItems(ctx, ids, groupConcurrency, func(ctx context.Context, _ int, id protocol.GroupID) error {
+	err := concurrency.VisitItems(ctx, ids, limitToCores(groupConcurrency), func(ctx context.Context, _ int, id protocol.GroupID) error {
 		group, status, err := a.GetGroupStatus(ctx, id, query)
 		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
 			return err

@@ -20,7 +20,7 @@ const (
 // retryPolicy describes how to find out whether a peer or group is down.
 type retryPolicy[ID comparable] struct {
 	period       time.Duration // How long a target is pinged after a failure.
-	maxPingCount int64         // Pings in progress, over all targets.
+	maxPingCount int           // Pings in progress, over all targets.
 	sendPing     func(context.Context, ID) error
 	isTransient  func(error) bool // Must be false for nil.
 }
@@ -46,7 +46,7 @@ type outage struct {
 // newRetrier returns a retrier whose pings end with lifetime.
 func newRetrier[ID comparable](lifetime context.Context, policy retryPolicy[ID]) *retrier[ID] {
 	return &retrier[ID]{
-		retryPolicy: policy, lifetime: lifetime, pingSlots: semaphore.NewWeighted(policy.maxPingCount), outages: map[ID]*outage{},
+		retryPolicy: policy, lifetime: lifetime, pingSlots: semaphore.NewWeighted(int64(policy.maxPingCount)), outages: map[ID]*outage{},
 	}
 }
 
@@ -74,7 +74,7 @@ func (r *retrier[ID]) runRequest(ctx context.Context, target ID, send func() err
 
 // probeTargets pings each target once within timeout, so that the outages of all silent ones overlap.
 func (r *retrier[ID]) probeTargets(ctx context.Context, targets []ID, timeout time.Duration) error {
-	return concurrency.VisitItems(ctx, targets, int(r.maxPingCount), func(ctx context.Context, _ int, target ID) error {
+	return concurrency.VisitItems(ctx, targets, r.maxPingCount, func(ctx context.Context, _ int, target ID) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if err := r.sendPing(ctx, target); r.isTransient(err) {

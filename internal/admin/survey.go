@@ -22,7 +22,7 @@ const (
 	peerConcurrency = 1024
 	// groupConcurrency bounds the calls in progress during a sweep over groups.
 	groupConcurrency = 512
-	// pollConcurrencyPerCore keeps a survey's own handshakes from queueing for longer than the reply timeout.
+	// pollConcurrencyPerCore keeps a sweep's own handshakes from queueing for longer than the reply timeout.
 	pollConcurrencyPerCore = 256
 )
 
@@ -31,6 +31,11 @@ const NoPollLimit time.Duration = math.MaxInt64
 
 // expiryWarningPeriod is how long before a certificate expires the status warns about it.
 const expiryWarningPeriod = 60 * 24 * time.Hour
+
+// limitToCores lowers the concurrency of a sweep on a machine with few cores.
+func limitToCores(callCount int) int {
+	return min(callCount, pollConcurrencyPerCore*runtime.GOMAXPROCS(0))
+}
 
 // SurveyArchive asks every group and every peer once. Its memory grows with the number of peers, groups and
 // pending transfers, not objects. Groups and peers that do not reply are part of the result, not an error.
@@ -130,7 +135,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 // pollPeers adds to each peer that is not retired what it says about itself. It asks
 // them in random order, and marks those whose turn comes after pollPeriod as unpolled.
 func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Duration) ([]Peer, error) {
-	startedAt, limit := time.Now(), min(peerConcurrency, pollConcurrencyPerCore*runtime.GOMAXPROCS(0))
+	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
 	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
 		peer := peers[index]
 		if peer.State.IsRetired() {
