@@ -48,6 +48,36 @@ reported 51 unreachable peers and 8 incomplete groups: its own requests queued f
 every peer and group before any load, and gives those that answered five times as long. The rerun reported exactly the 10,
 but at a load average of 130 instead of 420, so it does not isolate the change.
 
+## Transient failures
+
+The run on 1,000 machines showed that the probe is no cure. Its shards counted 2,153 unreachable peers where 2,055 had been removed or
+switched off, so 1% of first contacts with a running peer took over 6 s. It left 17 of 1,024 groups unchecked, two of them in one shard that checked nothing, which points at
+the asking machine or its links and not at the groups. Every shard ended within about 30 s. A stopped peer was also given up at once, so one that was restarting counted as dead.
+
+| Option | Result |
+|---|---|
+| A longer probe | Not built: it does nothing for a refused connection or a later failure. |
+| Set the failed work aside, and repeat it at the end | Not built: it must keep 40 bytes for each stranded object, or list the groups again. |
+| **After a failure, ping the target for 30 s while its requests wait** | Chosen. One outage per target, and the probe makes those of the shard's dead peers overlap. |
+
+30 s is also the silence after which a group replaces a witness. The price is that an audit with a dead peer takes at least that long, where a refused
+connection cost nothing. The recheck period now counts only pauses, because a holder that returns after a 20 s wait has had no time to wipe. This was not run on many machines.
+
+## Status on a slow machine
+
+`status` did not finish in 45 s on 1 vCPU at 12,000 peers. It costs 1.2 ms of CPU per peer, 70% of it in the TLS handshake, so 14 s at 12,000 on a fast idle core. It also made
+12 waves of 1,024 calls, each of which can last 6 s where first packets are slow. The measurement found a worse fault: on a slow core, the command's own
+handshakes queue past the reply timeout. With 1,200 healthy peers and 102 groups, under `taskset` on one core, in alternating runs on a busy machine:
+
+| Share of the core | Version | Wall | Unreachable peers | Groups without a majority | Unpolled peers |
+|---|---|---|---|---|---|
+| All | 1,024 calls at once | 1.5 s | 0 | 0 | |
+| All | 256 per core, none started after 10 s | 1.5 s | 0 | 0 | 0 |
+| A tenth (nine busy loops) | 1,024 calls at once | 12.5, 13.3, 13.3 s | 843, 1,063, 932 | 52, 79, 68 | |
+| A tenth | 256 per core, none started after 10 s | 13.0, 11.6, 12.9 s | 0, 0, 0 | 0, 0, 0 | 185, 0, 283 |
+
+Asking the witnesses which holders are alive would need no handshakes, but they do not know: a leader hears from a holder only at a handoff.
+
 ## Open
 
 At a 60 s epoch, CPU triples, probably because each object that moved during its group's listing costs one `GetRecord`.

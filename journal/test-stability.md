@@ -23,3 +23,9 @@ starts with rotation paused now pushes that order to every peer.
 copy count, and a copy with no trace on the disk was counted only once its group had recorded the damage. With lost
 copies in two groups, the command could end between the two records. Such a copy is now counted from its discovery.
 `TestLostCopyIsCountedBeforeItsDamageIsRecorded` withholds the record, and fails without the change.
+
+## The test process reached 4.5 GB
+
+The first guess came from the allocation profile: a recorded history kept its own copy of each 150 KB value that a read returned. Sharing them took the peak only from
+5.2 to 4.5 GB. A heap profile taken during the run showed the rest. Package `testing` keeps a finished subtest's cleanup functions until its parent ends, and those
+referred to two clients with a 6 MB cache each. The cluster now drops them, and the peak of `go test ./test` on 6 cores is 0.74 GB.

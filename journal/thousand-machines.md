@@ -18,6 +18,7 @@ None of these is fixed, and none has a regression test. The causes are guesses.
 - **The sharded audit left 17 groups unchecked** and called about 100 running peers unreachable. All shards start together, and one probe of 6 s excludes a
   group or peer from the whole audit. The network also reported broken links to four machines. The audit should ask again at its end. The sampler had reached
   every group 30 s earlier. No second audit fitted the time, and `status` from one machine with 1 vCPU did not finish in 45 s.
+  Both have since been fixed, with tests: see [audit.md](audit.md#transient-failures).
 - **A peer without a seat reached 927 connections** around the split, against a target of 200. Only outbound connections are limited to 200, so these were
   inbound, perhaps from the load generators' directory pulls, which favour the profile's few contacts.
 - **One group did not answer for about 20 s longer than the others after the heal**, and the last evacuation took 36 s.
