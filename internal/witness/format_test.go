@@ -13,6 +13,7 @@ import (
 
 	"custody/internal/ledger"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 )
 
 // fixture is a WitnessRecord with the snapshot of a recovering group, commands and a configuration change,
@@ -82,16 +83,9 @@ func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	change, err := proto.Marshal(&raftpb.ConfChange{
 		Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(members[1].Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
 	})
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	appendEntry(raftpb.EntryConfChange, change)
 	return encodeRecord(write)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // replayRecord expects the record to replay to the snapshot, and returns that ledger.
@@ -99,20 +93,20 @@ func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
 	_, err := os.Stat(f.recordPath)
 	isAdded := *addsFixtures && errors.Is(err, os.ErrNotExist)
 	if isAdded {
-		requireNoError(t, os.WriteFile(f.recordPath, createFixtureRecord(t, f.commands), 0o644))
+		testassert.RequireNoError(t, os.WriteFile(f.recordPath, createFixtureRecord(t, f.commands), 0o644))
 	}
 	record, err := os.ReadFile(f.recordPath)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	states, err := restoreStates([][]byte{record})
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	replayed := states[0].ledger
 	if isAdded {
-		requireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
+		testassert.RequireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
 	}
 	snapshot, err := os.ReadFile(f.ledgerPath)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	expected, err := ledger.DecodeSnapshot(snapshot)
-	requireNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if !bytes.Equal(replayed.EncodeSnapshot(), expected.EncodeSnapshot()) {
 		t.Errorf("%s no longer replays to %s, so replicas of different releases would diverge", f.recordPath, f.ledgerPath)
 	}
