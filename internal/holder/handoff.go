@@ -69,6 +69,7 @@ func (h *Holder) streamHandoff(o *handoff, prepared *protocol.Prepared) {
 		Receiver: o.receiver, Sources: make([]protocol.CopyRef, 0, len(o.copies)),
 		Header: protocol.StreamHeader{
 			Group: o.group.id, Transfer: prepared.Transfer, Purpose: o.purpose, Labels: make([]protocol.Label, 0, len(o.copies)),
+			Leader: h.router.GetLeader(o.group.id),
 		},
 		OnLastByte: func() { h.awaitVerdicts(o, prepared.Transfer) },
 	}

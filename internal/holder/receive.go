@@ -20,6 +20,9 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		stream.Finish(err)
 		return
 	}
+	if header.Leader != 0 {
+		h.router.SuggestLeader(header.Group, header.Leader)
+	}
 	r := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
 	h.admission.streams[r.transferKey] = true
 	h.admission.streamed.objectCount += incoming.objectCount

@@ -8827,8 +8827,8 @@ func (z *StoreItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -8840,6 +8840,7 @@ func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Leader))
 	return
 }
 
@@ -8909,6 +8910,18 @@ func (z *StreamHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leader")
+				return
+			}
+			z.Leader = PeerID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8927,6 +8940,7 @@ func (z *StreamHeader) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -55,6 +55,7 @@ type StreamHeader struct {
 	Transfer TransferID
 	Purpose  Purpose
 	Labels   []Label // Each has the header's Transfer.
+	Leader   PeerID  // The group's leader as the sender knows it, or zero. It is only a hint.
 }
 
 // ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.

@@ -39,6 +39,11 @@ func New(r *reactor.Reactor, table *directory.Table) *Router {
 // GetLeader returns the last known leader of a group, or zero.
 func (r *Router) GetLeader(group protocol.GroupID) protocol.PeerID { return r.groups[group].leader }
 
+// SuggestLeader makes the next request to a group go to leader first, if that peer is a witness of the group.
+func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
+	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
+}
+
 // GetApplied returns the highest position that a reply from the group has reported.
 // It is updated before the callback of Call runs.
 func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }

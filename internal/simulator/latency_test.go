@@ -74,3 +74,14 @@ func TestFailedElectionIsRetriedBeforeTheElectionTimeout(t *testing.T) {
 		c.waitForCondition(1700*time.Millisecond, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
 	})
 }
+
+func TestReceiverSendsItsCommitStraightToTheLeader(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			c.assertTrue(!isGroupRequest[*protocol.Commit](from, to, message) || isLeader(to), "a Commit went to a follower")
+			return false
+		})
+		c.setRotationPaused(false)
+		c.RunFor(3 * spareShape.epoch)
+	})
+}
