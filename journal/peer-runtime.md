@@ -40,7 +40,7 @@ alternating runs. A star marks a run that stayed below the offered 20,000 handof
 allocated in that period as a share of the live heap, between 25 and 300. On a quiet peer that saves 3.8 MB and costs
 0.04% of a core. Memory is the tighter limit: these runs had a directory of 24 peers, not 12,000. On a busy peer the
 median fell from 104 to 88 µs, but the spread is larger than that difference, so the gain is not established.
-A peer whose load jumps collects often for up to 5 s.
+A peer whose load jumps collects often for up to 5 s. [connections.md](connections.md) later added a moving average.
 
 **Two processors.** Quiet CPU rises steadily with the processor count. One processor was the cheapest, and was
 rejected without a measurement on a real disk: a goroutine in fsync keeps the only processor until the runtime's

@@ -20,6 +20,6 @@ None of these is fixed, and none has a regression test. The causes are guesses.
   every group 30 s earlier. No second audit fitted the time, and `status` from one machine with 1 vCPU did not finish in 45 s.
   Both have since been fixed, with tests: see [audit.md](audit.md#transient-failures).
 - **A peer without a seat reached 927 connections** around the split, against a target of 200. Only outbound connections are limited to 200, so these were
-  inbound, perhaps from the load generators' directory pulls, which favour the profile's few contacts.
+  inbound, perhaps from the load generators' directory pulls, which favour the profile's few contacts. Since confirmed and fixed: [connections.md](connections.md).
 - **One group did not answer for about 20 s longer than the others after the heal**, and the last evacuation took 36 s.
 - **The split replaced about 1,500 healthy witnesses**, as the 30 s rule requires. That work doubles the CPU per peer while the backlog drains.
