@@ -140,7 +140,7 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 			r.retireReplica("the leader has an acknowledgement beyond the local log")
 			return
 		}
-		r.lastLeaderTime = r.service.reactor.GetNow()
+		r.recordLeaderMessage(sender)
 	}
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {

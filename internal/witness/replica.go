@@ -44,6 +44,7 @@ type replica struct {
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
 	lastSender     protocol.Member
 	lastLeaderTime reactor.Instant
+	leaderGap      leaderGap
 	campaignTimer  *reactor.Timer
 	campaignCount  int // Campaigns that campaignTimer started since the last known leader.
 
@@ -109,7 +110,9 @@ func (r *replica) tickReplica() {
 		return
 	}
 	if r.isActive() {
-		r.node.Tick()
+		if !r.isAwaitingSlowLeader() {
+			r.node.Tick()
+		}
 		r.service.markDirty(r)
 		r.compactLog()
 		if r.leadership != nil {
