@@ -64,6 +64,7 @@ type group struct {
 
 	advice         *protocol.HandoffAdvice // Nil unless the group answered recently.
 	advisedAt      reactor.Instant
+	askedAt        reactor.Instant // The start of the last request for advice.
 	isAskingAdvice bool
 	answeredAt     reactor.Instant
 	isBlocked      bool // The last request found no majority.

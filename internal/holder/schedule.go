@@ -90,6 +90,7 @@ func (h *Holder) startDueHandoffs() {
 	if !isEvacuating {
 		dueCount = h.countDueBatches(now)
 	}
+	adviceBudget := h.getAdviceBudget()
 	for _, b := range h.inventory.batches[:dueCount] {
 		g := b.group
 		for b.currentCount > 0 && b.retryAt <= now && g.advice != nil && now-g.advisedAt < h.reactor.ScaleTimeout(adviceLifetime) && h.hasFreeSlot() {
@@ -103,8 +104,14 @@ func (h *Holder) startDueHandoffs() {
 			h.scheduler.timer.RunWithin(b.retryAt - now)
 		case g.isBlocked && g.probeAt > now:
 			h.scheduler.timer.RunWithin(g.probeAt - now)
-		default:
+		case g.isAskingAdvice:
+		case g.isBlocked:
 			h.requestAdvice(g)
+		case adviceBudget > 0:
+			adviceBudget--
+			h.requestAdvice(g)
+		default:
+			h.scheduler.timer.RunWithin(h.reactor.ScaleTimeout(contactSlotTimeout))
 		}
 	}
 }
@@ -141,13 +148,22 @@ func (h *Holder) countDueBatches(now reactor.Instant) int {
 	return dueCount
 }
 
+// getAdviceBudget returns how many more groups may be asked for advice. With a backlog nearly every group is due,
+// and advice beyond the handoffs that can start would expire unused. A silent group counts only for contactSlotTimeout.
+func (h *Holder) getAdviceBudget() int {
+	budget := h.reactor.ScaleConcurrency(maxHandoffCount)
+	for _, g := range h.inventory.groups {
+		if g.isAskingAdvice && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
+			budget--
+		}
+	}
+	return budget
+}
+
 // requestAdvice asks a group for HandoffAdvice. The answer also shows that the group has a
 // leader, so that the batches of a group without a majority never occupy a handoff slot.
 func (h *Holder) requestAdvice(g *group) {
-	if g.isAskingAdvice {
-		return
-	}
-	g.isAskingAdvice = true
+	g.isAskingAdvice, g.askedAt = true, h.reactor.GetNow()
 	h.contactGroup(g, func(done func()) {
 		routing.Call(h.router, g.id, &protocol.GetHandoffAdvice{}, h.reactor.ScaleTimeout(queryTimeout), func(advice *protocol.HandoffAdvice, err error) {
 			done()

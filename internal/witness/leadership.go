@@ -39,6 +39,7 @@ type leadership struct {
 	lastChangeIndex    uint64 // No later entry is a configuration change.
 	repair             repairState
 	supervision        supervisionState
+	reminders          reminderState
 	reportedWatermarks []protocol.Watermark
 }
 
@@ -49,7 +50,7 @@ func newLeadership(r *replica, term uint64) *leadership {
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
 	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
-	l.supervision = newSupervisionState(l.reactor, r.service.table.GetSettings().Epoch)
+	l.reminders = newReminderState(l.reactor, r.service.table.GetSettings().Epoch)
 	l.reactor.RunAfter(reminderRetryDelay, l.inheritReminders)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
 	return l

@@ -63,7 +63,7 @@ func (r *replica) forwardRequest(leader protocol.PeerID, forwarded *protocol.Gro
 	r.lastForwardID++
 	id := r.lastForwardID
 	r.forwards[id] = fail
-	reactor.Call(s.reactor, leader, forwarded, forwardTimeout, func(response *protocol.GroupResponse, err error) {
+	reactor.Call(s.reactor, leader, forwarded, s.reactor.ScaleTimeout(forwardTimeout), func(response *protocol.GroupResponse, err error) {
 		s.forwardCount--
 		_, isOpen := r.forwards[id]
 		delete(r.forwards, id)

@@ -187,7 +187,7 @@ func (s *Service) handleDirectoryChange(change directory.Change) {
 	s.changeTimes[change.Peer] = s.reactor.GetNow()
 	for _, seat := range s.ordered {
 		if seat.leadership != nil {
-			seat.leadership.supervision.changedHolders[change.Peer] = true
+			seat.leadership.reminders.changedHolders[change.Peer] = true
 		}
 	}
 }

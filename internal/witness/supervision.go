@@ -17,25 +17,13 @@ const (
 	// transferProbeInterval is how long a transfer is pending before, and between, probes of its receiver.
 	transferProbeInterval = 8 * time.Second
 	transferProbeTimeout  = 5 * time.Second
-	// An object is reported overdue to its holder within twice overdueScanInterval after its epoch ends.
-	overdueScanInterval = 15 * time.Second
-	// For reminderPeriod after a peer's restart, a new leader reminds it too, and a reminder that fails is repeated.
-	reminderPeriod     = 3 * time.Minute
-	reminderRetryDelay = 5 * time.Second
 )
 
 type supervisionState struct {
-	nextNoticeTimes   map[protocol.CopyRef]reactor.Instant
-	newestWipe        protocol.CopyRef
-	confirmedWipes    []protocol.CopyRef
-	lastProbeTimes    map[protocol.TransferID]reactor.Instant
-	changedHolders    map[protocol.PeerID]bool // Peers that restarted or changed state since the last tick.
-	nextOverdueScanAt reactor.Instant
-	epoch             time.Duration // The setting at the last tick.
-}
-
-func newSupervisionState(r *reactor.Reactor, epoch time.Duration) supervisionState {
-	return supervisionState{epoch: epoch, changedHolders: map[protocol.PeerID]bool{}, nextOverdueScanAt: r.GetNow() + r.AddJitter(overdueScanInterval)}
+	nextNoticeTimes map[protocol.CopyRef]reactor.Instant
+	newestWipe      protocol.CopyRef
+	confirmedWipes  []protocol.CopyRef
+	lastProbeTimes  map[protocol.TransferID]reactor.Instant
 }
 
 func (l *leadership) superviseHolders() {
@@ -107,72 +95,6 @@ func (l *leadership) probeTransfers() {
 			last = now
 		}
 		l.supervision.lastProbeTimes[id] = last
-	}
-}
-
-// remindHolders lists their objects to holders that restarted, which may have lost
-// some, and to holders that are late, whose clocks may have been stepped.
-func (l *leadership) remindHolders() {
-	state, settings := &l.supervision, l.service.table.GetSettings()
-	if settings.Epoch != state.epoch {
-		// Holders spread their copies over the new epoch, and reminders would turn that into one wave.
-		state.epoch, state.nextOverdueScanAt = settings.Epoch, l.reactor.GetNow()+min(settings.Epoch, state.epoch)
-	}
-	scansOverdue := l.reactor.GetNow() >= state.nextOverdueScanAt && !settings.RotationPaused
-	if !scansOverdue && len(state.changedHolders) == 0 {
-		return
-	}
-	if scansOverdue {
-		state.nextOverdueScanAt = l.reactor.GetNow() + overdueScanInterval
-	}
-	now, overdue, changed := l.reactor.Clock.GetWallTime(), copiesByHolder{}, copiesByHolder{}
-	for record := range l.ledger.IterateRecords() {
-		holder := record.GetHolder()
-		switch {
-		case record.Damage == protocol.CodeUnrecovered:
-		// A tenure that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
-		case state.changedHolders[holder], scansOverdue && record.Damage == protocol.CodeOK && record.HeldSince.Sub(now) > overdueScanInterval:
-			changed[holder] = append(changed[holder], record.Label.GetRef())
-		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > settings.Epoch+overdueScanInterval:
-			overdue[holder] = append(overdue[holder], record.Label.GetRef())
-		}
-	}
-	// A Commit that the peer sent before its restart may still add records.
-	for pending := range l.ledger.IterateTransfers() {
-		if state.changedHolders[pending.Receiver] {
-			l.repeatReminder(pending.Receiver)
-		}
-	}
-	clear(state.changedHolders)
-	changed.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		reactor.Call(l.reactor, holder, &protocol.Remind{Group: l.group, Copies: copies}, reminderRetryDelay, func(_ *protocol.Done, err error) {
-			if err != nil {
-				l.repeatReminder(holder)
-			}
-		})
-	})
-	overdue.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		l.reactor.Notify(holder, &protocol.Remind{Group: l.group, Copies: copies, IsOverdue: true})
-	})
-}
-
-// inheritReminders covers the restarts whose reminder the previous leader may not have delivered.
-func (l *leadership) inheritReminders() {
-	for peer := range l.service.changeTimes {
-		if l.service.hasChangedRecently(peer) {
-			l.supervision.changedHolders[peer] = true
-		}
-	}
-}
-
-func (s *Service) hasChangedRecently(peer protocol.PeerID) bool {
-	changedAt, found := s.changeTimes[peer]
-	return found && s.reactor.GetNow()-changedAt < reminderPeriod
-}
-
-func (l *leadership) repeatReminder(holder protocol.PeerID) {
-	if l.service.hasChangedRecently(holder) {
-		l.reactor.RunAfter(reminderRetryDelay, func() { l.supervision.changedHolders[holder] = true })
 	}
 }
 
