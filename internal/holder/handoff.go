@@ -24,56 +24,56 @@ type handoff struct {
 // startHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
 func (h *Holder) startHandoff(head *batch) {
 	now, advice := h.reactor.GetNow(), head.group.advice
-	o := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
+	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
 	if h.isEvacuating() {
-		o.purpose, o.deadline = protocol.PurposeEvacuation, now
+		outgoing.purpose, outgoing.deadline = protocol.PurposeEvacuation, now
 	} else if now-head.deadline > h.scheduler.epoch/2 {
-		o.purpose = protocol.PurposeBacklog
+		outgoing.purpose = protocol.PurposeBacklog
 	}
-	o.copies, o.size = selectCopies(head, advice.BatchLimit, now)
-	for _, held := range o.copies {
+	outgoing.copies, outgoing.size = selectCopies(head, advice.BatchLimit, now)
+	for _, held := range outgoing.copies {
 		held.setState(stateSending)
 	}
 	h.scheduler.handoffCount++
-	h.scheduler.handoffBytes += o.size
+	h.scheduler.handoffBytes += outgoing.size
 	h.requestScheduling()
-	h.findReceiver(o, advice, func(receiver protocol.PeerID) {
+	h.findReceiver(outgoing, advice, func(receiver protocol.PeerID) {
 		if h.counters.LacksReceiver = receiver == 0; receiver == 0 {
-			h.finishHandoff(o, stateCurrent, false)
+			h.finishHandoff(outgoing, stateCurrent, false)
 			return
 		}
-		o.receiver = receiver
-		h.prepareHandoff(o)
+		outgoing.receiver = receiver
+		h.prepareHandoff(outgoing)
 	})
 }
 
 // prepareHandoff opens the transfer at the group. No byte leaves before a majority has recorded it.
-func (h *Holder) prepareHandoff(o *handoff) {
+func (h *Holder) prepareHandoff(outgoing *handoff) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
 	h.lastAttempt++
 	command := &protocol.PrepareHandoff{
-		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: o.receiver, Copies: getRefs(o.copies),
+		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: outgoing.receiver, Copies: getRefs(outgoing.copies),
 	}
-	routing.Call(h.router, o.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
-		h.recordGroupResult(o.group, err)
-		if err != nil || len(prepared.Codes) != len(o.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
-			h.finishHandoff(o, stateUnconfirmed, false)
+	routing.Call(h.router, outgoing.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
+		h.recordGroupResult(outgoing.group, err)
+		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
+			h.finishHandoff(outgoing, stateUnconfirmed, false)
 			return
 		}
-		h.streamHandoff(o, prepared)
+		h.streamHandoff(outgoing, prepared)
 	})
 }
 
-func (h *Holder) streamHandoff(o *handoff, prepared *protocol.Prepared) {
+func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 	stream := OutgoingStream{
-		Receiver: o.receiver, Sources: make([]protocol.CopyRef, 0, len(o.copies)),
+		Receiver: outgoing.receiver, Sources: make([]protocol.CopyRef, 0, len(outgoing.copies)),
 		Header: protocol.StreamHeader{
-			Group: o.group.id, Transfer: prepared.Transfer, Purpose: o.purpose, Labels: make([]protocol.Label, 0, len(o.copies)),
-			Leader: h.router.GetLeader(o.group.id),
+			Group: outgoing.group.id, Transfer: prepared.Transfer, Purpose: outgoing.purpose, Labels: make([]protocol.Label, 0, len(outgoing.copies)),
+			Leader: h.router.GetLeader(outgoing.group.id),
 		},
-		OnLastByte: func() { h.awaitVerdicts(o, prepared.Transfer) },
+		OnLastByte: func() { h.awaitVerdicts(outgoing, prepared.Transfer) },
 	}
-	for index, held := range o.copies {
+	for index, held := range outgoing.copies {
 		if prepared.Codes[index] == protocol.CodeOK {
 			label := held.label
 			label.Transfer = prepared.Transfer
@@ -83,53 +83,53 @@ func (h *Holder) streamHandoff(o *handoff, prepared *protocol.Prepared) {
 	var monitor *streamMonitor
 	handle := h.streamer.Send(stream, func(result SendResult) {
 		monitor.finishMonitoring(result)
-		h.ReportDamage(o.group.id, protocol.CodeMissing, result.Missing)
-		h.ReportDamage(o.group.id, protocol.CodeCorrupt, result.Corrupt)
+		h.ReportDamage(outgoing.group.id, protocol.CodeMissing, result.Missing)
+		h.ReportDamage(outgoing.group.id, protocol.CodeCorrupt, result.Corrupt)
 		if result.Err != nil {
-			h.reactor.Logger.Debug("handoff stream failed", "group", o.group.id, "receiver", o.receiver, "error", result.Err)
-			h.reactor.MarkSuspect(o.receiver)
-			h.abortTransfer(o.group.id, prepared.Transfer, func() { h.finishHandoff(o, stateUnconfirmed, false) })
+			h.reactor.Logger.Debug("handoff stream failed", "group", outgoing.group.id, "receiver", outgoing.receiver, "error", result.Err)
+			h.reactor.MarkSuspect(outgoing.receiver)
+			h.abortTransfer(outgoing.group.id, prepared.Transfer, func() { h.finishHandoff(outgoing, stateUnconfirmed, false) })
 			return
 		}
 		// The receiver's reply is only a hint. The group's verdict decides each copy.
-		h.finishHandoff(o, stateUnconfirmed, true)
+		h.finishHandoff(outgoing, stateUnconfirmed, true)
 	})
-	monitor = h.monitorStream(o, handle)
+	monitor = h.monitorStream(outgoing, handle)
 }
 
 // awaitVerdicts asks the group to answer when the transfer ends. Asking only after the
 // receiver's reply would leave two readable copies for one and a half round trips longer.
-func (h *Holder) awaitVerdicts(o *handoff, transfer protocol.TransferID) {
+func (h *Holder) awaitVerdicts(outgoing *handoff, transfer protocol.TransferID) {
 	now := h.reactor.GetNow()
-	for _, held := range o.copies {
+	for _, held := range outgoing.copies {
 		held.sentAt = now
 	}
-	o.isAwaitingVerdicts = true
-	check := &protocol.CheckCopies{Copies: getRefs(o.copies), AwaitedTransfer: transfer}
-	h.requestVerdicts(o.group, check, o.copies, func(verdicts []protocol.Verdict) {
-		if o.isAwaitingVerdicts = false; verdicts != nil {
-			h.applyVerdicts(o.group, o.copies, verdicts)
+	outgoing.isAwaitingVerdicts = true
+	check := &protocol.CheckCopies{Copies: getRefs(outgoing.copies), AwaitedTransfer: transfer}
+	h.requestVerdicts(outgoing.group, check, outgoing.copies, func(verdicts []protocol.Verdict) {
+		if outgoing.isAwaitingVerdicts = false; verdicts != nil {
+			h.applyVerdicts(outgoing.group, outgoing.copies, verdicts)
 		}
 	})
 }
 
 // finishHandoff frees the slot and moves the copies that are still being sent to the next state.
-func (h *Holder) finishHandoff(o *handoff, next copyState, isSuccess bool) {
+func (h *Holder) finishHandoff(outgoing *handoff, next copyState, isSuccess bool) {
 	h.scheduler.handoffCount--
-	h.scheduler.handoffBytes -= o.size
+	h.scheduler.handoffBytes -= outgoing.size
 	if !isSuccess {
 		h.counters.FailedHandoffCount++
 	}
-	for _, held := range o.copies {
+	for _, held := range outgoing.copies {
 		if held.state == stateSending {
 			held.setState(next)
 		}
 	}
 	var checkDelay time.Duration
-	if isSuccess && o.isAwaitingVerdicts {
+	if isSuccess && outgoing.isAwaitingVerdicts {
 		checkDelay = recheckInterval
 	}
-	for _, b := range getBatches(o.copies) {
+	for _, b := range getBatches(outgoing.copies) {
 		if !isSuccess {
 			h.delayRetry(b)
 		}

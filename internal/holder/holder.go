@@ -13,6 +13,7 @@
 //	receive.go    (on the receiver) stores them durably, and commits
 //	reconcile.go  (on the sender) learns the outcome, and wipes
 //
+// docs/code.md adds the parts that run in other packages.
 // The package is deterministic and performs no I/O of its own.
 package holder
 

@@ -8,10 +8,10 @@ import (
 )
 
 // findReceiver passes a peer that has reserved capacity for the handoff to done, or zero.
-func (h *Holder) findReceiver(o *handoff, advice *protocol.HandoffAdvice, done func(receiver protocol.PeerID)) {
+func (h *Holder) findReceiver(outgoing *handoff, advice *protocol.HandoffAdvice, done func(receiver protocol.PeerID)) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
-	previousHolder := o.copies[0].batch.sender
-	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(o.group.id), placement.CandidateCount,
+	previousHolder := outgoing.copies[0].batch.sender
+	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(outgoing.group.id), placement.CandidateCount,
 		func(id protocol.PeerID) bool { return id != self.ID },
 		func(record protocol.PeerRecord) (penalty int) {
 			if h.uplink.isSlowReceiver(record.ID) {
@@ -25,13 +25,13 @@ func (h *Holder) findReceiver(o *handoff, advice *protocol.HandoffAdvice, done f
 			}
 			return penalty
 		})
-	count, collector := len(o.copies), advice.Collector
+	count, collector := len(outgoing.copies), advice.Collector
 	if count <= advice.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
 		candidates = slices.Insert(candidates, 0, collector)
 		advice.CollectorRoom -= count
 	}
 	offer := protocol.Offer{
-		Group: o.group.id, Purpose: o.purpose, ObjectCount: count, ByteCount: o.size,
+		Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size,
 		LoadLimit: max(advice.FairLoad*5/4, advice.FairLoad+2*count),
 	}
 	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}

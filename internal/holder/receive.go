@@ -15,7 +15,7 @@ type incomingTransfer struct {
 
 // AcceptStream receives one transfer: bytes, then keys, then Commit. It always ends with stream.Finish.
 func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHeader, stream IncomingStream) {
-	incoming, err := h.admitStream(caller, header)
+	claimed, err := h.admitStream(caller, header)
 	if err != nil {
 		stream.Finish(err)
 		return
@@ -23,26 +23,26 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 	if header.Leader != 0 {
 		h.router.SuggestLeader(header.Group, header.Leader)
 	}
-	r := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
-	h.admission.streams[r.transferKey] = true
-	h.admission.streamed.objectCount += incoming.objectCount
-	h.admission.streamed.byteCount += incoming.byteCount
+	incoming := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
+	h.admission.streams[incoming.transferKey] = true
+	h.admission.streamed.objectCount += claimed.objectCount
+	h.admission.streamed.byteCount += claimed.byteCount
 	stream.ReceiveBytes(func(verified []protocol.Label, err error) {
-		h.admission.streamed.objectCount -= incoming.objectCount
-		h.admission.streamed.byteCount -= incoming.byteCount
+		h.admission.streamed.objectCount -= claimed.objectCount
+		h.admission.streamed.byteCount -= claimed.byteCount
 		if err == nil && len(verified) == 0 {
-			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", r.transfer)
+			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", incoming.transfer)
 		}
-		if refusal := h.checkEligibility(r.group); err == nil && refusal != nil {
+		if refusal := h.checkEligibility(incoming.group); err == nil && refusal != nil {
 			err = refusal
 		}
 		if err != nil {
 			// No key has reached the disk, so the bytes are not a copy.
-			h.finishIncoming(r, protocol.ConvertError(err))
-			h.abortTransfer(r.group, r.transfer, func() {})
+			h.finishIncoming(incoming, protocol.ConvertError(err))
+			h.abortTransfer(incoming.group, incoming.transfer, func() {})
 			return
 		}
-		h.storeKeys(r, verified)
+		h.writeKeysAndCommit(incoming, verified)
 	})
 }
 
@@ -54,7 +54,7 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 	if (header.Purpose == protocol.PurposeStore) == (caller.Role == protocol.RolePeer) {
 		return load{}, protocol.NewError(protocol.CodeDenied, "role %s may not send a transfer with purpose %d", caller.Role, header.Purpose)
 	}
-	incoming, err := h.validateLabels(header)
+	claimed, err := h.validateLabels(header)
 	if err != nil {
 		return load{}, err
 	}
@@ -65,11 +65,11 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 	if header.Purpose == protocol.PurposeStore {
 		h.admission.releaseAssignment(header.Group)
 	}
-	if h.admission.releaseReservation(caller.ID, header.Group, incoming.byteCount) {
-		return incoming, h.checkEligibility(header.Group)
+	if h.admission.releaseReservation(caller.ID, header.Group, claimed.byteCount) {
+		return claimed, h.checkEligibility(header.Group)
 	}
-	return incoming, h.checkCapacity(&protocol.Offer{
-		Group: header.Group, Purpose: header.Purpose, ObjectCount: incoming.objectCount, ByteCount: incoming.byteCount,
+	return claimed, h.checkCapacity(&protocol.Offer{
+		Group: header.Group, Purpose: header.Purpose, ObjectCount: claimed.objectCount, ByteCount: claimed.byteCount,
 	})
 }
 
@@ -91,33 +91,35 @@ func (h *Holder) validateLabels(header *protocol.StreamHeader) (load, *protocol.
 	return total, nil
 }
 
-// storeKeys turns the received bytes into copies. From here on only a verdict removes them.
-func (h *Holder) storeKeys(r *incomingTransfer, verified []protocol.Label) {
+// writeKeysAndCommit turns the received bytes into copies, and commits the transfer. From here on only a verdict removes them.
+func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []protocol.Label) {
 	tenure := h.drawTenure()
-	if r.purpose != protocol.PurposeRotation {
-		tenure = h.drawFirstTenure(r.group)
+	if incoming.purpose != protocol.PurposeRotation {
+		tenure = h.drawFirstTenure(incoming.group)
 	}
-	b := h.addBatch(r.group, r.transfer, verified, tenure)
-	b.sender, b.isCommitting = r.sender, true
-	r.stream.WriteKeys(func(err error) {
+	b := h.addBatch(incoming.group, incoming.transfer, verified, tenure)
+	b.sender, b.isCommitting = incoming.sender, true
+	incoming.stream.WriteKeys(func(err error) {
 		if err != nil {
-			h.reactor.Logger.Error("storing a transfer failed", "group", r.group, "error", err)
-			h.finishCommit(r, b, nil, err)
+			h.reactor.Logger.Error("storing a transfer failed", "group", incoming.group, "error", err)
+			h.finishCommit(incoming, b, nil, err)
 			return
 		}
-		commit := &protocol.Commit{Transfer: r.transfer, Objects: make([]protocol.VerifiedObject, len(verified))}
+		commit := &protocol.Commit{Transfer: incoming.transfer, Objects: make([]protocol.VerifiedObject, len(verified))}
 		for index, label := range verified {
 			commit.Objects[index] = protocol.VerifiedObject{Object: label.Object, Digest: label.Digest}
 		}
-		routing.Call(h.router, r.group, commit, h.reactor.ScaleTimeout(commandTimeout), func(outcome *protocol.Outcome, err error) { h.finishCommit(r, b, outcome, err) })
+		routing.Call(h.router, incoming.group, commit, h.reactor.ScaleTimeout(commandTimeout), func(outcome *protocol.Outcome, err error) {
+			h.finishCommit(incoming, b, outcome, err)
+		})
 	})
 }
 
-func (h *Holder) finishCommit(r *incomingTransfer, b *batch, outcome *protocol.Outcome, err error) {
+func (h *Holder) finishCommit(incoming *incomingTransfer, b *batch, outcome *protocol.Outcome, err error) {
 	b.isCommitting = false
 	if err != nil {
 		h.requestCheck(b, 0)
-		h.finishIncoming(r, protocol.ConvertError(err))
+		h.finishIncoming(incoming, protocol.ConvertError(err))
 		return
 	}
 	committedCount := 0
@@ -138,14 +140,14 @@ func (h *Holder) finishCommit(r *incomingTransfer, b *batch, outcome *protocol.O
 	if committedCount != len(b.copies) || b.needsCheck {
 		h.requestCheck(b, 0)
 	}
-	if outcome.KeptHolder || h.isWitness(r.group) {
+	if outcome.KeptHolder || h.isWitness(incoming.group) {
 		h.expediteBatch(b)
 	}
 	h.requestScheduling()
-	h.finishIncoming(r, outcome)
+	h.finishIncoming(incoming, outcome)
 }
 
-func (h *Holder) finishIncoming(r *incomingTransfer, reply protocol.Message) {
-	delete(h.admission.streams, r.transferKey)
-	r.stream.Finish(reply)
+func (h *Holder) finishIncoming(incoming *incomingTransfer, reply protocol.Message) {
+	delete(h.admission.streams, incoming.transferKey)
+	incoming.stream.Finish(reply)
 }

@@ -80,9 +80,9 @@ type streamMonitor struct {
 	startStreamCount int
 }
 
-func (h *Holder) monitorStream(o *handoff, handle SendHandle) *streamMonitor {
+func (h *Holder) monitorStream(outgoing *handoff, handle SendHandle) *streamMonitor {
 	h.uplink.streamCount++
-	m := &streamMonitor{holder: h, handoff: o, handle: handle, startedAt: h.reactor.GetNow(), startStreamCount: h.uplink.streamCount}
+	m := &streamMonitor{holder: h, handoff: outgoing, handle: handle, startedAt: h.reactor.GetNow(), startStreamCount: h.uplink.streamCount}
 	m.timer = h.reactor.RunAfter(2*monitorInterval, m.checkProgress)
 	return m
 }

@@ -23,18 +23,18 @@ type mutation struct {
 var mutations = []mutation{
 	{
 		name: "commit before fsync", file: "holder/receive.go",
-		original:    "r.stream.WriteKeys(func(err error) {",
-		replacement: "r.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
+		original:    "incoming.stream.WriteKeys(func(err error) {",
+		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
 	},
 	{
 		name: "receiver wipes on commit timeout", file: "holder/receive.go",
 		original:    "b.isCommitting = false",
-		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(r.group, append([]*heldCopy{}, b.copies...)) }",
+		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
 	},
 	{
 		name: "sender wipes without a verdict", file: "holder/handoff.go",
-		original:    "h.finishHandoff(o, stateUnconfirmed, true)",
-		replacement: "h.wipeCopies(o.group.id, o.copies)\nh.finishHandoff(o, stateUnconfirmed, true)",
+		original:    "h.finishHandoff(outgoing, stateUnconfirmed, true)",
+		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
 	},
 	{
 		name: "wipe on unknown", file: "holder/reconcile.go",

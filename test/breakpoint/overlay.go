@@ -38,7 +38,7 @@ var insertions = []insertion{
 	{"internal/witness", "proposeCommand", `breakpoint.ReachMessage("propose", command)`},
 	{"internal/witness", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
 	{"internal/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
-	{"internal/holder", "storeKeys", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
+	{"internal/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
 	{"internal/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
 	{"internal/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
 }
