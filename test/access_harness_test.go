@@ -17,6 +17,7 @@ import (
 	"custody/internal/identity"
 	"custody/internal/profile"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -47,31 +48,31 @@ func startAccessCluster(t *testing.T) *accessCluster {
 
 func (c *accessCluster) loadPeerCaller(peer *testcluster.Peer) *rawCaller {
 	directory, err := datadir.Open(peer.DataDirectory)
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	return newRawCaller(c.t, directory.Identity)
 }
 
 func (c *accessCluster) loadAdministratorProfile() *profile.Profile {
 	loaded, err := profile.Load(c.GetAdminProfilePath())
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	return loaded
 }
 
 func (c *accessCluster) loadProfileCaller(path string) *rawCaller {
 	loaded, err := profile.Load(path)
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	subject, err := loaded.LoadIdentity()
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	return newRawCaller(c.t, subject)
 }
 
 func (c *accessCluster) inviteClient(role protocol.Role, lifetime time.Duration) *rawCaller {
 	issuer, err := admin.LoadIssuer(c.loadAdministratorProfile(), c.GetAuthorityPath())
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	issuer.Lifetime = lifetime
 	path := filepath.Join(c.t.TempDir(), "profile.toml")
 	_, err = issuer.InviteClient(path, role)
-	testcluster.ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	return c.loadProfileCaller(path)
 }
 
@@ -89,7 +90,7 @@ func newRawCaller(t *testing.T, subject *identity.Identity) *rawCaller {
 
 func (r *rawCaller) dialPeer(peer *testcluster.Peer, protocolName string) *tls.Conn {
 	tcp, err := net.Dial("tcp", peer.Host.Listen.String())
-	testcluster.ExpectNoError(r.t, err)
+	testassert.RequireNoError(r.t, err)
 	r.t.Cleanup(func() { tcp.Close() })
 	config := r.NewClientConfig(peer.ID, protocolName)
 	config.VerifyConnection = nil // A foreign caller would reject the peer before the peer can reject it.

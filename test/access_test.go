@@ -17,6 +17,7 @@ import (
 	"custody/internal/admin"
 	"custody/internal/directory"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -201,7 +202,7 @@ func TestOnlyWitnessesActOnAReplica(t *testing.T) {
 		heartbeat, err := proto.Marshal(&raftpb.Message{
 			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(replica)), Term: new(uint64(1000)), Commit: new(uint64(1000)),
 		})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		marks := []protocol.Watermark{{Replica: replica, Sequence: math.MaxUint64}}
 		outsider.getReply(witness, controlPath, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Message: heartbeat, Watermarks: marks}}})
 		outsider.getReply(witness, controlPath, &protocol.RecordWatermarks{Watermarks: marks})
@@ -241,7 +242,7 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 	for _, caller := range revoked {
 		caller.expectCode(target, controlPath, &protocol.Ping{}, protocol.CodeOK)
 		_, err := c.Admin.RevokeID(t.Context(), caller.ID, admin.RevokeForced)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		c.WaitUntil("the revocation closes the open connection", func(context.Context) error {
 			if _, err := caller.callPeer(target, &protocol.Ping{}); err == nil {
 				return errors.New("the peer still answers")

@@ -12,6 +12,7 @@ import (
 	"custody/client"
 	"custody/internal/admin"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -39,7 +40,7 @@ func TestAuditIsExactDuringRotation(t *testing.T) {
 	firstCount := runReportCommand[admin.Status](t, cluster, 0, "status").HandoffCount
 	for handoffCount := firstCount; handoffCount < firstCount+5*documentCount; {
 		report, err := cluster.Admin.AuditArchive(t.Context(), admin.AuditOptions{RecheckPeriod: testcluster.Timeout})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if report.CheckedCount != documentCount || len(report.Findings) > 0 || !report.IsComplete() {
 			t.Fatalf("the audit of %d healthy documents reported %+v", documentCount, report)
 		}
@@ -86,7 +87,7 @@ func TestAuditSeparatesStrandedFromMissingCopies(t *testing.T) {
 		t.Errorf("audit is %+v and status is %+v, expected 1 unreachable peer and %d of 60 objects stranded", report, status, len(names))
 	}
 
-	testcluster.ExpectNoError(t, os.RemoveAll(filepath.Join(holder.DataDirectory, "copies")))
+	testassert.RequireNoError(t, os.RemoveAll(filepath.Join(holder.DataDirectory, "copies")))
 	cluster.StartPeer(holder)
 	report = runReportCommand[admin.AuditReport](t, cluster, 1, "audit")
 	expectFindings(t, report, admin.FindingMissing, holder, names)
@@ -101,7 +102,7 @@ func TestAuditFindsObsoleteCopyThatIsNotWiped(t *testing.T) {
 	storeGeneratedDocuments(cluster, 5)
 	record := cluster.StatDocument("papers/0")
 	cluster.Partition(cluster.GetPeer(record.Holder))
-	testcluster.ExpectNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
+	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
 	report := runReportCommand[admin.AuditReport](t, cluster, 1, "audit", "--recheck", "1s")
 	expected := admin.Finding{Kind: admin.FindingDuplicate, Object: record.ObjectID, Peer: record.Holder, Transfer: record.TransferID}
 	if report.DuplicateCount != 1 || !slices.Equal(report.Findings, []admin.Finding{expected}) {
@@ -117,8 +118,8 @@ func TestAuditFindsCloneOfCurrentCopy(t *testing.T) {
 	documents := storeGeneratedDocuments(cluster, 5)
 	holder := cluster.GetHolder("papers/0")
 	other, err := cluster.InvitePeer()
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, os.CopyFS(filepath.Join(other.DataDirectory, "copies"), os.DirFS(filepath.Join(holder.DataDirectory, "copies"))))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, os.CopyFS(filepath.Join(other.DataDirectory, "copies"), os.DirFS(filepath.Join(holder.DataDirectory, "copies"))))
 	cluster.StartPeer(other)
 	output := waitForExitCode(t, cluster, 1, "audit", "--recheck", "1s", "--json")
 	expectFindings(t, testcluster.ParseJSON[admin.AuditReport](output), admin.FindingDuplicate, other, listNamesOnPeer(cluster, documents, holder))
@@ -169,7 +170,7 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 
 	// The archive is empty, and this shard has no group and almost certainly no peer.
 	_, err := auditor.AuditArchive(t.Context(), admin.AuditOptions{Shard: admin.Shard{Index: 999_999, Count: 1_000_000}})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if dialCount := auditor.GetSession().GetStatistics().DialCount; dialCount >= peerCount {
 		t.Errorf("the shard dialled %d times, expected fewer than the %d peers", dialCount, peerCount)
 	}

@@ -10,13 +10,14 @@ import (
 
 	"custody/internal/admin"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
 func writeInputFile(t *testing.T, name, contents string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	testcluster.ExpectNoError(t, os.WriteFile(path, []byte(contents), 0o600))
+	testassert.RequireNoError(t, os.WriteFile(path, []byte(contents), 0o600))
 	return path
 }
 

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"custody/internal/admin"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -37,12 +38,12 @@ func startLauncherCommand(t *testing.T, arguments ...string) (interrupt func()) 
 	command := testcluster.NewCommand(t, arguments...)
 	command.Stdout = nil
 	stdout, err := command.StdoutPipe()
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, command.Start())
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, command.Start())
 	for lines := bufio.NewScanner(stdout); lines.Scan(); {
 		if strings.HasPrefix(lines.Text(), "ready") {
 			return func() {
-				testcluster.ExpectNoError(t, command.Process.Signal(os.Interrupt))
+				testassert.RequireNoError(t, command.Process.Signal(os.Interrupt))
 				command.WaitForOutput().ExpectExitCode(0)
 			}
 		}
@@ -59,7 +60,7 @@ func runPlainCommand(t *testing.T, exitCode int, arguments ...string) testcluste
 func expectHTTPStatus(t *testing.T, port, expected int) {
 	t.Helper()
 	response, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/", port))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != expected {
 		body, _ := io.ReadAll(response.Body)

@@ -14,6 +14,7 @@ import (
 	"custody/internal/identity"
 	"custody/internal/profile"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -25,9 +26,9 @@ type invitationRow struct {
 func expectEmptyDisk(t *testing.T, peer *testcluster.Peer) {
 	t.Helper()
 	copies, err := peer.ListCopies()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	logs, err := os.ReadDir(filepath.Join(peer.DataDirectory, "witness"))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if len(copies) > 0 || len(logs) > 0 {
 		t.Fatalf("peer %s has %d copies and witness files %v, expected none", peer.ID, len(copies), logs)
 	}
@@ -142,10 +143,10 @@ func TestRosterPeersTakeTheirShareOfObjectsAndSeats(t *testing.T) {
 	for _, row := range rows {
 		dataDirectory := filepath.Join(t.TempDir(), "data")
 		host, err := cluster.AllocateHost()
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		cluster.RunCommand("join", "--invite", row.Path, "--data-dir", dataDirectory, "--listen", host.Listen.String()).ExpectExitCode(0)
 		peer, err := cluster.AddPeer(row.ID, dataDirectory, host)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		cluster.StartPeer(peer)
 	}
 	for _, row := range rows {
@@ -213,13 +214,13 @@ func TestRenewReplacesEveryCertificate(t *testing.T) {
 	for _, peer := range cluster.GetPeers() {
 		peer.Kill()
 		directory, err := datadir.Open(peer.DataDirectory)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if expiry := directory.Identity.GetExpiry(); expiry.Before(minExpiry) {
 			t.Errorf("the stored certificate of peer %d expires on %s", peer.Index, expiry)
 		}
 	}
 	writer, err := profile.Load(cluster.GetClientProfilePath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if description, err := identity.DescribeCertificate(writer.Credentials.Certificate); err != nil || description.Expiry.Before(minExpiry) {
 		t.Errorf("the writer's certificate is %+v with error %v, expected a renewed one", description, err)
 	}
@@ -238,7 +239,7 @@ func TestRestoredKeysControlTheArchive(t *testing.T) {
 	passphrasePath, wrongPath := writeInputFile(t, "right", "\ufeffcorrect horse battery\r\n"), writeInputFile(t, "wrong", "short")
 	cluster.RunCommand("keys", "backup", "--out", backupPath, "--passphrase-file", wrongPath).ExpectExitCode(2)
 	cluster.RunCommand("keys", "backup", "--out", backupPath, "--passphrase-file", passphrasePath).ExpectExitCode(0)
-	testcluster.ExpectNoError(t, os.Remove(cluster.GetAuthorityPath()))
+	testassert.RequireNoError(t, os.Remove(cluster.GetAuthorityPath()))
 
 	restore := []string{"keys", "restore", "--in", backupPath, "--dir", string(restored)}
 	output := cluster.RunCommand(append(restore, "--passphrase-file", wrongPath)...).ExpectExitCode(1)

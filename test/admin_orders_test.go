@@ -11,15 +11,16 @@ import (
 	"custody/internal/datadir"
 	"custody/internal/directory"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
 func readSavedTable(t *testing.T, peer *testcluster.Peer) *directory.Table {
 	t.Helper()
 	opened, err := datadir.Open(peer.DataDirectory)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	table, err := opened.ReadTable()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return table
 }
 
@@ -47,12 +48,12 @@ func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
 	// No file can replace a directory, so each save fails.
 	cluster.PausePeer(failing)
 	path := filepath.Join(failing.DataDirectory, "directory")
-	testcluster.ExpectNoError(t, os.Remove(path))
-	testcluster.ExpectNoError(t, os.Mkdir(path, 0o700))
+	testassert.RequireNoError(t, os.Remove(path))
+	testassert.RequireNoError(t, os.Mkdir(path, 0o700))
 	cluster.ResumePeer(failing)
 
 	result, err := cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{healthy.ID, failing.ID}})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	healthy.Kill()
 	if !readSavedTable(t, healthy).IsAlerted(healthy.ID) {
 		t.Errorf("peer %s confirmed the alert, but its disk lacks it", healthy.ID)
@@ -68,7 +69,7 @@ func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
 	slow := cluster.GetPeers()[2:]
 	cluster.PausePeers(slow...)
 	command := cluster.NewCommand("settings", "set", "rotation=paused")
-	testcluster.ExpectNoError(t, command.Start())
+	testassert.RequireNoError(t, command.Start())
 	cluster.WaitUntil("the order has been pushed", func(context.Context) error {
 		if !readSavedTable(t, cluster.GetPeers()[0]).GetSettings().RotationPaused {
 			return errors.New("peer 0 has not saved it")

@@ -15,6 +15,7 @@ import (
 	"custody/internal/admin"
 	"custody/internal/protocol"
 	"custody/internal/session"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -43,7 +44,7 @@ func expectWorkingArchive(t *testing.T, cluster *testcluster.Cluster, documents 
 	cluster.ExpectDocuments(documents)
 	var names []string
 	for record, err := range cluster.Client.List(t.Context(), client.ListOptions{}) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		names = append(names, record.Name)
 	}
 	if slices.Sort(names); !slices.Equal(names, documents.ListNames()) {
@@ -184,7 +185,7 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	stale.Kill()
 	cluster.StartPeer(current)
 	var report admin.RecoveryReport
-	testcluster.ExpectNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json").Stdout), &report))
+	testassert.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json").Stdout), &report))
 	if !report.IsOpen || len(report.UnreachablePeers) > 0 {
 		t.Fatalf("the second run reported %+v, expected an open group that has asked every peer", report)
 	}
@@ -214,7 +215,7 @@ func TestRecoverGroupRefusesDocumentWhoseNewestCopyIsUnreadable(t *testing.T) {
 	t.Parallel()
 	cluster, documents := startRecoveryCluster(t)
 	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
-	testcluster.ExpectNoError(t, os.Truncate(filepath.Join(current.DataDirectory, "copies", "objects.v1"), 0))
+	testassert.RequireNoError(t, os.Truncate(filepath.Join(current.DataDirectory, "copies", "objects.v1"), 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
 	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
@@ -266,7 +267,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 	founders := map[string]protocol.PeerID{}
 	for _, peer := range cluster.GetPeers() {
 		log, err := os.ReadFile(peer.LogPath)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		for _, match := range regexp.MustCompile(`founding a generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
 			if earlier, isFounded := founders[match[1]]; isFounded {
 				t.Fatalf("peers %s and %s both founded generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
@@ -290,7 +291,7 @@ func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
 	peers := slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
 	for _, peer := range peers {
 		_, err := session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.GenerationClaim{Generation: 1, Claimant: 1})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		peer.Kill()
 		cluster.StartPeer(peer)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/admin"
 	"custody/internal/profile"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -14,10 +15,10 @@ import (
 func openAdmin(t *testing.T, cluster *testcluster.Cluster, options admin.Options) *admin.Admin {
 	t.Helper()
 	operator, err := profile.Load(cluster.GetAdminProfilePath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	options.CacheDirectory = t.TempDir()
 	opened, err := admin.Open(t.Context(), operator, options)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(opened.Close)
 	return opened
 }
@@ -33,7 +34,7 @@ func startAudit(t *testing.T, auditor *admin.Admin) (waitForReport func() *admin
 	}()
 	return func() *admin.AuditReport {
 		t.Helper()
-		testcluster.ExpectNoError(t, <-result)
+		testassert.RequireNoError(t, <-result)
 		return report
 	}
 }
@@ -100,7 +101,7 @@ func TestStatusCountsUnpolledPeersSeparately(t *testing.T) {
 	cluster.GetHolder("papers/0").Kill()
 
 	status, err := cluster.Admin.GetStatus(t.Context(), 0)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if status.ObjectCount != 20 || status.UnpolledPeerCount != 8 || status.UnreachablePeerCount != 0 || status.StrandedCount != 0 || len(status.Warnings) != 1 {
 		t.Errorf("status is %+v, expected 20 objects, 8 unpolled peers, one warning, and nothing unreachable or stranded", status)
 	}

@@ -15,9 +15,9 @@ func TestRevokeRefusesHolderThatItsDirectoryLacks(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
 	operator, err := profile.Load(cluster.GetAdminProfilePath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	outdated, err := admin.Open(t.Context(), operator, admin.Options{CacheDirectory: t.TempDir()})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer outdated.Close()
 
 	joiner := cluster.JoinPeer()

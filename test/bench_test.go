@@ -13,6 +13,7 @@ import (
 
 	"custody/client"
 	"custody/internal/bench"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 	"custody/test/testcluster"
 )
@@ -36,7 +37,7 @@ func TestBenchShardsAndPhasesMergeIntoOneReport(t *testing.T) {
 			path := filepath.Join(directory, strconv.Itoa(shard))
 			commands = append(commands, newBenchCommand(c, "--shard", fmt.Sprintf("%d/%d", shard, shardCount), "--phases", phases,
 				"--fragment", "0.2", "--start", start, "--duration", "10s", "--state", path, "--out", path+phases))
-			testcluster.ExpectNoError(t, commands[shard].Start())
+			testassert.RequireNoError(t, commands[shard].Start())
 			mergeArguments = append(mergeArguments, path+phases)
 		}
 		for _, command := range commands {
@@ -65,7 +66,7 @@ func TestBenchFailsOnWrongAnswersAndLostCopies(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{PausesRotation: true})
 	statePath := filepath.Join(t.TempDir(), "state")
 	newBenchCommand(c, "--phases", "load", "--load", "put", "--state", statePath).WaitForOutput().ExpectExitCode(0)
-	testcluster.ExpectNoError(t, c.Client.Delete(t.Context(), "bench-7/1", client.DeleteOptions{}))
+	testassert.RequireNoError(t, c.Client.Delete(t.Context(), "bench-7/1", client.DeleteOptions{}))
 	c.PutDocuments(testcluster.Documents{"bench-7/2": []byte("other contents")})
 
 	report := testcluster.ParseJSON[bench.Report](newBenchCommand(c, "--phases", "verify", "--state", statePath).WaitForOutput().ExpectExitCode(1))
@@ -92,7 +93,7 @@ func TestBenchRepeatsRefusedReadBack(t *testing.T) {
 	c.PausePeer(holder)
 
 	verify := newBenchCommand(c, "--objects", "1", "--phases", "verify", "--state", statePath)
-	testcluster.ExpectNoError(t, verify.Start())
+	testassert.RequireNoError(t, verify.Start())
 	// This read outlasts the 6 s after which the benchmark's first one is refused.
 	c.RunCommand("get", "bench-7/0", "-", "--timeout", "9s").ExpectExitCode(4)
 	c.ResumePeer(holder)

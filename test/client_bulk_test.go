@@ -14,13 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
 func listAllRecords(t *testing.T, archive *client.Client) (records []client.Record) {
 	t.Helper()
 	for record, err := range archive.List(t.Context(), client.ListOptions{}) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		records = append(records, record)
 	}
 	return records
@@ -64,7 +65,7 @@ func TestBulkReaderReadsCurrentVersionsOfStaleRecords(t *testing.T) {
 
 	documents["bulk/0"], documents["bulk/1"] = []byte("overwritten"), generateSeededBytes(2, 300<<10)
 	cluster.PutDocuments(testcluster.Documents{"bulk/0": documents["bulk/0"], "bulk/1": documents["bulk/1"]})
-	testcluster.ExpectNoError(t, cluster.Client.Delete(t.Context(), "bulk/2", client.DeleteOptions{}))
+	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "bulk/2", client.DeleteOptions{}))
 	delete(documents, "bulk/2")
 	// The holder of a batch sends only the start of a document that is larger than its record says.
 	grown := cluster.StatDocument("bulk/1")
@@ -106,7 +107,7 @@ func TestKeyedPutsShareTransfersAndApplyOnceAcrossClients(t *testing.T) {
 			})
 		}
 	}
-	testcluster.ExpectNoError(t, workers.Wait())
+	testassert.RequireNoError(t, workers.Wait())
 	cluster.ExpectDocuments(documents)
 	distinctVersions := map[client.Version]bool{}
 	for index, name := range names {
@@ -161,7 +162,7 @@ func TestInterruptedKeyedPutsApplyOnceWhilePeersRestart(t *testing.T) {
 		}
 		<-progress
 		cluster.RestartPeer(peer)
-		testcluster.ExpectNoError(t, workers.Wait())
+		testassert.RequireNoError(t, workers.Wait())
 	}
 	expectBulkReads(t, cluster.Client, listAllRecords(t, cluster.Client), documents, client.CodeOK)
 }

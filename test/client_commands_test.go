@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -39,7 +40,7 @@ func writeFileTree(t *testing.T, directory string, files testcluster.Documents) 
 	t.Helper()
 	for relative, contents := range files {
 		path := filepath.Join(directory, relative)
-		testcluster.ExpectNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, contents, 0o600)))
+		testassert.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, contents, 0o600)))
 	}
 }
 
@@ -47,7 +48,7 @@ func writeFileTree(t *testing.T, directory string, files testcluster.Documents) 
 func expectFileTree(t *testing.T, directory string, expected testcluster.Documents) {
 	t.Helper()
 	actual := testcluster.Documents{}
-	testcluster.ExpectNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	testassert.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			actual[path], err = os.ReadFile(filepath.Join(directory, path))
 		}
@@ -101,7 +102,7 @@ func TestResearcherCommandsOnOneDocument(t *testing.T) {
 func TestResearcherCommandsRefuseOversizedInputWithoutArchive(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "large")
-	testcluster.ExpectNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, client.MaxDocumentSize+1)))
+	testassert.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, client.MaxDocumentSize+1)))
 	for expected, arguments := range map[string][]string{
 		"256 MiB":    {"put", "b/large", path},
 		"1025 bytes": {"put", "b/" + strings.Repeat("k", client.MaxKeySize+1), "-"},
@@ -125,7 +126,7 @@ func TestLargestDocumentStreamsInBoundedMemory(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "output")
 	runInBoundedMemory(t, cluster.NewCommand("get", name, path))
 	file, err := os.Open(path)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer file.Close()
 	actual := sha256.New()
 	if _, err := io.Copy(actual, file); err != nil || !bytes.Equal(actual.Sum(nil), expected.Sum(nil)) {
@@ -157,7 +158,7 @@ func TestFailedGetLeavesFileUnchanged(t *testing.T) {
 	holder := cluster.GetHolder(name)
 	cluster.LimitUplink(holder, 200_000)
 	get := cluster.NewCommand("get", name, filepath.Join(directory, "output"))
-	testcluster.ExpectNoError(t, get.Start())
+	testassert.RequireNoError(t, get.Start())
 	cluster.WaitUntil("the download has begun", func(context.Context) error {
 		if entries, _ := os.ReadDir(directory); len(entries) < 2 {
 			return errors.New("there is no temporary file")
@@ -177,7 +178,7 @@ func TestGetAppendsToTheFileThatIsItsStdout(t *testing.T) {
 	put.Stdin = strings.NewReader("hello")
 	put.WaitForOutput().ExpectExitCode(0)
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer output.Close()
 	for range 2 {
 		get := cluster.NewCommand("get", "bucket/key", output.Name()) // The path to which /dev/stdout resolves.
@@ -208,10 +209,10 @@ func TestImportAndExportCopyOnlyChangedFiles(t *testing.T) {
 	// The change keeps the size and the modification time.
 	const changed = "scans/1921/7"
 	status, err := os.Stat(filepath.Join(source, changed))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	files[changed][0]++
 	writeFileTree(t, source, testcluster.Documents{changed: files[changed]})
-	testcluster.ExpectNoError(t, os.Chtimes(filepath.Join(source, changed), status.ModTime(), status.ModTime()))
+	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, changed), status.ModTime(), status.ModTime()))
 	expectCopies(treeSummary{CopiedCount: 1, UnchangedCount: len(files) - 1})
 	expectTreeSummary(t, cluster.RunCommand("import", source, "b/tree/", "--force", "--json"), 0, treeSummary{CopiedCount: len(files)})
 }
@@ -226,7 +227,7 @@ func TestImportResumesAfterInterruption(t *testing.T) {
 		witness.Kill()
 	}
 	command := cluster.NewCommand("import", source, "b", "--timeout", "10m")
-	testcluster.ExpectNoError(t, command.Start())
+	testassert.RequireNoError(t, command.Start())
 	cluster.WaitUntil("a document is stored", func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
@@ -235,7 +236,7 @@ func TestImportResumesAfterInterruption(t *testing.T) {
 		}
 		return errors.New("the archive is empty")
 	})
-	testcluster.ExpectNoError(t, command.Process.Signal(syscall.SIGINT))
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGINT))
 	command.WaitForOutput().ExpectExitCode(1)
 
 	cluster.StartAllPeers()
@@ -270,8 +271,8 @@ func TestImportListsEachFailure(t *testing.T) {
 	source := t.TempDir()
 	longPath := strings.Repeat(strings.Repeat("d", 200)+"/", 6) + "long-name"
 	writeFileTree(t, source, testcluster.Documents{"valid": nil, "oversized": nil, "latin1-\xe9": nil, longPath: nil})
-	testcluster.ExpectNoError(t, os.Truncate(filepath.Join(source, "oversized"), client.MaxDocumentSize+1))
-	testcluster.ExpectNoError(t, os.Symlink("valid", filepath.Join(source, "link")))
+	testassert.RequireNoError(t, os.Truncate(filepath.Join(source, "oversized"), client.MaxDocumentSize+1))
+	testassert.RequireNoError(t, os.Symlink("valid", filepath.Join(source, "link")))
 	output := cluster.RunCommand("import", source, "b", "--json")
 	expectTreeSummary(t, output, 1, treeSummary{CopiedCount: 1, FailedCount: 4})
 	for _, name := range []string{"oversized", "latin1-", "long-name", "link"} {
@@ -289,7 +290,7 @@ func TestExportStaysInsideItsDirectory(t *testing.T) {
 	outside, destination := filepath.Join(parent, "outside"), filepath.Join(parent, "destination")
 	original := []byte("original")
 	writeFileTree(t, parent, testcluster.Documents{"outside/file": original})
-	testcluster.ExpectNoError(t, errors.Join(
+	testassert.RequireNoError(t, errors.Join(
 		os.Mkdir(destination, 0o700),
 		os.Symlink(outside, filepath.Join(destination, "absolute")),
 		os.Symlink("../outside", filepath.Join(destination, "relative")),

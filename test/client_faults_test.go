@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/breakpoint"
 	"custody/test/testcluster"
 )
@@ -43,7 +44,7 @@ func TestClientWithUnreachableHolder(t *testing.T) {
 			replacements := testcluster.GenerateDocuments("stranded", 10, 200)
 			for name, contents := range replacements {
 				_, err := putText(ctx, archive, name, string(contents), client.PutOptions{})
-				testcluster.ExpectNoError(t, err)
+				testassert.RequireNoError(t, err)
 			}
 			cluster.ExpectDocuments(replacements)
 			expectListedNames(t, archive, client.ListOptions{Stranded: true})
@@ -146,7 +147,7 @@ func TestClientTokenResolvesUnknownOutcome(t *testing.T) {
 			const name = "token/key"
 			archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
 			options := client.PutOptions{Token: client.NewToken(), Precondition: client.RequireAbsence()}
-			testcluster.ExpectNoError(t, cluster.Breakpoints.Arm(step))
+			testassert.RequireNoError(t, cluster.Breakpoints.Arm(step))
 			results := make(chan error)
 			go func() {
 				_, err := putText(t.Context(), archive, name, "contents", options)
@@ -158,7 +159,7 @@ func TestClientTokenResolvesUnknownOutcome(t *testing.T) {
 			if err != nil { // The client may have resolved the store before the cut.
 				expectClientError(t, err, client.ErrOutcomeUnknown)
 			}
-			testcluster.ExpectNoError(t, cluster.Breakpoints.Release())
+			testassert.RequireNoError(t, cluster.Breakpoints.Release())
 			cluster.Heal()
 
 			var info client.Info
@@ -188,9 +189,9 @@ func TestClientTokensApplyOnce(t *testing.T) {
 		},
 	} {
 		first, err := putText(ctx, cluster.Client, name, "first", client.PutOptions{Token: testCase.getPutToken()})
-		testcluster.ExpectNoError(t, err)
-		testcluster.ExpectNoError(t, cluster.Client.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
-		testcluster.ExpectNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		testassert.RequireNoError(t, err)
+		testassert.RequireNoError(t, cluster.Client.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		testassert.RequireNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
 		later := testcluster.Documents{name: []byte("later")}
 		cluster.PutDocuments(later)
 
@@ -198,7 +199,7 @@ func TestClientTokensApplyOnce(t *testing.T) {
 		if err != nil || repeated.Version != first.Version {
 			t.Errorf("%s: version is %d with error %v, expected %d", name, repeated.Version, err, first.Version)
 		}
-		testcluster.ExpectNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
+		testassert.RequireNoError(t, testCase.repeater.Delete(ctx, name, client.DeleteOptions{Token: testCase.getDeleteToken()}))
 		cluster.ExpectDocuments(later)
 	}
 }
@@ -227,7 +228,7 @@ func TestClientsWithOneKeyAllSucceed(t *testing.T) {
 			return err
 		})
 	}
-	testcluster.ExpectNoError(t, workers.Wait())
+	testassert.RequireNoError(t, workers.Wait())
 	cluster.ExpectDocuments(documents)
 	if expected := cluster.StatDocument(name).Version; slices.Min(versions) != expected || slices.Max(versions) != expected {
 		t.Errorf("the clients got versions %v, expected %d for each", versions, expected)

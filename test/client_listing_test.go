@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -14,7 +15,7 @@ func expectListedNames(t *testing.T, archive *client.Client, options client.List
 	t.Helper()
 	var names []string
 	for record, err := range archive.List(t.Context(), options) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		names = append(names, record.Name)
 	}
 	expectSameNames(t, names, expected)
@@ -39,7 +40,7 @@ func TestClientListsUnusualNamesByAnyPrefix(t *testing.T) {
 	}
 	cluster.PutDocuments(documents)
 	cluster.ExpectDocuments(documents)
-	testcluster.ExpectNoError(t, cluster.Client.CreateBucket(t.Context(), "b"))
+	testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), "b"))
 	for _, prefix := range []string{"", "b", "b/", "b/0123", "b/a", "b/a/", "b/a//", "b/ Gr\xc3", "c///", "absent/"} {
 		expected := slices.DeleteFunc(documents.ListNames(), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 		expectListedNames(t, cluster.Client, client.ListOptions{Prefix: prefix}, expected...)
@@ -50,7 +51,7 @@ func TestClientListsUnusualNamesByAnyPrefix(t *testing.T) {
 	} {
 		var names []string
 		for entry, err := range cluster.Client.ListDirectory(t.Context(), prefix) {
-			testcluster.ExpectNoError(t, err)
+			testassert.RequireNoError(t, err)
 			if entry.IsDirectory {
 				entry.Name = "directory " + entry.Name
 			}
@@ -76,7 +77,7 @@ func TestClientBuckets(t *testing.T) {
 	expectBuckets := func(expected string) {
 		t.Helper()
 		buckets, err := archive.ListBuckets(ctx)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		var actual string
 		for _, bucket := range buckets {
 			actual += fmt.Sprintf("%s;", bucket.Name)
@@ -88,16 +89,16 @@ func TestClientBuckets(t *testing.T) {
 	_, err := archive.HeadBucket(ctx, "explicit")
 	expectClientError(t, err, client.ErrNotFound)
 	expectClientError(t, archive.DeleteBucket(ctx, "explicit"), client.ErrNotFound)
-	testcluster.ExpectNoError(t, archive.CreateBucket(ctx, "explicit"))
+	testassert.RequireNoError(t, archive.CreateBucket(ctx, "explicit"))
 	expectClientError(t, archive.CreateBucket(ctx, "explicit"), client.ErrBucketExists)
 	cluster.PutDocuments(testcluster.Documents{"implicit/a/b": nil})
 	expectBuckets("explicit;implicit;")
 
 	expectClientError(t, archive.DeleteBucket(ctx, "implicit"), client.ErrBucketNotEmpty)
 	_, err = archive.HeadBucket(ctx, "implicit")
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, archive.Delete(ctx, "implicit/a/b", client.DeleteOptions{}))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, archive.Delete(ctx, "implicit/a/b", client.DeleteOptions{}))
 	expectBuckets("explicit;implicit;")
-	testcluster.ExpectNoError(t, archive.DeleteBucket(ctx, "implicit"))
+	testassert.RequireNoError(t, archive.DeleteBucket(ctx, "implicit"))
 	expectBuckets("explicit;")
 }

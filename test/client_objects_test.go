@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -92,7 +93,7 @@ func TestClientKeepsAttributesAcrossHandoffs(t *testing.T) {
 	}
 	cluster.WaitForHandoffs(2, name)
 	reader, err := cluster.Client.Get(t.Context(), name, client.GetOptions{})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer reader.Close()
 	for _, actual := range []client.Info{reader.Info, cluster.StatDocument(name).Info} {
 		if !reflect.DeepEqual(actual, expected) {
@@ -139,16 +140,16 @@ func TestClientPreconditions(t *testing.T) {
 	const name = "conditional/key"
 	ifAbsent := client.PutOptions{Precondition: client.RequireAbsence()}
 	first, err := putText(ctx, archive, name, "first", ifAbsent)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	_, err = putText(ctx, archive, name, "second", ifAbsent)
 	expectClientError(t, err, client.ErrPreconditionFailed)
 	err = archive.Delete(ctx, name, client.DeleteOptions{Precondition: client.RequireVersion(first.Version + 1)})
 	expectClientError(t, err, client.ErrPreconditionFailed)
-	testcluster.ExpectNoError(t, archive.Delete(ctx, name, client.DeleteOptions{Precondition: client.RequireVersion(first.Version)}))
+	testassert.RequireNoError(t, archive.Delete(ctx, name, client.DeleteOptions{Precondition: client.RequireVersion(first.Version)}))
 	expectClientError(t, archive.Delete(ctx, name, client.DeleteOptions{}), client.ErrNotFound)
 
 	_, err = putText(ctx, archive, name, "recreated", ifAbsent)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	_, err = putText(ctx, archive, name, "stale", client.PutOptions{Precondition: client.RequireVersion(first.Version)})
 	expectClientError(t, err, client.ErrPreconditionFailed)
 }
@@ -169,7 +170,7 @@ func TestClientConditionalIncrementsLoseNoUpdate(t *testing.T) {
 			}
 		})
 	}
-	testcluster.ExpectNoError(t, workers.Wait())
+	testassert.RequireNoError(t, workers.Wait())
 	cluster.ExpectDocuments(testcluster.Documents{name: []byte(strconv.Itoa(workerCount * incrementCount))})
 }
 
@@ -213,7 +214,7 @@ func TestClientReadsHotKey(t *testing.T) {
 	for versions, count := map[client.Version]bool{}, 0; !t.Failed() && (count < readCount || len(versions) < 20); count++ {
 		minVersion := client.Version(acknowledged.Load())
 		reader, err := cluster.Client.Get(t.Context(), name, client.GetOptions{})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		contents, err := io.ReadAll(reader)
 		if err := errors.Join(err, reader.Close()); err != nil || md5.Sum(contents) != reader.MD5 || reader.Version < minVersion {
 			t.Fatalf("read %d bytes of version %d with error %v, expected all of version %d or later", len(contents), reader.Version, err, minVersion)
@@ -230,15 +231,15 @@ func TestClientSlowReaderFollowsHandoffs(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	const name, partCount = "slow/document", 4
 	info, err := cluster.Client.Put(t.Context(), name, newSeededReader(1, slowReadSize), client.PutOptions{})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	reader, err := cluster.Client.Get(t.Context(), name, client.GetOptions{})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer reader.Close()
 	digest := md5.New()
 	for range partCount {
 		cluster.WaitForHandoffs(1, name)
 		_, err := io.CopyN(digest, reader, slowReadSize/partCount)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 	}
 	if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, io.EOF) || !bytes.Equal(digest.Sum(nil), info.MD5[:]) {
 		t.Errorf("MD5 is %x and the final error is %v, expected %x and EOF", digest.Sum(nil), err, info.MD5)
@@ -252,7 +253,7 @@ func TestClientSlowReaderNeverMixesVersions(t *testing.T) {
 	original := generateSeededBytes(1, slowReadSize)
 	cluster.PutDocuments(testcluster.Documents{name: original})
 	reader, err := cluster.Client.Get(t.Context(), name, client.GetOptions{})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer reader.Close()
 	cluster.PutDocuments(testcluster.Documents{name: generateSeededBytes(2, slowReadSize)})
 	cluster.WaitForSingleCopies(1)
@@ -274,11 +275,11 @@ func TestClientCoalescesConcurrentPuts(t *testing.T) {
 			return err
 		})
 	}
-	testcluster.ExpectNoError(t, workers.Wait())
+	testassert.RequireNoError(t, workers.Wait())
 	cluster.ExpectDocuments(documents)
 	transfers := map[client.TransferID]bool{}
 	for record, err := range cluster.Client.List(t.Context(), client.ListOptions{}) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		transfers[record.TransferID] = true
 	}
 	if len(transfers) >= len(documents) {

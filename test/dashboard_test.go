@@ -18,6 +18,7 @@ import (
 	"custody/internal/dashboard"
 	"custody/internal/directory"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/internal/webserver"
 	"custody/test/testcluster"
 )
@@ -53,7 +54,7 @@ func openPage(t *testing.T, chromiumPath, url string) *browserPage {
 
 func (p *browserPage) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	testcluster.ExpectNoError(p.t, chromedp.Do(p.ctx, actions...))
+	testassert.RequireNoError(p.t, chromedp.Do(p.ctx, actions...))
 }
 
 // waitForExpression waits until a JavaScript expression is true.
@@ -81,8 +82,8 @@ func (p *browserPage) submitForm(selector, value string) {
 func (p *browserPage) saveScreenshot() {
 	if *screenshotPath != "" {
 		image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
-		testcluster.ExpectNoError(p.t, err)
-		testcluster.ExpectNoError(p.t, os.WriteFile(*screenshotPath, image, 0o644))
+		testassert.RequireNoError(p.t, err)
+		testassert.RequireNoError(p.t, os.WriteFile(*screenshotPath, image, 0o644))
 	}
 }
 
@@ -155,11 +156,11 @@ func TestDashboardPagesALargeArchiveBehindAToken(t *testing.T) {
 	chromiumPath := findTool(t, "chromium")
 	testcluster.ReservePeers(t, browserWeight)
 	listener, err := webserver.Listen(webserver.Config{Address: "127.0.0.1:0"})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	config := dashboard.Config{Surveyor: largeArchive{}, Catalog: largeArchive{}, Token: "0123456789abcdef", Logger: slog.New(slog.DiscardHandler)}
 	result := make(chan error, 1)
 	go func() { result <- dashboard.Serve(t.Context(), listener, config) }()
-	t.Cleanup(func() { testcluster.ExpectNoError(t, <-result) })
+	t.Cleanup(func() { testassert.RequireNoError(t, <-result) })
 
 	page := openPage(t, chromiumPath, listener.GetURL())
 	page.waitForText("#status", "access token")

@@ -15,6 +15,7 @@ import (
 	"custody/internal/protocol"
 	"custody/internal/roster"
 	"custody/internal/sealing"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 	"custody/test/testcluster"
 )
@@ -40,9 +41,9 @@ func getFixtureDocuments() testcluster.Documents {
 
 func loadIssuer(t *testing.T, layout admin.Layout) *admin.Issuer {
 	operator, err := profile.Load(layout.GetAdminProfilePath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	issuer, err := admin.LoadIssuer(operator, layout.GetAuthorityPath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return issuer
 }
 
@@ -56,7 +57,7 @@ func writeArchiveFixture(t *testing.T) {
 	cluster.WaitForSingleCopies(len(documents))
 	for _, peer := range cluster.GetPeers() {
 		directory, err := datadir.Open(peer.DataDirectory)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		cluster.WaitUntil("the peer has saved the order to pause", func(context.Context) error {
 			table, err := directory.ReadTable()
 			if err == nil && !table.GetSettings().RotationPaused {
@@ -67,7 +68,7 @@ func writeArchiveFixture(t *testing.T) {
 	}
 	for _, peer := range cluster.GetPeers() {
 		peer.Kill()
-		testcluster.ExpectNoError(t, os.Remove(filepath.Join(peer.DataDirectory, "control.sock")))
+		testassert.RequireNoError(t, os.Remove(filepath.Join(peer.DataDirectory, "control.sock")))
 	}
 	directory, issuer := string(cluster.Layout), loadIssuer(t, cluster.Layout)
 	_, invitationErr := issuer.InvitePeer(filepath.Join(directory, invitationName), "north")
@@ -76,9 +77,9 @@ func writeArchiveFixture(t *testing.T) {
 		{Address: "a.invalid:1"}, {Address: "b.invalid:1"}, {Address: "c.invalid:1"}, {Address: "d.invalid:1"}, {Address: "e.invalid:1"},
 	}})
 	file, err := os.Create(archiveFixturePath)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	writer := zip.NewWriter(file)
-	testcluster.ExpectNoError(t, errors.Join(
+	testassert.RequireNoError(t, errors.Join(
 		invitationErr, bundleErr, issuer.WriteKeyBackup(filepath.Join(directory, keyBackupName), fixturePassphrase),
 		os.Rename(bundled.GetBundlePath(), cluster.GetBundlePath()), os.RemoveAll(cluster.GetLogDirectory()), os.RemoveAll(cluster.GetCacheDirectory()),
 		writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close()))
@@ -87,14 +88,14 @@ func writeArchiveFixture(t *testing.T) {
 // extractArchiveFixture also renews every certificate, so that the fixture lasts as long as its authority: 100 years.
 func extractArchiveFixture(t *testing.T) admin.Layout {
 	reader, err := zip.OpenReader(archiveFixturePath)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer reader.Close()
 	layout := admin.Layout(t.TempDir())
-	testcluster.ExpectNoError(t, os.CopyFS(string(layout), reader))
+	testassert.RequireNoError(t, os.CopyFS(string(layout), reader))
 	issuer := loadIssuer(t, layout)
-	testcluster.ExpectNoError(t, errors.Join(issuer.RenewPath(layout.GetAdminProfilePath()), issuer.RenewPath(layout.GetClientProfilePath())))
+	testassert.RequireNoError(t, errors.Join(issuer.RenewPath(layout.GetAdminProfilePath()), issuer.RenewPath(layout.GetClientProfilePath())))
 	for index := range fixturePeerCount {
-		testcluster.ExpectNoError(t, issuer.RenewPath(layout.GetPeerDirectory(index)))
+		testassert.RequireNoError(t, issuer.RenewPath(layout.GetPeerDirectory(index)))
 	}
 	return layout
 }
@@ -105,31 +106,31 @@ func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (
 	var directories []*datadir.Directory
 	for index := range fixturePeerCount {
 		directory, err := datadir.Open(layout.GetPeerDirectory(index))
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		host, err := hosts.AllocateHost()
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		peer, err := hosts.AddPeer(directory.Identity.ID, directory.Path, host)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		peers, directories = append(peers, peer), append(directories, directory)
 		contacts = append(contacts, profile.Contact{ID: peer.ID, Address: host.Advertise.String()})
 	}
 	for _, directory := range directories {
 		table, err := directory.ReadTable()
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		for _, contact := range contacts {
 			record, _ := table.GetPeer(contact.ID)
 			record.Revision, record.Address = record.Revision+1, contact.Address
 			table.MergePeer(record)
 		}
 		locked, err := directory.Lock()
-		testcluster.ExpectNoError(t, err)
-		testcluster.ExpectNoError(t, errors.Join(locked.SaveTable(directory.EncodeTable(table, datadir.RetainAll)), locked.Close()))
+		testassert.RequireNoError(t, err)
+		testassert.RequireNoError(t, errors.Join(locked.SaveTable(directory.EncodeTable(table, datadir.RetainAll)), locked.Close()))
 	}
 	for _, path := range []string{layout.GetAdminProfilePath(), layout.GetClientProfilePath()} {
 		moved, err := profile.Load(path)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		moved.Contacts = contacts
-		testcluster.ExpectNoError(t, moved.Save(path))
+		testassert.RequireNoError(t, moved.Save(path))
 	}
 	return peers
 }
@@ -145,10 +146,10 @@ func TestVersion1ArchiveOpens(t *testing.T) {
 	hosts, err := testbed.Create(t.Context(), testbed.Config{
 		Binary: testcluster.GetBinary(t), Directory: t.TempDir(), PeerCount: fixturePeerCount, GroupCount: 1, WitnessCount: 3,
 	})
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer hosts.Close()
 	for _, peer := range moveToNewHosts(t, layout, hosts) {
-		testcluster.ExpectNoError(t, peer.Start(t.Context()))
+		testassert.RequireNoError(t, peer.Start(t.Context()))
 	}
 	cacheDirectory := t.TempDir()
 	runCommand := func(profilePath string, arguments ...string) testcluster.Output {
@@ -175,12 +176,12 @@ func TestVersion1ArchiveOpens(t *testing.T) {
 func TestVersion1OperatorFilesOpen(t *testing.T) {
 	t.Parallel()
 	layout, restored := extractArchiveFixture(t), admin.Layout(t.TempDir())
-	testcluster.ExpectNoError(t, admin.RestoreKeyBackup(filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored))
-	testcluster.ExpectNoError(t, loadIssuer(t, restored).RenewPath(layout.GetClientProfilePath()))
+	testassert.RequireNoError(t, admin.RestoreKeyBackup(filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored))
+	testassert.RequireNoError(t, loadIssuer(t, restored).RenewPath(layout.GetClientProfilePath()))
 	invitation, _, err := datadir.ReadInvitation(filepath.Join(string(layout), invitationName))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	bundle, err := admin.ReadBundle(layout.GetBundlePath())
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if founderCount := len(bundle.ListIndexes()); invitation.Domain != "north" || founderCount != fixturePeerCount {
 		t.Errorf("the invitation has domain %q and the bundle has %d founders, expected north and %d", invitation.Domain, founderCount, fixturePeerCount)
 	}

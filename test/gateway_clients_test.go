@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -32,10 +33,10 @@ func editFileTree(t *testing.T, directory string, files testcluster.Documents) {
 	t.Helper()
 	for _, name := range []string{"letters/1974/0", "added"} {
 		files[name] = []byte("new contents")
-		testcluster.ExpectNoError(t, os.WriteFile(filepath.Join(directory, name), files[name], 0o600))
+		testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), files[name], 0o600))
 	}
 	delete(files, "letters/1974/1")
-	testcluster.ExpectNoError(t, os.Remove(filepath.Join(directory, "letters/1974/1")))
+	testassert.RequireNoError(t, os.Remove(filepath.Join(directory, "letters/1974/1")))
 }
 
 func expectPresignedDownload(t *testing.T, gateway *s3Gateway, url, expected string) {

@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -33,8 +34,8 @@ func startHTTPServer(t *testing.T, arguments ...string) (url string, kill func()
 	command := exec.CommandContext(t.Context(), testcluster.GetBinary(t), append(arguments, "--listen", "127.0.0.1:0")...)
 	command.Stderr = t.Output()
 	stdout, err := command.StdoutPipe()
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, command.Start())
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, command.Start())
 	kill = func() {
 		_ = command.Process.Kill() // Both calls fail if the process has already been killed.
 		_ = command.Wait()
@@ -52,10 +53,10 @@ func writeServerCertificate(t *testing.T) (certificatePath, keyPath string) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
-	testcluster.ExpectNoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	testcluster.ExpectNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	testassert.RequireNoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	testassert.RequireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	return certificatePath, keyPath
 }
 
@@ -105,7 +106,7 @@ func (g *s3Gateway) writeConfig(format string) string {
 		g.t.Fatalf("the %s configuration lacks the endpoint %s", format, g.Endpoint)
 	}
 	path := filepath.Join(g.t.TempDir(), format+".conf")
-	testcluster.ExpectNoError(g.t, os.WriteFile(path, []byte(output.Stdout), 0o600))
+	testassert.RequireNoError(g.t, os.WriteFile(path, []byte(output.Stdout), 0o600))
 	return path
 }
 

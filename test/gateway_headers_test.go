@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -81,7 +82,7 @@ func TestGatewayComparesWholeETags(t *testing.T) {
 	writer := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
 	for etag, otherETag := range map[string]string{"draft": "5d41402abc4b2a76b9719d911017c592", "0123-2": "0123-3"} {
 		_, err := writer.Put(t.Context(), "bucket/key", strings.NewReader("hello"), client.PutOptions{CustomETag: etag})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		for header, expectedStatus := range map[string]int{
 			fmt.Sprintf("If-Match: %q", etag):                       http.StatusOK,
 			fmt.Sprintf("If-Match: %q", otherETag):                  http.StatusPreconditionFailed,

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"custody/internal/testassert"
 	"custody/test/breakpoint"
 	"custody/test/testcluster"
 )
@@ -42,7 +43,7 @@ func (g *s3Gateway) createUpload(path string, headers ...string) (uploadPath str
 		UploadID string `xml:"UploadId"`
 	}
 	response := g.sendRequest(http.MethodPost, path+"?uploads", "", headers...).expectResult(g.t, http.StatusOK, "")
-	testcluster.ExpectNoError(g.t, xml.Unmarshal([]byte(response.body), &result))
+	testassert.RequireNoError(g.t, xml.Unmarshal([]byte(response.body), &result))
 	return path + "?uploadId=" + result.UploadID
 }
 
@@ -140,7 +141,7 @@ func TestGatewayDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	gateway.repeatRequest(http.MethodPut, "/bucket/other", "hello").expectResult(t, http.StatusOK, "")
 	headers := []string{"If-None-Match: *", "Amz-Sdk-Invocation-Id: interrupted"}
 
-	testcluster.ExpectNoError(t, cluster.Breakpoints.Arm(breakpoint.LeaderReportsOutcome))
+	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.LeaderReportsOutcome))
 	firstAttempt := make(chan s3Response, 1)
 	go func() { firstAttempt <- gateway.sendRequest(http.MethodPut, "/bucket/key", "hello", headers...) }()
 	cluster.WaitUntil("the store has committed", func(context.Context) error { return cluster.Breakpoints.CheckStopped() })
@@ -151,7 +152,7 @@ func TestGatewayDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 	}
 	gateway.sendRequest(http.MethodDelete, "/bucket/other", "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
 
-	testcluster.ExpectNoError(t, cluster.Breakpoints.Release())
+	testassert.RequireNoError(t, cluster.Breakpoints.Release())
 	for _, peer := range cluster.GetPeers() {
 		cluster.ResumePeer(peer)
 	}

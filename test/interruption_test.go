@@ -10,6 +10,7 @@ import (
 
 	"custody/client"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 	"custody/test/breakpoint"
 	"custody/test/history"
@@ -43,7 +44,7 @@ func startInterruption(t *testing.T) *interruption {
 		PeerCount: 6, GroupCount: 1, Epoch: time.Second, PausesRotation: true, UsesProxy: true, UsesBreakpoints: true,
 	})
 	i := &interruption{Cluster: c, t: t, recorder: history.NewRecorder()}
-	testcluster.ExpectNoError(t, i.recorder.Put(t.Context(), c.Client, interruptedName, makeValue("first")))
+	testassert.RequireNoError(t, i.recorder.Put(t.Context(), c.Client, interruptedName, makeValue("first")))
 	c.WaitForSingleCopies(1)
 	i.parties = map[party]*testcluster.Peer{partyHolder: c.GetHolder(interruptedName), partyLeader: c.GetLeader(0)}
 	witnesses := c.GetWitnesses(0)
@@ -57,15 +58,15 @@ func makeValue(label string) string { return strings.Repeat(label, 150_000/len(l
 
 // stopAt runs begin, and returns once a peer is stopped at step.
 func (i *interruption) stopAt(step breakpoint.Step, begin func()) {
-	testcluster.ExpectNoError(i.t, i.Breakpoints.Arm(step))
+	testassert.RequireNoError(i.t, i.Breakpoints.Arm(step))
 	begin()
 	i.WaitUntil(fmt.Sprintf("a peer reaches step %q", step), func(context.Context) error { return i.Breakpoints.CheckStopped() })
 	receiver, err := i.Breakpoints.GetReceiver()
-	testcluster.ExpectNoError(i.t, err)
+	testassert.RequireNoError(i.t, err)
 	i.parties[partyReceiver] = i.GetPeer(receiver)
 }
 
-func (i *interruption) releaseStep() { testcluster.ExpectNoError(i.t, i.Breakpoints.Release()) }
+func (i *interruption) releaseStep() { testassert.RequireNoError(i.t, i.Breakpoints.Release()) }
 
 // waitForTransfersWithout waits until the group answers and has no pending transfer from or to peer.
 // If peer is nil, it waits until no store is pending.
@@ -101,7 +102,7 @@ func (i *interruption) expectRecovery() {
 	}
 	waitForAnswer(i.Cluster, i.recorder, interruptedName)
 	i.stopReads()
-	testcluster.ExpectNoError(i.t, i.recorder.Check())
+	testassert.RequireNoError(i.t, i.recorder.Check())
 }
 
 // runMatrix runs test for each combination of a step, a party and a fault.
@@ -174,7 +175,7 @@ const writeTimeout = "8s"
 
 // interruptWrite injects a fault at a step of the write that command makes, until the write has ended.
 func (i *interruption) interruptWrite(command *testcluster.Command, recordResult func(error), step breakpoint.Step, target party, fault peerFault) {
-	i.stopAt(step, func() { testcluster.ExpectNoError(i.t, command.Start()) })
+	i.stopAt(step, func() { testassert.RequireNoError(i.t, command.Start()) })
 	if target == partyClient {
 		recordResult(getWriteError(i.interruptClient(command, fault)))
 	} else {

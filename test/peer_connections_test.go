@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/protocol"
 	"custody/internal/session"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -18,14 +19,14 @@ func TestOnlyAPeerWithoutASeatEvictsIdleClients(t *testing.T) {
 	var opened *session.Session
 	countConnections := func(peer *testcluster.Peer) int {
 		status, err := session.Call[*protocol.PeerStatus](t.Context(), opened, peer.ID, &protocol.GetPeerStatus{})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		return status.Process.ConnectionCount
 	}
 	membership, options := &c.loadAdministratorProfile().Membership, session.Options{CacheDirectory: t.TempDir()}
 	for range clientCount {
 		var err error
 		opened, err = session.OpenWithOptions(t.Context(), membership, options)
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		defer opened.Close()
 		countConnections(holder)
 		countConnections(witness)

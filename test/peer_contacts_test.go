@@ -13,6 +13,7 @@ import (
 	"custody/internal/admin"
 	"custody/internal/datadir"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -20,7 +21,7 @@ import (
 func countAddressesInFiles(t *testing.T, cluster *testcluster.Cluster, owner *testcluster.Peer, path string) (count int) {
 	t.Helper()
 	var contents []byte
-	testcluster.ExpectNoError(t, filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+	testassert.RequireNoError(t, filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
@@ -64,11 +65,11 @@ func TestEmptyPeerInDangerKeepsFewAddressesAndRejoins(t *testing.T) {
 
 	// Only the retained contacts can help the peer: it has a new address, and no contact in its invitation.
 	opened, err := datadir.Open(endangered.DataDirectory)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	opened.Invitation.Contacts = nil
-	testcluster.ExpectNoError(t, datadir.WriteInvitation(filepath.Join(endangered.DataDirectory, "identity.toml"), opened.Invitation))
+	testassert.RequireNoError(t, datadir.WriteInvitation(filepath.Join(endangered.DataDirectory, "identity.toml"), opened.Invitation))
 	host, err := cluster.AllocateHost()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	endangered.Arguments = []string{"--listen", host.Listen.String(), "--advertise", host.Listen.String()}
 	cluster.RunCommand("danger", "--clear", "--data-dir", endangered.DataDirectory).ExpectExitCode(0)
 	cluster.StartPeer(endangered)
@@ -90,21 +91,21 @@ func TestDepartedPeerKeepsNoAddress(t *testing.T) {
 	cluster.WaitForSurvey("the new peer is known", func(survey *admin.Survey) bool { return findSurveyedPeer(survey, peer.ID).IsReachable })
 	// An open file shows what the disk keeps in the blocks of a replaced one.
 	replaced, err := os.Open(filepath.Join(peer.DataDirectory, "identity.toml"))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer replaced.Close()
 
 	// No command waits, so the peer itself must erase the addresses.
 	opened, err := datadir.Open(peer.DataDirectory)
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, opened.WriteState(protocol.PeerLeaving))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, opened.WriteState(protocol.PeerLeaving))
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	testcluster.ExpectNoError(t, peer.Wait(ctx))
+	testassert.RequireNoError(t, peer.Wait(ctx))
 	if count := countAddressesInFiles(t, cluster, peer, peer.DataDirectory); count > 0 {
 		t.Errorf("the data directory has %d addresses, expected none", count)
 	}
 	remains, err := io.ReadAll(replaced)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	if len(bytes.Trim(remains, "\x00")) > 0 {
 		t.Error("the replaced identity file was not overwritten")
 	}

@@ -17,6 +17,7 @@ import (
 	"custody/internal/blobstore"
 	"custody/internal/logstore"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -24,7 +25,7 @@ import (
 func listPeerCopies(t *testing.T, peer *testcluster.Peer) []blobstore.ScannedCopy {
 	t.Helper()
 	copies, err := peer.ListCopies()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	slices.SortFunc(copies, func(left, right blobstore.ScannedCopy) int { return cmp.Compare(left.Offset, right.Offset) })
 	return copies
 }
@@ -58,9 +59,9 @@ func TestPeerStopsWhenItsDirectoryVanishes(t *testing.T) {
 	for index, isReplaced := range []bool{false, true} {
 		peer := cluster.GetPeers()[index]
 		path, movedPath := peer.DataDirectory, peer.DataDirectory+"-moved"
-		testcluster.ExpectNoError(t, os.Rename(path, movedPath))
+		testassert.RequireNoError(t, os.Rename(path, movedPath))
 		if isReplaced {
-			testcluster.ExpectNoError(t, os.Mkdir(path, 0o700))
+			testassert.RequireNoError(t, os.Mkdir(path, 0o700))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 		defer cancel()
@@ -85,7 +86,7 @@ func TestPeerDiscardsACorruptWitnessLog(t *testing.T) {
 	overwriteFileBytes(t, filepath.Join(peer.DataDirectory, "witness", "witness.log"), 0)
 	cluster.StartPeer(peer)
 	log, err := os.ReadFile(peer.LogPath)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	expectOutputText(t, string(log), "discarding the witness log")
 	cluster.WaitForFullStrength()
 	cluster.ExpectDocuments(documents)
@@ -98,13 +99,13 @@ func TestPeerKeepsAnIntactWitnessLogThatItCannotInterpret(t *testing.T) {
 	peer.Kill()
 	witnessPath := filepath.Join(peer.DataDirectory, "witness")
 	log, records, err := logstore.Open(witnessPath)
-	testcluster.ExpectNoError(t, err)
-	testcluster.ExpectNoError(t, errors.Join(log.Append([]byte("a record of another release")), log.Close()))
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, errors.Join(log.Append([]byte("a record of another release")), log.Close()))
 
 	output := cluster.RunCommand("peer", "--data-dir", peer.DataDirectory).ExpectExitCode(1)
 	expectOutputText(t, output.Stderr, "start the release that wrote the log")
 	log, remaining, err := logstore.Open(witnessPath)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer log.Close()
 	if len(remaining) != len(records)+1 {
 		t.Errorf("the log has %d records, expected %d", len(remaining), len(records)+1)
@@ -114,9 +115,9 @@ func TestPeerKeepsAnIntactWitnessLogThatItCannotInterpret(t *testing.T) {
 func overwriteFileBytes(t *testing.T, path string, offset int64) {
 	t.Helper()
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	_, err = file.WriteAt([]byte("sixteen new bytes"), offset)
-	testcluster.ExpectNoError(t, errors.Join(err, file.Close()))
+	testassert.RequireNoError(t, errors.Join(err, file.Close()))
 }
 
 func TestDangerMovesIntactCopiesAndListsTheRest(t *testing.T) {
@@ -126,7 +127,7 @@ func TestDangerMovesIntactCopiesAndListsTheRest(t *testing.T) {
 	_, held := fillPeer(t, cluster, peer, 20, 9000)
 	copies := listPeerCopies(t, peer)
 	overwriteFileBytes(t, copies[3].Path, copies[3].Offset+100)
-	testcluster.ExpectNoError(t, os.Truncate(copies[18].Path, copies[18].Offset))
+	testassert.RequireNoError(t, os.Truncate(copies[18].Path, copies[18].Offset))
 	expected := map[protocol.ObjectID]string{
 		copies[3].Label.Object: "corrupt", copies[18].Label.Object: "missing", copies[19].Label.Object: "missing",
 	}
@@ -171,7 +172,7 @@ func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 	for range 3 {
 		cluster.WaitForHandoffs(1, documents.ListNames()...)
 		usage, err := exec.Command("du", "-s", "-B1", filepath.Join(peer.DataDirectory, "copies")).Output()
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		var usedBytes int
 		// du also counts the block of the directory itself.
 		if _, err := fmt.Sscan(string(usage), &usedBytes); err != nil || usedBytes > quota+4096 {
@@ -189,16 +190,16 @@ func TestPeerOnAFullFileSystemRestartsServesAndEvacuates(t *testing.T) {
 	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", size, "tmpfs", mountPoint).CombinedOutput(); err != nil {
 		t.Skipf("mounting a tmpfs needs root: %v: %s", err, output)
 	}
-	t.Cleanup(func() { testcluster.ExpectNoError(t, exec.Command("umount", mountPoint).Run()) })
+	t.Cleanup(func() { testassert.RequireNoError(t, exec.Command("umount", mountPoint).Run()) })
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {
 		path := filepath.Join(mountPoint, "peer")
-		testcluster.ExpectNoError(t, os.CopyFS(path, os.DirFS(peers[0].DataDirectory)))
+		testassert.RequireNoError(t, os.CopyFS(path, os.DirFS(peers[0].DataDirectory)))
 		peers[0].DataDirectory = path
 	}})
 	peer := cluster.GetPeers()[0]
 	documents, _ := fillPeer(t, cluster, peer, 10, 9000)
 	filler, err := os.Create(filepath.Join(mountPoint, "filler"))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer filler.Close()
 	for block := make([]byte, 1<<20); err == nil; {
 		_, err = filler.Write(block)

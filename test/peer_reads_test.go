@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -18,7 +19,7 @@ func TestStalledReadersBlockNeitherReadsNorEvacuation(t *testing.T) {
 	var stalled []io.Reader
 	for range 8 {
 		reader, err := cluster.Client.Get(t.Context(), "b/0", client.GetOptions{})
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		defer reader.Close()
 		stalled = append(stalled, reader)
 	}

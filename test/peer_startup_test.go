@@ -17,6 +17,7 @@ import (
 	"custody/internal/datadir"
 	"custody/internal/identity"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -36,7 +37,7 @@ func TestPeerRefusesBadStartsAndKeepsRunning(t *testing.T) {
 	cluster.PutDocuments(documents)
 	running := cluster.GetPeers()[0]
 	stopped, err := cluster.InvitePeer()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	absent, empty := filepath.Join(t.TempDir(), "absent"), t.TempDir()
 	for _, testCase := range []struct {
 		arguments []string
@@ -68,7 +69,7 @@ func TestPeerSurvivesMalformedAndForeignConnections(t *testing.T) {
 	cluster.PutDocuments(documents)
 	target := cluster.GetPeers()[0]
 	member, err := datadir.Open(cluster.GetPeers()[1].DataDirectory)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	foreign := createForeignIdentity(t)
 
 	configs := []*tls.Config{nil}
@@ -79,12 +80,12 @@ func TestPeerSurvivesMalformedAndForeignConnections(t *testing.T) {
 	}
 	for index, config := range configs {
 		conn, err := net.Dial("tcp", target.Host.Listen.String())
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		defer conn.Close()
-		testcluster.ExpectNoError(t, conn.SetDeadline(time.Now().Add(testcluster.Timeout)))
+		testassert.RequireNoError(t, conn.SetDeadline(time.Now().Add(testcluster.Timeout)))
 		if config != nil {
 			secured := tls.Client(conn, config)
-			testcluster.ExpectNoError(t, secured.Handshake())
+			testassert.RequireNoError(t, secured.Handshake())
 			conn = secured
 		}
 		_, _ = io.WriteString(conn, strings.Repeat("\xffmalformed", 100)) // The peer may already have closed.
@@ -98,11 +99,11 @@ func TestPeerSurvivesMalformedAndForeignConnections(t *testing.T) {
 
 func createForeignIdentity(t *testing.T) *identity.Identity {
 	authority, err := identity.CreateAuthority()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	credentials, err := authority.Issue(protocol.Caller{ID: 1, Role: protocol.RolePeer}, time.Now().Add(time.Hour))
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	foreign, err := identity.Load(credentials)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return foreign
 }
 
@@ -116,7 +117,7 @@ func TestPeersFollowChangedAddresses(t *testing.T) {
 	for _, peer := range []*testcluster.Peer{holder, witness} {
 		peer.Kill()
 		host, err := cluster.AllocateHost()
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		peer.Arguments = []string{"--listen", host.Listen.String(), "--advertise", ""}
 	}
 	newcomer := cluster.JoinPeer("--listen", vacated.Listen.String(), "--advertise", vacated.Advertise.String())
@@ -137,18 +138,18 @@ func TestMetricsIncludeEveryAlertRuleInput(t *testing.T) {
 		peers[0].Arguments = append(peers[0].Arguments, "--metrics", "127.0.0.1:0")
 	}})
 	log, err := os.ReadFile(cluster.GetPeers()[0].LogPath)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	address := regexp.MustCompile(`"serving metrics" address=(\S+)`).FindSubmatch(log)
 	if address == nil {
 		t.Fatalf("the log names no metrics address:\n%s", log)
 	}
 	response, err := http.Get("http://" + string(address[1]) + "/metrics")
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	rules, err := os.ReadFile("../docs/alerts.yml")
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	expectOutputText(t, string(metrics), "\ncustody_two_copy_seconds_bucket{")
 	for _, name := range regexp.MustCompile(`custody_\w+`).FindAllString(string(rules), -1) {
 		expectOutputText(t, string(metrics), "\n"+name+" ")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/testcluster"
 )
 
@@ -41,7 +42,7 @@ func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
 	invitation := filepath.Join(t.TempDir(), "invitation.toml")
 	invited := cluster.RunCommand("invite", "--role", "peer", "--out", invitation, "--json").ExpectExitCode(0)
 	host, err := cluster.AllocateHost()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 
 	expectOutputText(t, runAsVolunteer("join", "--invite", cluster.GetClientProfilePath()).ExpectExitCode(1).Stderr, "--role peer")
 	join := []string{"join", "--invite", invitation, "--listen", host.Listen.String(), "--max-storage", "1 GB", "--max-upload", "20Mbit/s"}
@@ -50,7 +51,7 @@ func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
 	expectOutputText(t, runAsVolunteer("doctor").ExpectExitCode(1).Stdout, "not running")
 
 	peer, err := cluster.AddPeer(testcluster.ParseJSON[struct{ ID protocol.PeerID }](invited).ID, filepath.Join(home, ".custody"), host)
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	cluster.StartPeer(peer)
 	cluster.WaitUntil("the new peer is healthy and holds documents", func(context.Context) error {
 		output := runAsVolunteer("doctor", "--json")
@@ -63,7 +64,7 @@ func TestVolunteerJoinsRunsAndLeaves(t *testing.T) {
 	expectOutputText(t, runAsVolunteer("leave").ExpectExitCode(0).Stdout, "SAFE", "has left")
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	testcluster.ExpectNoError(t, peer.Wait(ctx))
+	testassert.RequireNoError(t, peer.Wait(ctx))
 	expectEmptyDisk(t, peer)
 	expectOutputText(t, runAsVolunteer("peer").ExpectExitCode(1).Stderr, "has left")
 	cluster.ExpectDocuments(documents)
@@ -83,9 +84,9 @@ func TestDoctorReportsAnUnreachablePort(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
 	peer, err := cluster.InvitePeer()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	unused, err := cluster.AllocateHost()
-	testcluster.ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	// The peer's own host has no listener on the next port.
 	closed := netip.AddrPortFrom(unused.Listen.Addr(), unused.Listen.Port()+1)
 	peer.Arguments = []string{"--listen", unused.Listen.String(), "--advertise", closed.String()}

@@ -16,6 +16,7 @@ import (
 
 	"custody/client"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/test/history"
 	"custody/test/testcluster"
 )
@@ -58,7 +59,7 @@ func TestRotationSurvivesRandomKills(t *testing.T) {
 		waitForAnswer(c, recorder, name)
 		c.WaitUntil("a put is acknowledged", func(ctx context.Context) error { return recorder.Put(ctx, c.Client, name, plaintextMarker) })
 	}
-	testcluster.ExpectNoError(t, recorder.Check())
+	testassert.RequireNoError(t, recorder.Check())
 	c.WaitForSingleCopies(len(documents) + hotCount)
 	expectInspectMatchesListing(t, c, len(documents)+hotCount)
 	c.RunCommand("audit").ExpectExitCode(0)
@@ -174,8 +175,8 @@ func expectNoPlaintext(t *testing.T, c *testcluster.Cluster, minSize int64) {
 		return err
 	}
 	for _, peer := range c.GetPeers() {
-		testcluster.ExpectNoError(t, filepath.WalkDir(peer.DataDirectory, scanFile))
-		testcluster.ExpectNoError(t, filepath.WalkDir(peer.LogPath, scanFile))
+		testassert.RequireNoError(t, filepath.WalkDir(peer.DataDirectory, scanFile))
+		testassert.RequireNoError(t, filepath.WalkDir(peer.LogPath, scanFile))
 	}
 	if scannedSize < minSize {
 		t.Errorf("the peers' files have %d bytes, expected at least %d", scannedSize, minSize)

@@ -12,6 +12,7 @@ import (
 	"custody/client"
 	"custody/internal/protocol"
 	"custody/internal/session"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 	"custody/test/history"
 	"custody/test/testcluster"
@@ -35,13 +36,13 @@ func TestReturningHolderWipesReplacedCopies(t *testing.T) {
 				t.Parallel()
 				c := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, Epoch: time.Hour, PausesRotation: true, UsesProxy: true})
 				recorder := history.NewRecorder()
-				testcluster.ExpectNoError(t, recorder.Put(t.Context(), c.Client, name, "old"))
+				testassert.RequireNoError(t, recorder.Put(t.Context(), c.Client, name, "old"))
 				c.WaitForSingleCopies(1)
 				holder := c.GetHolder(name)
 				stopReads := startRecordedReads(c, recorder, name, holder)
 
 				fault.inject(c, holder)
-				testcluster.ExpectNoError(t, write.apply(t.Context(), recorder, c.Client))
+				testassert.RequireNoError(t, write.apply(t.Context(), recorder, c.Client))
 				// Without its witnesses, the returning holder cannot learn that its copy is obsolete.
 				witnesses := c.GetWitnesses(0)
 				c.PausePeers(witnesses...)
@@ -57,7 +58,7 @@ func TestReturningHolderWipesReplacedCopies(t *testing.T) {
 				c.WaitForSingleCopies(write.objectCount)
 				waitForAnswer(c, recorder, name)
 				stopReads()
-				testcluster.ExpectNoError(t, recorder.Check())
+				testassert.RequireNoError(t, recorder.Check())
 			})
 		}
 	}
@@ -94,7 +95,7 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 	const name, refusalPeriod = "stale/document", 30 * time.Second
 	runForEachDiskLoss(t, func(t *testing.T, c *testcluster.Cluster, prepareLoss diskLoss) {
 		recorder := history.NewRecorder()
-		testcluster.ExpectNoError(t, recorder.Put(t.Context(), c.Client, name, "old"))
+		testassert.RequireNoError(t, recorder.Put(t.Context(), c.Client, name, "old"))
 		witnesses := c.GetWitnesses(0)
 		forgetful, lagging, current := witnesses[0], witnesses[1], witnesses[2]
 		loseDisk := prepareLoss(c, forgetful)
@@ -118,7 +119,7 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 		c.WaitForFullStrength()
 		c.WaitForSingleCopies(1)
 		stopReads()
-		testcluster.ExpectNoError(t, recorder.Check())
+		testassert.RequireNoError(t, recorder.Check())
 	})
 }
 
@@ -201,10 +202,10 @@ func TestHolderWithLostDiskRefusesAndListsWhatItLost(t *testing.T) {
 func findLostNames(t *testing.T, c *testcluster.Cluster, holder *testcluster.Peer) (names []string) {
 	stored, err := testbed.ScanDisks(holder)
 	if !errors.Is(err, fs.ErrNotExist) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 	}
 	for record, err := range c.Client.List(t.Context(), client.ListOptions{Holder: holder.ID}) {
-		testcluster.ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 		if !stored[testbed.Copy{Peer: holder.ID, Group: record.Group, Object: record.ObjectID, Transfer: record.TransferID}] {
 			names = append(names, record.Name)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"custody/client"
 	"custody/internal/admin"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 	"custody/test/breakpoint"
 )
@@ -64,7 +65,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
 	directory, err := os.MkdirTemp("", "custody-test-")
-	ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	c := &Cluster{t: t, directory: directory}
 	t.Cleanup(c.removeDirectory)
 	config.Directory = filepath.Join(directory, "archive")
@@ -72,10 +73,10 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.Breakpoints = breakpoint.Controller(directory)
 		config.Environment = []string{c.Breakpoints.GetEnvironment()}
 		config.Binary, err = buildBreakpointBinary()
-		ExpectNoError(t, err)
+		testassert.RequireNoError(t, err)
 	}
 	c.Archive, err = testbed.Create(t.Context(), config)
-	ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	t.Cleanup(c.closeArchive)
 	t.Cleanup(c.closeClients)
 	if options.ConfigurePeers != nil {
@@ -132,14 +133,14 @@ func (c *Cluster) runWithTimeout(operation func(context.Context) error) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
-	ExpectNoError(c.t, operation(ctx))
+	testassert.RequireNoError(c.t, operation(ctx))
 }
 
 // OpenClient returns a client with its own connections, which is closed when the test ends.
 func (c *Cluster) OpenClient(profilePath string, options client.Options) *client.Client {
 	c.t.Helper()
 	opened, err := client.Open(c.t.Context(), profilePath, options)
-	ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	c.clients = append(c.clients, opened)
 	return opened
 }

@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"custody/internal/testassert"
 )
 
 // Command is one invocation of the custody executable. It is killed after Timeout, and when its test ends.
@@ -57,11 +59,11 @@ func (c *Cluster) RunCommand(arguments ...string) Output {
 func (c *Command) WaitForOutput() Output {
 	c.t.Helper()
 	if c.Process == nil {
-		ExpectNoError(c.t, c.Start())
+		testassert.RequireNoError(c.t, c.Start())
 	}
 	err := c.Wait()
 	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
-		ExpectNoError(c.t, err)
+		testassert.RequireNoError(c.t, err)
 	}
 	return Output{ExitCode: c.ProcessState.ExitCode(), Stdout: c.stdout.String(), Stderr: c.stderr.String(), t: c.t, arguments: c.Args[1:]}
 }

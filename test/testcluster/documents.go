@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 )
 
@@ -51,14 +52,14 @@ func (c *Cluster) PutDocuments(documents Documents) {
 		})
 	}
 	writer.Flush()
-	ExpectNoError(c.t, firstErr)
+	testassert.RequireNoError(c.t, firstErr)
 }
 
 // StatDocument returns the record of a document that exists.
 func (c *Cluster) StatDocument(name string) client.Record {
 	c.t.Helper()
 	record, err := c.Client.Stat(c.t.Context(), name)
-	ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	return record
 }
 
@@ -80,7 +81,7 @@ func (c *Cluster) ExpectDocuments(documents Documents) {
 	for name, expected := range documents {
 		readers.Go(func() error { return c.checkDocument(ctx, name, expected) })
 	}
-	ExpectNoError(c.t, readers.Wait())
+	testassert.RequireNoError(c.t, readers.Wait())
 }
 
 func (c *Cluster) checkDocument(ctx context.Context, name string, expected []byte) (err error) {

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"custody/internal/testassert"
 	"custody/test/breakpoint"
 )
 
@@ -91,7 +92,7 @@ func buildBinary(name string, flags ...string) (string, error) {
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildShippedBinary()
-	ExpectNoError(t, err)
+	testassert.RequireNoError(t, err)
 	return path
 }
 
@@ -103,14 +104,6 @@ func ReservePeers(t testing.TB, count int) {
 		t.Skip("real-process tests need the loopback addresses and signals of Linux")
 	}
 	weight := min(int64(count), peerCapacity)
-	ExpectNoError(t, peerSlots.Acquire(t.Context(), weight))
+	testassert.RequireNoError(t, peerSlots.Acquire(t.Context(), weight))
 	t.Cleanup(func() { peerSlots.Release(weight) })
-}
-
-// ExpectNoError ends the test if err is not nil.
-func ExpectNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

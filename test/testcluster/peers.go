@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/datadir"
 	"custody/internal/protocol"
+	"custody/internal/testassert"
 	"custody/internal/testbed"
 )
 
@@ -44,7 +45,7 @@ func (c *Cluster) PausePeer(peer *Peer) {
 func (c *Cluster) PausePeers(peers ...*Peer) {
 	c.t.Helper()
 	for _, peer := range peers {
-		ExpectNoError(c.t, peer.SendSignal(testbed.PauseSignal))
+		testassert.RequireNoError(c.t, peer.SendSignal(testbed.PauseSignal))
 	}
 	for _, peer := range peers {
 		c.WaitForStoppedProcess(peer.GetProcessID())
@@ -54,14 +55,14 @@ func (c *Cluster) PausePeers(peers ...*Peer) {
 // ResumePeer lets a paused peer continue.
 func (c *Cluster) ResumePeer(peer *Peer) {
 	c.t.Helper()
-	ExpectNoError(c.t, peer.SendSignal(testbed.ResumeSignal))
+	testassert.RequireNoError(c.t, peer.SendSignal(testbed.ResumeSignal))
 }
 
 // JoinPeer invites a new peer and starts it with additional arguments.
 func (c *Cluster) JoinPeer(arguments ...string) *Peer {
 	c.t.Helper()
 	peer, err := c.InvitePeer()
-	ExpectNoError(c.t, err)
+	testassert.RequireNoError(c.t, err)
 	peer.Arguments = arguments
 	c.StartPeer(peer)
 	return peer
@@ -87,7 +88,7 @@ func (c *Cluster) copyTree(source, destination string) {
 func (c *Cluster) RestoreDataDirectory(peer *Peer, backupPath string) {
 	c.t.Helper()
 	peer.Kill()
-	ExpectNoError(c.t, os.RemoveAll(peer.DataDirectory))
+	testassert.RequireNoError(c.t, os.RemoveAll(peer.DataDirectory))
 	c.copyTree(backupPath, peer.DataDirectory)
 }
 
@@ -96,9 +97,9 @@ func (c *Cluster) EmptyDisk(peer *Peer) {
 	c.t.Helper()
 	peer.Kill()
 	directory, err := datadir.Open(peer.DataDirectory)
-	ExpectNoError(c.t, err)
-	ExpectNoError(c.t, os.RemoveAll(directory.GetCopiesPath()))
-	ExpectNoError(c.t, os.RemoveAll(directory.GetWitnessPath()))
+	testassert.RequireNoError(c.t, err)
+	testassert.RequireNoError(c.t, os.RemoveAll(directory.GetCopiesPath()))
+	testassert.RequireNoError(c.t, os.RemoveAll(directory.GetWitnessPath()))
 }
 
 // GetPeer returns the peer with an ID.
