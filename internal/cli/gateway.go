@@ -5,17 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/concurrency"
 	"custody/internal/gateway"
 	"custody/internal/protocol"
 	"custody/internal/webserver"
 )
 
-const (
-	defaultGatewayAddress = "127.0.0.1:7099"
-	// maxGatewayProcessorCount limits the idle processors that each reply wakes. See journal/s3-small-objects.md.
-	maxGatewayProcessorCount = 8
-)
+const defaultGatewayAddress = "127.0.0.1:7099"
 
 func newGatewayCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
@@ -40,7 +35,6 @@ It prints a line that starts with "ready", and runs until it is interrupted.
 
 // serveGateway returns nil when ctx ends.
 func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver.Listener) error {
-	concurrency.LimitProcessors(maxGatewayProcessorCount)
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Client:     c.client,
 		AccessKey:  c.profile.S3AccessKey,

@@ -1,4 +1,4 @@
-// Package concurrency provides bounded parallel loops, a limit on processors, and sleeps that end with a context.
+// Package concurrency provides bounded parallel loops and sleeps that end with a context.
 package concurrency
 
 import (

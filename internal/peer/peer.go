@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"custody/internal/concurrency"
 	"custody/internal/control"
 	"custody/internal/datadir"
 	"custody/internal/directory"
@@ -79,7 +78,7 @@ type Peer struct {
 // Start locks the data directory, binds the addresses and starts the peer. The caller must call Run.
 // The peer tunes the Go runtime, so it should be alone in its process.
 func Start(config Config) (*Peer, error) {
-	concurrency.LimitProcessors(maxProcessorCount)
+	limitProcessors()
 	setTimerSlack()
 	p := &Peer{config: config, logger: config.Logger, startedAt: protocol.NewTimestamp(time.Now())}
 	p.lifetime, p.stop = context.WithCancelCause(context.Background())

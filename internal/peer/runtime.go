@@ -2,6 +2,7 @@ package peer
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 )
@@ -17,6 +18,12 @@ const (
 	averagedPeriodCount = 4
 	maxAveragedBytes    = 8 << 20
 )
+
+func limitProcessors() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+	}
+}
 
 // heapTuner lets the heap grow by what the process allocated in the last period. A quiet peer
 // therefore stays near its live heap, and a busy one spends memory to collect less often.
