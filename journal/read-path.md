@@ -59,11 +59,11 @@ A stale entry costs three round trips more than a hit, and a missing one costs o
 The holder knows when its copy is due and says so in `ReadHeader`. By itself this lowered the loopback p99 from 7.6 and 12.3 ms to 5.6 and 6.7 ms,
 and the peers' CPU by a tenth. An overwrite by another client still makes an entry stale.
 
-## Rounds to the quickest quorum: not kept
+## Rounds to the quickest quorum: not kept at first
 
 The leader sent a round only to the two followers that answered the last broadcast first, and to all after 1 ms plus 1.5 round trips.
 That saves 4 of 12 messages, and 8% of the peers' CPU at 30 reads a second per peer. The p99 was no better. At the intended 0.25 reads
-a second per peer the saving is about 0.003% of a core, and each round needs a timer. The 50 lines were not worth it.
+a second per peer the saving is about 0.003% of a core, and each round needs a timer. The 50 lines were not worth it. A later version acts only in a busy group: [s3-small-objects.md](s3-small-objects.md).
 
 ## A hot key at 100 ms
 
