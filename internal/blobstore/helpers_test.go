@@ -46,7 +46,7 @@ func getRefs(labels ...protocol.Label) []protocol.CopyRef {
 	return refs
 }
 
-func openTestStore(t testing.TB, directory string, options Options) (*Store, []Batch) {
+func openTestStore(t testing.TB, directory string, options Options) (*Store, []Batch) { //nolint:unparam,nolintlint // Only the Linux tests pass other options.
 	t.Helper()
 	store, batches, err := Open(directory, options)
 	testassert.RequireNoError(t, err)
