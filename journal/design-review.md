@@ -20,7 +20,7 @@ JavaScript or `benchmarks/`. It looked for structure, repetition, dead code and 
 
 ## Repeated logic
 
-`duplicates` reported 102 pairs, and none of the 70 largest was logic to share: they were imports, generated code, test setup and
+A detector of duplicate lines reported 102 pairs. Judged by their line ranges, the 70 largest were imports, generated code, test setup and
 runs of the same shape. Reading found these, each too short for that tool.
 
 | Logic | Copies | Now |
@@ -33,7 +33,7 @@ runs of the same shape. Reading found these, each too short for that tool.
 | Membership of a shard | 2 | `Shard.ContainsNumber` |
 | What counts as a crash in a peer's log | 2 | `testbed.FindCrash` |
 | `FindPeer` with the member discarded | Most calls | `Route.HasPeer` |
-| Test assertions | 7 | `testassert` |
+| Test assertions | 6 | `testassert` |
 
 Files with several jobs were split: `admin/admin.go`, `audit.go` and `survey.go`, `cli/administrator_commands.go`, `peer/state.go`
 and `holder/damage.go`.
