@@ -62,11 +62,14 @@ By reading only:
 
 The sources of Tink, sio and age were not read.
 
+## Fixed afterwards
+
+- On a file system that ignores letter case, `export` wrote two names to one file and exited with 0. It now refuses the second. No such file system was available, so only the comparison is tested.
+- `init`, `keys restore`, `join` and `invite` did not synchronize the parent of a directory that they created. `strace` shows that they now do.
+
 ## Left open
 
-- On a file system that ignores letter case, `export` writes two names that differ only in case to one file, and exits with 0. This follows from the code and was not run.
 - `revoke` still cannot see a joiner whose objects are all in groups without a majority.
 - `settings set` replaces both settings. A second machine that has not yet heard of a change can undo it; one machine is protected by its cache.
-- `init` and `keys restore` do not sync the parent of a directory that they create.
 - A running gateway or dashboard does not load a renewed certificate. The operator guide says to restart it.
 - A range beyond the end together with a failed `If-Match` gets 416, where RFC 9110 requires 412.

@@ -176,7 +176,7 @@ func (b *Bundle) checkDataDirectory(path string, index int) error {
 
 func (l Layout) writeFoundedMarkers(indexes []int) error {
 	markerDirectory := filepath.Dir(l.getFoundedMarkerPath(0))
-	if err := os.MkdirAll(markerDirectory, secretDirectoryMode); err != nil {
+	if err := fsutil.CreateDirectory(markerDirectory, secretDirectoryMode); err != nil {
 		return err
 	}
 	for _, index := range indexes {

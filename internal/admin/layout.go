@@ -72,7 +72,7 @@ func (i *Issuer) writeOperatorFiles(layout Layout) error {
 		CheckPathIsUnused(layout.GetAuthorityPath()),
 		CheckPathIsUnused(layout.GetClientProfilePath()),
 		CheckPathIsUnused(layout.GetAdminProfilePath()),
-		os.MkdirAll(string(layout), secretDirectoryMode))
+		fsutil.CreateDirectory(string(layout), secretDirectoryMode))
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (l Layout) reserveEmptyDirectory() (release func(), err error) {
 	// The directory derives from a joined path, as those of the files do: Join resolves ".." without the file system.
 	markerPath := filepath.Join(string(l), "init-in-progress")
 	directory, notEmptyErr := filepath.Dir(markerPath), fmt.Errorf("%s is not empty: pass a new directory", l)
-	if err := os.MkdirAll(directory, secretDirectoryMode); err != nil {
+	if err := fsutil.CreateDirectory(directory, secretDirectoryMode); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(markerPath, secretDirectoryMode); errors.Is(err, fs.ErrExist) {

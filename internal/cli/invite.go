@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"unicode"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/admin"
+	"custody/internal/fsutil"
 	"custody/internal/protocol"
 	"custody/internal/roster"
 )
@@ -96,7 +96,7 @@ func inviteRoster(ctx context.Context, app *application, options *inviteOptions,
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(options.outputDirectory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(options.outputDirectory, 0o700); err != nil {
 		return err
 	}
 	printer := newListPrinter[invitationReport](app)

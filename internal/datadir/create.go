@@ -32,7 +32,7 @@ func Create(path string, spec Spec) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(path, directoryMode); err != nil {
+	if err := fsutil.CreateDirectory(path, directoryMode); err != nil {
 		return nil, err
 	}
 	if err := checkEmpty(path); err != nil {

@@ -24,6 +24,7 @@ type exporter struct {
 	prefix  string
 	root    *os.Root // Confines every operation to the output directory, also through symbolic links.
 	tracker *Tracker
+	paths   *pathClaims // Nil if the file system distinguishes letter case.
 }
 
 // Export writes each document below a prefix to its relative path in directory, which it creates if necessary.
@@ -38,7 +39,11 @@ func Export(ctx context.Context, archive *client.Client, prefix, directory strin
 		return err
 	}
 	defer root.Close()
-	job := &exporter{archive: archive, reader: archive.NewBulkReader(ctx), prefix: normalizePrefix(prefix), root: root, tracker: tracker}
+	job := &exporter{archive: archive, prefix: normalizePrefix(prefix), root: root, tracker: tracker}
+	if job.ignoresLetterCase() {
+		job.paths = newPathClaims()
+	}
+	job.reader = archive.NewBulkReader(ctx)
 	documents := make(chan client.Record, exportWorkerCount)
 	var workers sync.WaitGroup
 	for range exportWorkerCount {
@@ -76,6 +81,9 @@ func (j *exporter) exportDocuments(ctx context.Context, documents <-chan client.
 // exportDocument queues the read of a document unless its file is up to date.
 func (j *exporter) exportDocument(ctx context.Context, record client.Record) {
 	path, isDirectory, err := getLocalPath(record.Name[len(j.prefix):], record.Size)
+	if err == nil && !isDirectory && j.paths != nil {
+		err = j.paths.claimPath(path)
+	}
 	name := record.Name
 	switch {
 	case err != nil:
@@ -142,6 +150,18 @@ func (j *exporter) isUnchanged(path string, info client.Info) bool {
 	defer file.Close()
 	isEqual, _ := j.archive.MatchContents(info, file)
 	return isEqual
+}
+
+// ignoresLetterCase tests the output directory. If it cannot, the result is true, which at worst refuses a document.
+func (j *exporter) ignoresLetterCase() bool {
+	const probePath = ".custody-case.partial"
+	probe, err := j.createFile(probePath)
+	if err != nil {
+		return true
+	}
+	_, err = j.root.Lstat(strings.ToUpper(probePath))
+	_, _ = probe.Close(), j.root.Remove(probePath)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // replaceFile does not call fsync: after a power loss the next run finds and replaces a damaged file.

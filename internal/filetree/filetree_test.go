@@ -75,3 +75,13 @@ func TestGetLocalPath(t *testing.T) {
 		}
 	}
 }
+
+func TestPathClaimsRefuseAnotherSpellingOfAFile(t *testing.T) {
+	claims := newPathClaims()
+	for _, path := range []string{"cases/Report.txt", "cases/report.pdf", "caf\u00e9"} {
+		testassert.RequireNoError(t, claims.claimPath(path))
+	}
+	for _, path := range []string{"cases/report.txt", "CASES/Report.txt", "CAFE\u0301"} {
+		testassert.RequireErrorText(t, claims.claimPath(path), "letter case")
+	}
+}

@@ -1,6 +1,6 @@
 // Package fsutil provides durable file operations that behave alike on Linux,
-// macOS and Windows. No function creates a directory: a missing directory is
-// an error that matches fs.ErrNotExist.
+// macOS and Windows. Only CreateDirectory creates a directory: elsewhere a missing
+// directory is an error that matches fs.ErrNotExist.
 package fsutil
 
 import (
@@ -54,6 +54,24 @@ func fillFile(file *os.File, mode fs.FileMode, writeContents func(io.Writer) err
 		return err
 	}
 	return file.Sync()
+}
+
+// CreateDirectory is like os.MkdirAll, and makes the entry of each directory that it creates durable.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	var absent []string
+	for current := filepath.Clean(path); current != filepath.Dir(current); current = filepath.Dir(current) {
+		if _, err := os.Stat(current); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		absent = append(absent, current)
+	}
+	err := os.MkdirAll(path, mode)
+	for _, created := range absent {
+		if err == nil {
+			err = SyncDirectory(filepath.Dir(created))
+		}
+	}
+	return err
 }
 
 // RemoveFile durably removes path. An absent file is not an error, but an absent directory is.

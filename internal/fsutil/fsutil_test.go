@@ -112,3 +112,15 @@ func TestWriteFileAcceptsTheLongestName(t *testing.T) {
 	testassert.RequireNoError(t, WriteFile(path, []byte("contents"), 0o600))
 	requireOnlyFile(t, path, "contents")
 }
+
+func TestCreateDirectoryCreatesAncestorsAndRefusesAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "parent", "child")
+	for range 2 {
+		testassert.RequireNoError(t, CreateDirectory(path, 0o700))
+	}
+	filePath := filepath.Join(path, "file")
+	testassert.RequireNoError(t, WriteFile(filePath, nil, 0o600))
+	if CreateDirectory(filePath, 0o700) == nil {
+		t.Fatal("CreateDirectory accepted the path of a file")
+	}
+}
