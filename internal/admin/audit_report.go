@@ -13,7 +13,7 @@ const (
 	FindingCorrupt   FindingKind = "corrupt"   // The recognized holder reported that the copy fails verification.
 	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
 	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
-	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply.
+	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply, or its disk failed a read.
 	FindingUndecided FindingKind = "undecided" // The copy's group has no verdict on it, as during a recovery.
 )
 

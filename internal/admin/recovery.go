@@ -206,6 +206,8 @@ func (r *recovery) foundGeneration(ctx context.Context, plan *witness.Generation
 type candidate struct {
 	candidateSource
 	label protocol.Label
+	// rank orders the copies of one version: readable, hidden by a read error, without bytes.
+	rank int
 }
 
 // candidateSource is what the candidates of one Adopt command share.
@@ -230,7 +232,8 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 			mutex.Lock()
 			for _, listed := range copies {
 				if label := listed.Label; protocol.Position(label.Transfer).GetGeneration() < r.report.Generation {
-					candidates[label.Object] = append(candidates[label.Object], candidate{candidateSource{peer, !listed.HasBytes}, label})
+					source := candidateSource{holder: peer, lacksBytes: !listed.HasBytes && !listed.HasReadError}
+					candidates[label.Object] = append(candidates[label.Object], candidate{source, label, countIf(!listed.HasBytes) + countIf(source.lacksBytes)})
 				}
 			}
 			mutex.Unlock()
@@ -240,8 +243,7 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 	})
 	for _, copies := range candidates {
 		slices.SortFunc(copies, func(left, right candidate) int {
-			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version),
-				countIf(left.lacksBytes)-countIf(right.lacksBytes), cmp.Compare(right.label.Transfer, left.label.Transfer))
+			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), left.rank-right.rank, cmp.Compare(right.label.Transfer, left.label.Transfer))
 		})
 	}
 	r.report.FoundObjectCount, r.report.UnreachablePeers = len(candidates), r.silentPeers.listSorted()

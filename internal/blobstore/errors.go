@@ -1,6 +1,10 @@
 package blobstore
 
-import "custody/internal/protocol"
+import (
+	"fmt"
+
+	"custody/internal/protocol"
+)
 
 // The errors of this package. Test for them with errors.Is; protocol.GetCode classifies them.
 var (
@@ -11,6 +15,8 @@ var (
 	ErrMissing error = protocol.NewError(protocol.CodeMissing, "the copy's bytes are missing")
 	// ErrCorrupt is returned by reads if the copy's bytes are unreadable or fail authentication.
 	ErrCorrupt error = protocol.NewError(protocol.CodeCorrupt, "the copy's bytes are corrupt")
+	// ErrReadFailed is the ErrCorrupt of an I/O error, which may be transient.
+	ErrReadFailed = fmt.Errorf("%w: the read failed", ErrCorrupt)
 	// ErrDigestMismatch is returned by WriteObject if the object's SHA-256 differs from its label.
 	ErrDigestMismatch error = protocol.NewError(protocol.CodeCorrupt, "the object does not match its digest")
 	// ErrBatchExists is returned by CreateBatch if the transfer is stored or being written.

@@ -14,7 +14,7 @@ import (
 type ListedCopy struct {
 	Group  protocol.GroupID
 	Label  protocol.Label
-	Damage protocol.Code // CodeOK, CodeMissing or CodeCorrupt.
+	Damage protocol.Code // CodeOK, CodeMissing or CodeCorrupt. From ListCopies, CodeCorrupt means ErrReadFailed.
 	Offset int64         // Of the encrypted bytes in the object file.
 }
 

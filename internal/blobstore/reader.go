@@ -142,7 +142,7 @@ func classifyReadError(err error) error {
 	case errors.Is(err, fs.ErrClosed):
 		return err
 	default:
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", ErrReadFailed, err)
 	}
 }
 

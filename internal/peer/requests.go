@@ -2,8 +2,10 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 
+	"custody/internal/blobstore"
 	"custody/internal/protocol"
 	"custody/internal/reactor"
 )
@@ -136,7 +138,9 @@ func (p *Peer) listCopies(query *protocol.ListCopies, wiping map[protocol.CopyRe
 			break
 		}
 		if !wiping[found.Label.GetRef()] {
-			page.Copies = append(page.Copies, protocol.ListedCopy{Label: found.Label, HasBytes: found.Damage == protocol.CodeOK})
+			page.Copies = append(page.Copies, protocol.ListedCopy{
+				Label: found.Label, HasBytes: found.Damage == protocol.CodeOK, HasReadError: found.Damage == protocol.CodeCorrupt,
+			})
 		}
 		page.Next = protocol.CopyCursor{Group: found.Group, After: found.Label.GetRef()}
 	}
@@ -157,6 +161,9 @@ func (p *Peer) findAbsentCopies(refs []protocol.CopyRef) (*protocol.AbsentCopies
 	absent := &protocol.AbsentCopies{}
 	for _, ref := range refs {
 		err := p.disk.store.CopyRange(io.Discard, p.getGroup(ref.Object), ref, 0, 1)
+		if errors.Is(err, blobstore.ErrReadFailed) {
+			return nil, err // It does not show that the copy is absent.
+		}
 		switch protocol.GetCode(err) {
 		case protocol.CodeOK:
 		case protocol.CodeSuperseded, protocol.CodeMissing, protocol.CodeCorrupt:

@@ -955,14 +955,15 @@ func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Copies[za0001].Label.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Copies", za0001, "Label")
 			return
 		}
 		o = msgp.AppendBool(o, z.Copies[za0001].HasBytes)
+		o = msgp.AppendBool(o, z.Copies[za0001].HasReadError)
 	}
 	o = msgp.AppendBool(o, z.HasMore)
 	o, err = z.Next.MarshalMsg(o)
@@ -1017,6 +1018,14 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Copies[za0001].HasReadError, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copies", za0001, "HasReadError")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1061,7 +1070,7 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *CopyPage) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
-		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize
+		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
 	s += msgp.BoolSize + z.Next.Msgsize()
 	return
@@ -3983,14 +3992,15 @@ func (z *ListRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListedCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Label.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Label")
 		return
 	}
 	o = msgp.AppendBool(o, z.HasBytes)
+	o = msgp.AppendBool(o, z.HasReadError)
 	return
 }
 
@@ -4019,6 +4029,14 @@ func (z *ListedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasReadError, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasReadError")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4033,7 +4051,7 @@ func (z *ListedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListedCopy) Msgsize() (s int) {
-	s = 1 + z.Label.Msgsize() + msgp.BoolSize
+	s = 1 + z.Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -105,6 +105,8 @@ type CopyCursor struct {
 type ListedCopy struct {
 	Label    Label
 	HasBytes bool
+	// HasReadError means that an I/O error, which may be transient, hides whether the bytes are there. HasBytes is then false.
+	HasReadError bool
 }
 
 // CopyPage is the reply to ListCopies. It holds at most MaxCopyRefCount copies.
@@ -115,7 +117,7 @@ type CopyPage struct {
 }
 
 // VerifyCopies asks which of at most MaxCopyRefCount copies are absent from a peer's disk.
-// The copies may belong to any groups. The reply is AbsentCopies.
+// The copies may belong to any groups. The reply is AbsentCopies, or an Error if a read fails.
 type VerifyCopies struct {
 	Copies []CopyRef
 }

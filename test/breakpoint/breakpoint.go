@@ -1,5 +1,5 @@
 // Package breakpoint stops a peer process at a step of the protocol, so that a
-// test can inject a fault exactly there.
+// test can inject a fault exactly there. It can also fail the reads of copies.
 //
 // The shipped binary does not contain this package. WriteOverlay makes "go build
 // -overlay" insert calls to Reach into a copy of the sources. A test and its
@@ -7,6 +7,7 @@
 package breakpoint
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,6 +20,9 @@ import (
 const directoryVariable = "CUSTODY_BREAKPOINT_DIRECTORY"
 
 const releasePollInterval = 2 * time.Millisecond
+
+// ErrDisk is the error of an injected failure to read.
+var ErrDisk = errors.New("input/output error")
 
 // Step is a point in the protocol. Its name says which party is about to do what.
 type Step string
@@ -40,6 +44,9 @@ func (c Controller) GetEnvironment() string { return directoryVariable + "=" + s
 // Arm stops the first peer that reaches step, until Release. Later peers pass.
 func (c Controller) Arm(step Step) error { return os.WriteFile(c.getArmedPath(step), nil, 0o600) }
 
+// Disarm withdraws Arm.
+func (c Controller) Disarm(step Step) error { return os.Remove(c.getArmedPath(step)) }
+
 // CheckStopped returns nil while a peer is stopped at the armed step.
 func (c Controller) CheckStopped() error {
 	_, err := os.Stat(c.getStoppedPath())
@@ -56,6 +63,12 @@ func (c Controller) GetReceiver() (protocol.PeerID, error) {
 		return 0, err
 	}
 	return protocol.ParsePeerID(string(target))
+}
+
+// IsArmed reports whether the test has armed step.
+func IsArmed(step Step) bool {
+	_, err := os.Stat(Controller(os.Getenv(directoryVariable)).getArmedPath(step))
+	return err == nil
 }
 
 // Reach blocks if step is armed and no other peer has reached it first.

@@ -28,6 +28,12 @@ const (
 	HolderWipes           Step = "wipe"
 )
 
+// These steps stop no peer. While one is armed, it fails on every peer with ErrDisk.
+const (
+	HolderReadsCopy      Step = "read copy"
+	HolderChecksPresence Step = "check presence"
+)
+
 // insertion is a statement to run on entry to a function.
 type insertion struct {
 	packagePath, function, statement string
@@ -41,6 +47,8 @@ var insertions = []insertion{
 	{"internal/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
 	{"internal/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
 	{"internal/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
+	{"internal/blobstore", "fillBuffer", `if breakpoint.IsArmed(breakpoint.HolderReadsCopy) { return classifyReadError(breakpoint.ErrDisk) }`},
+	{"internal/blobstore", "checkPresence", `if breakpoint.IsArmed(breakpoint.HolderChecksPresence) { return classifyReadError(breakpoint.ErrDisk) }`},
 }
 
 // WriteOverlay writes the changed sources to outputDirectory, and returns the argument of "go build -overlay".
