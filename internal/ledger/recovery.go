@@ -94,18 +94,19 @@ func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
 	l.removeObject(target)
 }
 
-// CheckGeneration refuses a recovery command that was not prepared for this generation.
-// Its listing may lack copies that were made since, and name copies that were wiped since.
+// CheckGeneration refuses a recovery command that was not prepared for this generation, or that would finish a closed one.
+// An earlier listing may lack copies that were made since, and name copies that were wiped since.
 // Only the leader calls it, because stored entries may name no generation.
 func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	var expected protocol.Generation
+	isFinish := false
 	switch command := command.(type) {
 	case *protocol.Adopt:
 		expected = command.Generation
 	case *protocol.RecordProgress:
 		expected = command.Generation
 	case *protocol.FinishRecovery:
-		expected = command.Generation
+		expected, isFinish = command.Generation, true
 	default:
 		return nil
 	}
@@ -115,6 +116,9 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	case expected != actual:
 		return protocol.NewError(protocol.CodeSuperseded,
 			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.route.Group, actual, expected)
+	case isFinish && l.recovery.isClosed:
+		// The caller could read no header, so the adopted objects would stay nameless.
+		return newInvalidError("group %d is still closed, so run recover-group of a release that can open it", l.route.Group)
 	default:
 		return nil
 	}

@@ -39,7 +39,10 @@ func (c *cluster) adoptCopies(administrator *client) {
 
 func (c *cluster) finishRecovery(administrator *client) {
 	c.adoptCopies(administrator)
-	_, err := requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: c.oracle.groups[0].position.GetGeneration()})
+	generation := c.oracle.groups[0].position.GetGeneration()
+	_, err := requestGroup[*protocol.RecoveryProgress](c, administrator, &protocol.RecordProgress{Generation: generation, OpensGroup: true})
+	c.assertNoError(err)
+	_, err = requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: generation})
 	c.assertNoError(err)
 }
 

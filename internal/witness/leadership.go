@@ -83,7 +83,7 @@ func (l *leadership) failRequests() {
 func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Command, reply replyFunc) {
 	groupCount := l.service.table.GetArchive().GroupCount
 	isLocal := func(id protocol.ObjectID) bool { return id.GetGroup(groupCount) == l.group }
-	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.ledger.CheckGeneration(command)); err != nil {
+	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.ledger.CheckGeneration(command), l.checkReleases(command)); err != nil {
 		reply(err)
 		return
 	}
@@ -102,6 +102,22 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		command = l.ledger.ShortenCommit(request)
 	}
 	l.proposeCommand(caller, command, limit, reply)
+}
+
+// checkReleases refuses a command that a member without support for closed groups would crash on or apply differently.
+// Such a member has a seat if its release founded the generation. Its watermarks name no boot.
+func (l *leadership) checkReleases(command protocol.Command) *protocol.Error {
+	_, isProgress := command.(*protocol.RecordProgress)
+	if adopt, isAdopt := command.(*protocol.Adopt); !isProgress && (!isAdopt || !adopt.LacksBytes) {
+		return nil
+	}
+	for _, mark := range l.getWatermarks() {
+		if mark.Boot == 0 && mark.Sequence != rolledBackSequence {
+			return protocol.NewError(protocol.CodeIneligible,
+				"witness %s of group %d runs an earlier release, so upgrade it and repeat the command", l.findPeer(mark.Replica), l.group)
+		}
+	}
+	return nil
 }
 
 // proposeCommand appends a command to the log, unless limit proposals are waiting, and replies once it is applied.

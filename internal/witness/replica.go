@@ -64,7 +64,7 @@ type replica struct {
 func newReplica(service *Service, state *replicaState) *replica {
 	r := &replica{
 		replicaState: state, service: service, durableSequence: state.sequence, durableRoute: state.getRoute(),
-		boot: service.reactor.Random.Uint32(), bootSequence: state.sequence,
+		boot: service.reactor.Random.Uint32() | 1, bootSequence: state.sequence,
 		lastLeaderTime: service.reactor.GetNow(), forwards: map[uint64]replyFunc{},
 	}
 	r.campaignTimer = service.reactor.NewTimer(r.campaignIfLeaderless)

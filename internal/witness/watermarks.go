@@ -24,7 +24,7 @@ func joinWatermarks(known, mark protocol.Watermark) protocol.Watermark {
 	switch {
 	case known.Boot != mark.Boot && min(known.Boot, mark.Boot) != 0 && known.BootSequence < mark.Sequence && mark.BootSequence < known.Sequence:
 		return protocol.Watermark{Replica: known.Replica, Sequence: rolledBackSequence}
-	case mark.Sequence > known.Sequence:
+	case mark.Sequence > known.Sequence, mark.Sequence == known.Sequence && known.Boot == 0:
 		return mark
 	default:
 		return known
