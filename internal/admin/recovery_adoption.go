@@ -91,8 +91,8 @@ func (r *recovery) recordProgress(ctx context.Context) error {
 		}
 	}
 	slices.Sort(r.report.UnreachablePeers)
-	if !progress.IsOpen && (len(r.report.UnreachablePeers) == 0 || r.options.AcceptsStale) {
-		if err := commitProgress(protocol.RecordProgress{OpensGroup: true}); err != nil {
+	if isComplete := len(r.report.UnreachablePeers) == 0; isComplete || !progress.IsOpen && r.options.AcceptsStale {
+		if err := commitProgress(protocol.RecordProgress{OpensGroup: true, IsComplete: isComplete}); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ type recoveryState struct {
 	// have a newer version, or may serve another generation. Adopted copies rotate meanwhile.
 	isClosed   bool
 	askedPeers []protocol.PeerID // Sorted.
+	isComplete bool              // Every peer has been asked.
 	// The surviving replicas knew the outcome of every transfer below base, and in the generation of each horizon
 	// up to that horizon. The exceptions are the copies in undecided, whose keys have no version.
 	base       protocol.Position
@@ -73,7 +74,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
 		l.recovery = newRecoveryState(0)
 	}
-	l.recovery.isClosed, l.recovery.askedPeers = true, nil
+	l.recovery.isClosed, l.recovery.askedPeers, l.recovery.isComplete = true, nil, false
 	l.objects.Scan(func(entry indexEntry) bool {
 		entry.object.Damage = protocol.CodeUnrecovered
 		return true
@@ -184,6 +185,7 @@ func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Messa
 	if state.isActive {
 		state.askedPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.askedPeers, command.AskedPeers))))
 		state.isClosed = state.isClosed && !command.OpensGroup
+		state.isComplete = state.isComplete || command.IsComplete
 	}
 	progress := &protocol.RecoveryProgress{AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive}
 	for record := range l.IterateRecords() {

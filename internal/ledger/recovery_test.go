@@ -35,6 +35,21 @@ func TestClosedGroupRefusesReadsAndWritesButRotates(t *testing.T) {
 	f.expectLookup("a", protocol.CodeOK)
 }
 
+func TestDeleteWithoutRecordSucceedsOnlyWhileAPeerIsUnasked(t *testing.T) {
+	f := newFixture(t)
+	f.storeObjects(peerA, "lost")
+	for range 2 { // Each generation asks every peer again.
+		f.beginGeneration()
+		f.openGroup()
+		f.expectCodes(f.deleteObject("on an absent peer"), protocol.CodeOK)
+		f.applyCommand(writer, &protocol.RecordProgress{IsComplete: true})
+		f.expectCodes(f.deleteObject("never stored"), protocol.CodeUnrecovered)
+	}
+	f.expectCodes(f.deleteObject("lost"), protocol.CodeOK)
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	f.expectCodes(f.deleteObject("never stored"), protocol.CodeNotFound)
+}
+
 func TestAskedPeersAccumulateWithinOneGeneration(t *testing.T) {
 	f := newFixture(t)
 	expectAskedPeers := func(added []protocol.PeerID, expected ...protocol.PeerID) {

@@ -68,6 +68,7 @@ func DecodeSnapshot(encoded []byte) (*Ledger, error) {
 	if snapshot.Recovering {
 		l.recovery = newRecoveryState(snapshot.RecoveryBase)
 		l.recovery.isClosed, l.recovery.askedPeers, l.recovery.horizons = snapshot.IsClosed, snapshot.AskedPeers, snapshot.RecoveryHorizons
+		l.recovery.isComplete = snapshot.IsComplete
 		for _, ref := range snapshot.UndecidedCopies {
 			l.recovery.undecided[ref] = true
 		}

@@ -99,7 +99,7 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		Outcomes: l.outcomes.listOutcomes(), OutcomeHorizon: l.outcomes.horizon,
 		KeyOutcomes: l.keys.listOutcomes(), KeyHorizon: l.keys.horizon, Wipes: l.wipes,
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
-		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base,
+		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base, IsComplete: l.recovery.isComplete,
 		IsClosed: l.recovery.isClosed, AskedPeers: l.recovery.askedPeers, RecoveryHorizons: l.recovery.horizons,
 		UndecidedCopies: slices.SortedFunc(maps.Keys(l.recovery.undecided), func(left, right protocol.CopyRef) int {
 			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))

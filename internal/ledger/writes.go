@@ -106,8 +106,13 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.findObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	if code == protocol.CodeOK && target == nil && !l.isUnrecovered(command.Object, target) {
-		code = protocol.CodeNotFound
+	if code == protocol.CodeOK && target == nil {
+		// While a peer is unasked, the delete succeeds, and its tombstone supersedes any copy on that peer.
+		if !l.isUnrecovered(command.Object, nil) {
+			code = protocol.CodeNotFound
+		} else if l.recovery.isComplete {
+			code = protocol.CodeUnrecovered
+		}
 	}
 	if code == protocol.CodeOK {
 		l.addTombstone(command.Object)

@@ -138,6 +138,8 @@ type RecordProgress struct {
 	AskedPeers []PeerID
 	// OpensGroup makes the group answer reads and accept writes.
 	OpensGroup bool
+	// IsComplete says that every peer has been asked.
+	IsComplete bool
 }
 
 // RecoveryProgress is the result of all RecordProgress commands of one generation.

@@ -23,6 +23,7 @@ type LedgerSnapshot struct {
 	// state knows the outcome of every transfer of that generation up to it, except for UndecidedCopies.
 	RecoveryHorizons []Position
 	UndecidedCopies  []CopyRef // Sorted by transfer and object, without versions.
+	IsComplete       bool      // As in RecordProgress.
 }
 
 // Tombstone records a delete during a recovery.

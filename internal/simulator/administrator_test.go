@@ -206,7 +206,7 @@ func (r *recoveryRun) completeRecovery(isInterrupted func() bool) bool {
 	if !isComplete && !r.acceptsStale || isInterrupted() {
 		return false
 	}
-	_, err = requestGroup[*protocol.RecoveryProgress](r.cluster, r.client, &protocol.RecordProgress{Generation: r.getGeneration(), OpensGroup: true})
+	_, err = requestGroup[*protocol.RecoveryProgress](r.cluster, r.client, &protocol.RecordProgress{Generation: r.getGeneration(), OpensGroup: true, IsComplete: isComplete})
 	if err != nil || !isComplete || isInterrupted() {
 		return false
 	}
