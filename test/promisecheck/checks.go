@@ -20,15 +20,28 @@ var checks = []check{
 	{"P1 the holder has the copy", checkCurrentCopiesExist},
 	{"P2 one holder per epoch", checkUniqueHolders},
 	{"P2 a former holder does not serve", checkFormerHolders},
-	{"P3 exactly one copy at the end", checkSingleCopies},
-	{"P3 every object is readable at the end", checkFinalReads},
+	{"P3 exactly one copy at the end", applyToFinalStates(checkSingleCopies)},
+	{"P3 every object is readable at the end", applyToFinalStates(checkFinalReads)},
 	{"P5 rotation", checkRotation},
-	{"lost copies are listed", checkStrandedList},
+	{"lost copies are listed", applyToFinalStates(checkStrandedList)},
 	{"failures have a documented class", checkOutcomeClasses},
 	{"a safe peer has an empty disk", checkEvacuations},
+	{"a safe disk has few addresses", checkAddresses},
+	{"a confirmed order is durable", checkOrders},
+	{"only a lost group is rebuilt", checkRecoveryRuns},
+	{"a rebuilt group waits for every peer", checkClosedGroup},
 	{"peers have no plaintext", func(history *record) []string { return history.PlaintextFiles }},
 	{"no process fails", func(history *record) []string { return history.ProcessFailures }},
 	{"the run exercised the archive", checkCoverage},
+}
+
+func applyToFinalStates(findViolations func(*record, *finalState) []string) func(*record) []string {
+	return func(history *record) (violations []string) {
+		for _, final := range history.FinalStates {
+			violations = append(violations, findViolations(history, final)...)
+		}
+		return violations
+	}
 }
 
 // violationList collects descriptions.
@@ -59,10 +72,12 @@ func checkCurrentCopiesExist(history *record) []string {
 }
 
 // checkUniqueHolders requires that all observers agree on the holder of each epoch, and that an epoch never decreases.
+// A rebuilt group numbers its epochs from what survived, so the two sides of its loss are compared separately.
 func checkUniqueHolders(history *record) []string {
 	type versionKey struct {
-		object  client.ObjectID
-		version client.Version
+		object    client.ObjectID
+		version   client.Version
+		isRebuilt bool
 	}
 	type epochKey struct {
 		object client.ObjectID
@@ -75,12 +90,12 @@ func checkUniqueHolders(history *record) []string {
 		eventHolders[key] = cmp.Or(eventHolders[key], event.Holder)
 		violations.addIf(eventHolders[key] != event.Holder, "epoch %v was committed for %s and for %s", key, eventHolders[key], event.Holder)
 	}
-	readsByVersion := map[versionKey][]operation{}
+	readsByVersion, rebuiltGroups := map[versionKey][]operation{}, findRebuiltGroups(history)
 	for _, call := range history.Operations {
 		if found := call.Custody; found != nil {
-			key := versionKey{found.Object, found.Version}
+			key := versionKey{found.Object, found.Version, call.Start > history.Loss.Closed.Start && rebuiltGroups[call.Group]}
 			readsByVersion[key] = append(readsByVersion[key], call)
-			if holder := eventHolders[epochKey{found.Object, found.Epoch}]; holder != 0 && holder != found.Holder {
+			if holder := eventHolders[epochKey{found.Object, found.Epoch}]; holder != 0 && holder != found.Holder && !key.isRebuilt {
 				violations.addIf(true, "%s shows holder %s in epoch %d, but the event has %s", call.describeCall(), found.Holder, found.Epoch, holder)
 			}
 		}
@@ -107,13 +122,13 @@ func checkFormerHolders(history *record) []string {
 	return violations
 }
 
-func checkSingleCopies(history *record) []string {
+func checkSingleCopies(history *record, final *finalState) []string {
 	var violations violationList
 	lost, counts := history.getLostCopies(), map[diskCopy]int{}
-	for _, found := range history.Final.Copies {
+	for _, found := range final.Copies {
 		counts[found]++
 	}
-	for _, found := range history.Final.Records {
+	for _, found := range final.Records {
 		current := found.getCopy()
 		violations.addIf(counts[current] == 0 && !lost[current], "the copy %v of %s is not on its disk", current, found.Name)
 		counts[current]--
@@ -125,9 +140,9 @@ func checkSingleCopies(history *record) []string {
 }
 
 // findLostNames returns the names whose current copy the checker destroyed.
-func findLostNames(history *record) map[string]bool {
-	lost, onDisk, names := history.getLostCopies(), collectSet(history.Final.Copies), map[string]bool{}
-	for _, found := range history.Final.Records {
+func findLostNames(history *record, final *finalState) map[string]bool {
+	lost, onDisk, names := history.getLostCopies(), collectSet(final.Copies), map[string]bool{}
+	for _, found := range final.Records {
 		if lost[found.getCopy()] && !onDisk[found.getCopy()] {
 			names[found.Name] = true
 		}
@@ -135,9 +150,9 @@ func findLostNames(history *record) map[string]bool {
 	return names
 }
 
-func checkStrandedList(history *record) []string {
+func checkStrandedList(history *record, final *finalState) []string {
 	var violations violationList
-	lostNames, listed := findLostNames(history), collectSet(history.Final.StrandedNames)
+	lostNames, listed := findLostNames(history, final), collectSet(final.StrandedNames)
 	for name := range lostNames {
 		violations.addIf(!listed[name], "ls --stranded omits %s, whose copy is lost", name)
 	}
@@ -148,13 +163,13 @@ func checkStrandedList(history *record) []string {
 }
 
 // checkFinalReads compares the last get of each name, and the exit code of audit, with the final listing.
-func checkFinalReads(history *record) []string {
+func checkFinalReads(history *record, final *finalState) []string {
 	var violations violationList
-	lostNames, versions := findLostNames(history), map[string]client.Version{}
-	for _, found := range history.Final.Records {
+	lostNames, versions := findLostNames(history, final), map[string]client.Version{}
+	for _, found := range final.Records {
 		versions[found.Name] = found.Version
 	}
-	for _, read := range history.Final.Reads {
+	for _, read := range final.Reads {
 		switch version := versions[read.Name]; {
 		case lostNames[read.Name]:
 			isMissing := read.Outcome == outcomeRefused && read.Code == client.CodeMissing.String()
@@ -165,7 +180,7 @@ func checkFinalReads(history *record) []string {
 			violations.addIf(read.Outcome != outcomeOK || read.Version != version, "%s; expected version %d", read.describeCall(), version)
 		}
 	}
-	exitCode := history.Final.AuditExitCode
+	exitCode := final.AuditExitCode
 	violations.addIf(exitCode != min(len(lostNames), 1), "audit exited with %d, and %d objects are lost", exitCode, len(lostNames))
 	return violations
 }
@@ -199,6 +214,20 @@ func checkEvacuations(history *record) []string {
 	return violations
 }
 
+func checkAddresses(history *record) []string {
+	var violations violationList
+	for _, entry := range history.Evacuations {
+		maxContactCount, maxAddressCount := 32, 8
+		if entry.Command == "leave" {
+			maxContactCount, maxAddressCount = 0, 0
+		}
+		violations.addIf(entry.ExitCode == 0 && (entry.ContactCount > maxContactCount || entry.AddressCount > maxAddressCount),
+			"%s after %s, peer %s has %d addresses in its identity file and %d in others, expected at most %d and %d",
+			entry.formatBounds(), entry.Command, entry.Peer, entry.ContactCount, entry.AddressCount, maxContactCount, maxAddressCount)
+	}
+	return violations
+}
+
 // tenure is a period for which one peer provably held an object.
 type tenure struct {
 	interval
@@ -222,9 +251,11 @@ func listTenures(history *record) (tenures []tenure) {
 		}
 	}
 	lost := history.getLostCopies()
-	for _, found := range history.Final.Rotated {
-		if !lost[found.getCopy()] {
-			tenures = append(tenures, tenure{interval{found.HeldSince.Sub(history.Origin), history.Final.RotatedAt}, found.Object, found.Holder})
+	for _, final := range history.FinalStates {
+		for _, found := range final.Rotated {
+			if !lost[found.getCopy()] {
+				tenures = append(tenures, tenure{interval{found.HeldSince.Sub(history.Origin), final.RotatedAt}, found.Object, found.Holder})
+			}
 		}
 	}
 	return tenures
@@ -253,7 +284,9 @@ func checkRotation(history *record) []string {
 			violations.addIf(true, "%s object %s stayed on %s for %s without a fault, expected at most %s", held.formatBounds(), held.object, held.holder, undisturbed, limit)
 		}
 	}
-	violations.addIf(len(history.Final.Rotated) == 0, "no complete listing was possible %s after the faults", limit)
+	for _, final := range history.FinalStates {
+		violations.addIf(len(final.Rotated) == 0, "no complete listing was possible %s after the faults", limit)
+	}
 	return violations
 }
 
@@ -267,7 +300,15 @@ func checkCoverage(history *record) []string {
 		})
 		violations.addIf(!isExercised, "no %s succeeded after the first fault", kind)
 	}
-	violations.addIf(len(history.Probes) == 0 || len(history.Events) == 0 || len(history.Final.Reads) == 0,
-		"the record has %d probes, %d events and %d final reads", len(history.Probes), len(history.Events), len(history.Final.Reads))
+	counts := map[string]int{
+		"probe": len(history.Probes), "event": len(history.Events), "order": len(history.Orders), "evacuation": len(history.Evacuations),
+		"superseded copy at the loss of a group": history.Loss.SupersededCount, "final state after the recovery": len(history.FinalStates) - 1,
+	}
+	for index, final := range history.FinalStates {
+		counts[fmt.Sprint("read in final state ", index)] = len(final.Reads)
+	}
+	for subject, count := range counts {
+		violations.addIf(count <= 0, "the record has no %s", subject)
+	}
 	return violations
 }

@@ -69,7 +69,7 @@ func TestLinearizabilityJudgesHistories(t *testing.T) {
 	}
 }
 
-// newValidRecord has one intact object, and one that peer 3 lost.
+// newValidRecord has one intact object, one that peer 3 lost, and a group 1 that is closed from time 100 to 200.
 func newValidRecord() *record {
 	origin := time.Unix(1e9, 0)
 	intact := custodyRecord{"intact", client.ObjectID{1}, 1, "a", 2, 2, 20, origin.Add(95 * time.Second)}
@@ -82,20 +82,35 @@ func newValidRecord() *record {
 		Evacuations: []evacuation{
 			{Command: "leave", Peer: 1},
 			{Command: "danger", Peer: 3, ExitCode: 1, ListedObjects: []client.ObjectID{lost.Object}},
+			{Command: "alert", Peer: 4, ContactCount: 32, AddressCount: 8},
+		},
+		Orders: []confirmedOrder{
+			{Command: "revoke", SavedBy: []client.PeerID{1, 2, 3}},
+			{Command: "alert", ConfirmingPeers: []client.PeerID{4}, SavedBy: []client.PeerID{4}},
+		},
+		Loss: groupLoss{Group: 1, Closed: interval{100, 200}, SupersededCount: 1},
+		RecoveryRuns: []recoveryRun{
+			{interval: interval{10, 20}, Group: 1, ExitCode: 4},
+			{interval: interval{110, 120}, Group: 1, ExitCode: -1, IsInterrupted: true},
+			{interval: interval{110, 130}, Group: 1, ExitCode: 4, Generation: 1},
+			{interval: interval{210, 220}, Group: 1, Generation: 1, IsOpen: true},
 		},
 		LostCopies: []diskCopy{lost.getCopy()},
-		Final: finalState{
+		Operations: arrangeCalls(
+			newCall(kindPut, outcomeOK, "a", 1), newCall(kindStat, outcomeOK, "a", 1), newCall(kindList, outcomeOK, "a", 1),
+			newCall(kindGet, outcomeOK, "a", 1), newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeRefused, "", 0)),
+	}
+	for range 2 {
+		history.FinalStates = append(history.FinalStates, &finalState{
 			RotatedAt: 100 * time.Second, Rotated: []custodyRecord{intact, lost}, Records: []custodyRecord{intact, lost},
 			Copies: []diskCopy{intact.getCopy()}, StrandedNames: []string{"lost"}, AuditExitCode: 1,
 			Reads: []operation{
 				{Kind: kindGet, Name: "intact", Outcome: outcomeOK, Version: 1},
 				{Kind: kindGet, Name: "lost", Outcome: outcomeRefused, Code: "missing"},
 			},
-		},
-		Operations: arrangeCalls(
-			newCall(kindPut, outcomeOK, "a", 1), newCall(kindStat, outcomeOK, "a", 1), newCall(kindList, outcomeOK, "a", 1),
-			newCall(kindGet, outcomeOK, "a", 1), newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeRefused, "", 0)),
+		})
 	}
+	history.Operations = append(history.Operations, operation{interval: interval{140, 150}, Kind: kindGet, Group: 1, Outcome: outcomeRefused})
 	history.Operations[1].Custody, history.Operations[2].Custody = new(intact), new(intact)
 	return history
 }
@@ -116,27 +131,30 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 		},
 		"P2 a former holder does not serve": {func(r *record) { r.Probes[0].WasServed = true }},
 		"P3 exactly one copy at the end": {
-			func(r *record) { r.Final.Copies = nil },
-			func(r *record) { r.Final.Copies = append(r.Final.Copies, r.Final.Copies[0]) },
-			func(r *record) { r.Final.Copies = append(r.Final.Copies, diskCopy{1, client.ObjectID{1}, 10}) },
+			func(r *record) { r.FinalStates[0].Copies = nil },
+			func(r *record) { r.FinalStates[1].Copies = nil },
+			func(r *record) { r.FinalStates[1].Copies = append(r.FinalStates[1].Copies, r.FinalStates[1].Copies[0]) },
+			func(r *record) {
+				r.FinalStates[1].Copies = append(r.FinalStates[1].Copies, diskCopy{1, client.ObjectID{1}, 10})
+			},
 		},
 		"P3 every object is readable at the end": {
-			func(r *record) { r.Final.Reads[0].Outcome = outcomeRefused },
-			func(r *record) { r.Final.Reads[1].Outcome = outcomeNotFound },
+			func(r *record) { r.FinalStates[1].Reads[0].Outcome = outcomeRefused },
+			func(r *record) { r.FinalStates[1].Reads[1].Outcome = outcomeNotFound },
 			func(r *record) {
-				r.Final.Reads = append(r.Final.Reads, operation{Name: "unlisted", Outcome: outcomeOK})
+				r.FinalStates[1].Reads = append(r.FinalStates[1].Reads, operation{Name: "unlisted", Outcome: outcomeOK})
 			},
-			func(r *record) { r.Final.AuditExitCode = 0 },
+			func(r *record) { r.FinalStates[1].AuditExitCode = 0 },
 		},
 		"P5 rotation": {
 			func(r *record) { r.Faults[0].End = 29 * time.Second },
 			func(r *record) { r.Faults[0].Peers[0] = 4 },
-			func(r *record) { r.Final.RotatedAt = 161 * time.Second },
-			func(r *record) { r.Final.Rotated = nil },
+			func(r *record) { r.FinalStates[1].RotatedAt = 161 * time.Second },
+			func(r *record) { r.FinalStates[1].Rotated = nil },
 		},
 		"lost copies are listed": {
-			func(r *record) { r.Final.StrandedNames = nil },
-			func(r *record) { r.Final.StrandedNames = []string{"lost", "intact"} },
+			func(r *record) { r.FinalStates[1].StrandedNames = nil },
+			func(r *record) { r.FinalStates[1].StrandedNames = []string{"lost", "intact"} },
 		},
 		"failures have a documented class": {
 			func(r *record) { r.Operations[5].Outcome = outcomeUnclassified },
@@ -148,9 +166,39 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Evacuations[0].ExitCode = 4 },
 			func(r *record) { r.Evacuations[1].ListedObjects[0] = client.ObjectID{1} },
 		},
-		"peers have no plaintext":       {func(r *record) { r.PlaintextFiles = []string{"path"} }},
-		"no process fails":              {func(r *record) { r.ProcessFailures = []string{"panic"} }},
-		"the run exercised the archive": {func(r *record) { r.Operations[4].Outcome = outcomeRefused }, func(r *record) { r.Probes = nil }},
+		"a safe disk has few addresses": {
+			func(r *record) { r.Evacuations[0].ContactCount++ },
+			func(r *record) { r.Evacuations[0].AddressCount++ },
+			func(r *record) { r.Evacuations[2].ContactCount++ },
+			func(r *record) { r.Evacuations[2].AddressCount++ },
+		},
+		"a confirmed order is durable": {
+			func(r *record) { r.Orders[0].SavedBy = r.Orders[0].SavedBy[1:] },
+			func(r *record) { r.Orders[1].SavedBy[0] = 5 },
+		},
+		"only a lost group is rebuilt": {
+			func(r *record) { r.RecoveryRuns[0].Generation = 1 },
+			func(r *record) { r.RecoveryRuns[1].IsInterrupted = false },
+			func(r *record) { r.RecoveryRuns[2].ExitCode = 1 },
+			func(r *record) { r.RecoveryRuns[3].ExitCode = 4 },
+		},
+		"a rebuilt group waits for every peer": {
+			func(r *record) { r.RecoveryRuns[2].IsOpen = true },
+			func(r *record) { r.RecoveryRuns[2].ExitCode = 0 },
+			func(r *record) { r.RecoveryRuns[2].Generation = 0 },
+			func(r *record) { r.Operations[6].Outcome = outcomeOK },
+			func(r *record) { r.Operations[6].Outcome = outcomeNotFound },
+			func(r *record) { r.Operations[6].Group = 0 },
+		},
+		"peers have no plaintext": {func(r *record) { r.PlaintextFiles = []string{"path"} }},
+		"no process fails":        {func(r *record) { r.ProcessFailures = []string{"panic"} }},
+		"the run exercised the archive": {
+			func(r *record) { r.Operations[4].Outcome = outcomeRefused },
+			func(r *record) { r.Probes = nil },
+			func(r *record) { r.Orders = nil },
+			func(r *record) { r.Loss.SupersededCount = 0 },
+			func(r *record) { r.FinalStates = r.FinalStates[:1] },
+		},
 	}
 	for _, current := range checks {
 		if violations := current.findViolations(newValidRecord()); len(violations) > 0 || len(alterations[current.name]) == 0 {

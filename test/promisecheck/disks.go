@@ -65,13 +65,13 @@ func replaceTree(source, destination string) error {
 	return nil
 }
 
-// removeStoredData removes a peer's copies and custody logs, and keeps its identity.
-func removeStoredData(peer *testbed.Peer) error {
+// removeStoredData removes some of a peer's files, and keeps its identity.
+func removeStoredData(peer *testbed.Peer, getPaths ...func(*datadir.Directory) string) error {
 	directory, err := datadir.Open(peer.DataDirectory)
-	if err != nil {
-		return err
+	for index := 0; index < len(getPaths) && err == nil; index++ {
+		err = os.RemoveAll(getPaths[index](directory))
 	}
-	return errors.Join(os.RemoveAll(directory.GetCopiesPath()), os.RemoveAll(directory.GetWitnessPath()))
+	return err
 }
 
 func measureCustodyLog(peer *testbed.Peer) (size int64, err error) {
@@ -81,6 +81,23 @@ func measureCustodyLog(peer *testbed.Peer) (size int64, err error) {
 	}
 	err = visitFiles(directory.GetWitnessPath(), func(_ string, contents []byte) { size += int64(len(contents)) })
 	return size, err
+}
+
+// countAddresses returns how many other peers have an address in the peer's identity file, and in its remaining files.
+func (e *experiment) countAddresses(peer *testbed.Peer) (contactCount, addressCount int, err error) {
+	contacts, others := map[*testbed.Peer]bool{}, map[*testbed.Peer]bool{}
+	err = visitFiles(peer.DataDirectory, func(path string, contents []byte) {
+		found := others
+		if filepath.Base(path) == "identity.toml" {
+			found = contacts
+		}
+		for _, other := range e.archive.GetPeers() {
+			if other != peer && bytes.Contains(contents, []byte(other.Host.Advertise.String())) {
+				found[other] = true
+			}
+		}
+	})
+	return len(contacts), len(others), err
 }
 
 // findPlaintext returns the files under root that contain a name or the contents of a document.

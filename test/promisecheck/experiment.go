@@ -28,6 +28,9 @@ const (
 
 	commandClientCount = 2
 	proberCount        = 3
+	bulkClientCount    = 8
+	// sweepClientCount is the number of clients that store or read a whole list of names.
+	sweepClientCount = 64
 )
 
 // experiment is one run: load, faults under load, and the collection of the final state.
@@ -39,6 +42,7 @@ type experiment struct {
 	history   *record
 	names     nameSpace
 
+	sweepWorkers      []*worker
 	randomStreamCount uint64
 	hotHolder         atomic.Pointer[testbed.Peer] // A recent holder of a hot name.
 	diskMutexes       sync.Map                     // From *testbed.Peer to *sync.Mutex.
@@ -50,7 +54,7 @@ func runExperiment(ctx context.Context, settings options, directory string, outp
 	ctx, cancel := context.WithTimeout(ctx, settings.faultDuration+hangTimeout)
 	defer cancel()
 	e := &experiment{
-		options: settings, directory: directory, output: output, names: newNameSpace(settings.peerCount),
+		options: settings, directory: directory, output: output,
 		history: &record{Origin: time.Now(), Epoch: settings.epoch},
 	}
 	var err error
@@ -85,7 +89,10 @@ func (e *experiment) openClient(ctx context.Context) (*client.Client, error) {
 
 // newWorker accepts a nil random for a worker that only reads given names.
 func (e *experiment) newWorker(random *rand.Rand, connection *client.Client, repeatsUnknownWrites bool) *worker {
-	return &worker{e, random, connection, newLibraryDriver(connection, repeatsUnknownWrites), map[string]client.Version{}}
+	return &worker{
+		experiment: e, random: random, connection: connection,
+		drive: newLibraryDriver(connection, repeatsUnknownWrites), versions: map[string]client.Version{},
+	}
 }
 
 // openWorkers returns workers that share a few connections, so that the client also merges concurrent writes.
@@ -118,19 +125,29 @@ func visitNames(workers []*worker, names []string, visit func(*worker, string) e
 }
 
 func (e *experiment) runPhases(ctx context.Context) error {
-	workers, err := e.openWorkers(ctx, e.clientCount+commandClientCount+proberCount+1)
+	workers, err := e.openWorkers(ctx, e.clientCount+commandClientCount+proberCount+bulkClientCount+1)
 	for _, opened := range workers {
 		defer opened.connection.Close()
 	}
 	if err != nil {
 		return err
 	}
-	libraryWorkers, connection := workers[:e.clientCount], workers[0].connection
-	if err := visitNames(libraryWorkers, e.names.all, func(w *worker, name string) error { return w.storeInitially(ctx, name) }); err != nil {
+	e.names = newNameSpace(e.peerCount, workers[0].connection.GetGroup)
+	for index := range sweepClientCount {
+		e.sweepWorkers = append(e.sweepWorkers, e.newWorker(e.newRandom(), workers[index%len(workers)].connection, true))
+	}
+	if err := storeDocuments(ctx, e.sweepWorkers, e.names.all, new(client.Version)); err != nil {
 		return err
 	}
 	e.printProgress("stored %d documents; faults begin", len(e.names.all))
+	if err := e.runRandomFaults(ctx, workers); err != nil {
+		return err
+	}
+	return e.runRecovery(ctx, workers)
+}
 
+func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) error {
+	connection := workers[0].connection
 	stopEvents, err := e.followEvents(ctx, connection)
 	if err != nil {
 		return err
@@ -144,31 +161,40 @@ func (e *experiment) runPhases(ctx context.Context) error {
 	for _, name := range e.names.hot {
 		hotGroups = append(hotGroups, connection.GetGroup(name))
 	}
+	stopRecoveries := e.startNeedlessRecoveries(period, hotGroups)
+	defer stopRecoveries()
 	if err := e.injectFaults(ctx, period, hotGroups); err != nil {
 		return err
 	}
-	e.history.FaultsEndedAt = e.history.getNow()
 	e.printProgress("every fault is reverted")
-
-	e.waitForRotation(ctx)
-	stopLoad()
-	return e.collectFinalState(ctx, libraryWorkers)
+	return e.collectFinalState(ctx, stopLoad)
 }
 
-// startLoad gives each worker its role. The returned function lets the running operations finish.
+// startLoad gives each worker its role.
 func (e *experiment) startLoad(ctx context.Context, workers []*worker) (stop func()) {
-	var isStopped atomic.Bool
-	var tasks sync.WaitGroup
+	var steps []func(context.Context)
 	for index, assigned := range workers {
 		step := assigned.performRandomOperation
 		switch extra := index - e.clientCount; {
-		case extra >= commandClientCount+proberCount:
+		case extra > commandClientCount+proberCount:
+			assigned.usesBulkNames = true
+		case extra == commandClientCount+proberCount:
 			step = assigned.performListing
 		case extra >= commandClientCount:
 			step = assigned.performProbe
 		case extra >= 0:
 			assigned.drive = e.newCommandDriver(filepath.Join(e.directory, fmt.Sprintf("output-%d", index)))
 		}
+		steps = append(steps, step)
+	}
+	return repeatSteps(ctx, steps...)
+}
+
+// repeatSteps repeats each step in its own goroutine. The returned function lets the running steps finish.
+func repeatSteps(ctx context.Context, steps ...func(context.Context)) (stop func()) {
+	var isStopped atomic.Bool
+	var tasks sync.WaitGroup
+	for _, step := range steps {
 		tasks.Go(func() {
 			for !isStopped.Load() && ctx.Err() == nil {
 				step(ctx)
@@ -213,17 +239,23 @@ func (e *experiment) followEvents(ctx context.Context, connection *client.Client
 	}, nil
 }
 
+func (e *experiment) isRetired(peer *testbed.Peer) bool {
+	_, isRetired := e.retiredPeers.Load(peer)
+	return isRetired
+}
+
 func (e *experiment) expectRunning(peer *testbed.Peer) {
-	if _, isRetired := e.retiredPeers.Load(peer); !isRetired && !peer.IsRunning() {
+	if !e.isRetired(peer) && !peer.IsRunning() {
 		appendTo(e.history, &e.history.ProcessFailures, fmt.Sprintf("peer %s exited by itself; see %s", peer.ID, peer.LogPath))
 	}
 }
 
-// waitForRotation lists the archive until every object has changed holder since the faults, or P5's bound has passed.
-func (e *experiment) waitForRotation(ctx context.Context) {
-	final, lost := &e.history.Final, e.history.getLostCopies()
-	faultsEndedAt := e.history.Origin.Add(e.history.FaultsEndedAt)
-	isWaiting := func(found custodyRecord) bool { return found.HeldSince.Before(faultsEndedAt) && !lost[found.getCopy()] }
+// waitForRotation lists the archive until every object has changed holder since the call, or P5's bound has passed.
+func (e *experiment) waitForRotation(ctx context.Context, final *finalState) {
+	faultsEndedAt, lost := e.history.getNow(), e.history.getLostCopies()
+	isWaiting := func(found custodyRecord) bool {
+		return found.HeldSince.Before(e.history.Origin.Add(faultsEndedAt)) && !lost[found.getCopy()]
+	}
 	for ; ctx.Err() == nil; sleepFor(ctx, listingPause) {
 		var err error
 		final.RotatedAt = e.history.getNow()
@@ -231,22 +263,26 @@ func (e *experiment) waitForRotation(ctx context.Context) {
 		if err == nil && !slices.ContainsFunc(final.Rotated, isWaiting) {
 			e.printProgress("every object has changed holder since then")
 			return
-		} else if final.RotatedAt > e.history.FaultsEndedAt+e.epoch+rotationGracePeriod {
+		} else if final.RotatedAt > faultsEndedAt+e.epoch+rotationGracePeriod {
 			e.printProgress("rotation is incomplete; error of the last listing: %v", err)
 			return
 		}
 	}
 }
 
-// collectFinalState pauses rotation, and reads the records and the disks until they agree or the grace period ends.
-func (e *experiment) collectFinalState(ctx context.Context, workers []*worker) error {
-	if err := e.runCommand(ctx, nil, "settings", "set", "rotation=paused").getFailure(); err != nil {
-		return fmt.Errorf("pause rotation: %w", err)
+// collectFinalState waits for one rotation, stops the load, pauses rotation,
+// and reads the records and the disks until they agree or the grace period ends.
+func (e *experiment) collectFinalState(ctx context.Context, stopLoad func()) error {
+	final := &finalState{}
+	appendTo(e.history, &e.history.FinalStates, final)
+	e.waitForRotation(ctx, final)
+	stopLoad()
+	if err := e.setRotation(ctx, "paused"); err != nil {
+		return err
 	}
-	final := &e.history.Final
 	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
-		err := e.readRecordsAndDisks(ctx)
-		if err == nil && len(checkSingleCopies(e.history))+len(checkStrandedList(e.history)) == 0 {
+		err := e.readRecordsAndDisks(ctx, final)
+		if err == nil && len(checkSingleCopies(e.history, final))+len(checkStrandedList(e.history, final)) == 0 {
 			e.printProgress("disks and records agree")
 			break
 		} else if time.Now().After(deadline) || ctx.Err() != nil {
@@ -258,14 +294,13 @@ func (e *experiment) collectFinalState(ctx context.Context, workers []*worker) e
 		e.expectRunning(peer)
 	}
 	final.AuditExitCode = e.runCommand(ctx, nil, "audit").exitCode
-	return visitNames(workers, e.names.all, func(w *worker, name string) error {
+	return visitNames(e.sweepWorkers, e.names.all, func(w *worker, name string) error {
 		appendTo(e.history, &final.Reads, w.performOperation(ctx, operation{Kind: kindGet, Name: name}))
 		return nil
 	})
 }
 
-func (e *experiment) readRecordsAndDisks(ctx context.Context) (err error) {
-	final := &e.history.Final
+func (e *experiment) readRecordsAndDisks(ctx context.Context, final *finalState) (err error) {
 	final.Copies, final.StrandedNames = nil, nil
 	final.Records, err = queryRows[custodyRecord](ctx, e, "ls", "--timeout", "5s")
 	stranded, strandedErr := queryRows[custodyRecord](ctx, e, "ls", "--stranded", "--timeout", "5s")

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/datadir"
 	"custody/internal/testbed"
 )
 
@@ -45,10 +46,13 @@ var faultKinds = []faultKind{
 	{name: "split", inject: (*fault).splitPeers, countTargets: countPercentage(40), isNetwork: true, isWidespread: true},
 	{name: "old disk", inject: (*fault).restoreOldDisk, countTargets: countOne, losesDisk: true},
 	{name: "empty disk", inject: (*fault).emptyDisk, countTargets: countOne, losesDisk: true},
-	{name: "danger", inject: (*fault).reportDanger, countTargets: countOne},
+	dangerKind,
 	{name: "alert", inject: (*fault).alertPeers, countTargets: countPercentage(17), needsIntactDisk: true},
 	{name: "leave", inject: (*fault).replacePeer, countTargets: countOne, needsIntactDisk: true},
 }
+
+// dangerKind also replaces the witnesses of the bulk names.
+var dangerKind = faultKind{name: "danger", inject: (*fault).reportDanger, countTargets: countOne}
 
 func countOne(*rand.Rand, int) int { return 1 }
 
@@ -96,6 +100,10 @@ func visitPeers(peers []*testbed.Peer, visit func(*testbed.Peer) error) error {
 	return tasks.Wait()
 }
 
+func sendSignal(peers []*testbed.Peer, signal os.Signal) error {
+	return visitPeers(peers, func(peer *testbed.Peer) error { return peer.SendSignal(signal) })
+}
+
 // killTargets records a target that has exited by itself.
 func (f *fault) killTargets() {
 	_ = visitPeers(f.peers, func(peer *testbed.Peer) error {
@@ -125,9 +133,6 @@ func (f *fault) killPeersBriefly(ctx context.Context) error {
 // in its cache. Its reads wait in the sockets of the peers, which handle them first when they resume.
 func (f *fault) pausePeers(ctx context.Context) error {
 	const sendDelay = 100 * time.Millisecond
-	sendSignal := func(signal os.Signal) error {
-		return visitPeers(f.peers, func(peer *testbed.Peer) error { return peer.SendSignal(signal) })
-	}
 	var reads sync.WaitGroup
 	startReads := func() {}
 	if connection, err := f.openClient(ctx); err == nil { // Other faults may have stopped its contacts.
@@ -136,12 +141,12 @@ func (f *fault) pausePeers(ctx context.Context) error {
 	}
 	startReads()
 	reads.Wait()
-	err := sendSignal(testbed.PauseSignal)
+	err := sendSignal(f.peers, testbed.PauseSignal)
 	f.waitForRevert()
 	startReads()
 	defer reads.Wait()
 	sleepFor(ctx, sendDelay)
-	return errors.Join(err, sendSignal(testbed.ResumeSignal))
+	return errors.Join(err, sendSignal(f.peers, testbed.ResumeSignal))
 }
 
 func (f *fault) startHotReads(ctx context.Context, connection *client.Client, reads *sync.WaitGroup) {
@@ -189,7 +194,9 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 
 func (f *fault) emptyDisk(ctx context.Context) error {
 	peer := f.peers[0]
-	err := f.damageDisk(ctx, peer, func() error { return removeStoredData(peer) })
+	err := f.damageDisk(ctx, peer, func() error {
+		return removeStoredData(peer, (*datadir.Directory).GetCopiesPath, (*datadir.Directory).GetWitnessPath)
+	})
 	f.waitBetween(0, 3*time.Second)
 	return errors.Join(err, peer.Start(ctx))
 }
@@ -198,7 +205,7 @@ func (f *fault) emptyDisk(ctx context.Context) error {
 // who switches off does, and records their disks. The timeout ends one rotation bound after the faults.
 func (f *fault) evacuateTargets(ctx context.Context, arguments ...string) error {
 	deadline, _ := f.period.Deadline()
-	timeout := time.Until(deadline) + f.epoch + rotationGracePeriod
+	timeout := max(0, time.Until(deadline)) + f.epoch + rotationGracePeriod
 	start := f.history.getNow()
 	result := f.runCommand(ctx, nil, append(arguments, "--timeout", timeout.String())...)
 	var report struct {
@@ -217,10 +224,11 @@ func (f *fault) evacuateTargets(ctx context.Context, arguments ...string) error 
 			entry.ListedObjects = append(entry.ListedObjects, damaged.Object)
 		}
 		copies, inspectErr := f.inspectDisk(ctx, peer)
-		logSize, err := measureCustodyLog(peer)
-		entry.CopyCount, entry.CustodyLogSize = len(copies), logSize
+		logSize, logErr := measureCustodyLog(peer)
+		contactCount, addressCount, err := f.countAddresses(peer)
+		entry.CopyCount, entry.CustodyLogSize, entry.ContactCount, entry.AddressCount = len(copies), logSize, contactCount, addressCount
 		appendTo(f.history, &f.history.Evacuations, entry)
-		return errors.Join(inspectErr, err)
+		return errors.Join(inspectErr, logErr, err)
 	})
 }
 
@@ -247,6 +255,9 @@ func (f *fault) alertPeers(ctx context.Context) error {
 	}
 	listPath := f.peers[0].DataDirectory + ".alert"
 	if err := os.WriteFile(listPath, []byte(lines.String()), 0o600); err != nil {
+		return err
+	}
+	if err := f.raiseAlert(ctx, f.peers, listPath); err != nil {
 		return err
 	}
 	if err := f.evacuateTargets(ctx, "alert", "--wait", "--peers", listPath); err != nil {

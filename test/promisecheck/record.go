@@ -17,6 +17,10 @@ func (i interval) overlapsWith(other interval) bool {
 	return i.Start <= other.End && other.Start <= i.End
 }
 
+func (i interval) containsInterval(other interval) bool {
+	return i.Start <= other.Start && other.End <= i.End
+}
+
 func (i interval) formatBounds() string {
 	return fmt.Sprintf("[%.3f s, %.3f s]", i.Start.Seconds(), i.End.Seconds())
 }
@@ -69,6 +73,7 @@ type operation struct {
 	Kind      operationKind
 	Name      string
 	Object    client.ObjectID
+	Group     client.GroupID
 	IfVersion *client.Version `json:",omitempty"` // The precondition. Zero requires absence.
 	ViaPeer   client.PeerID   `json:",omitempty"`
 	Outcome   outcome
@@ -125,9 +130,39 @@ type evacuation struct {
 	ListedObjects  []client.ObjectID // Those that the command reported as missing or corrupt.
 	CopyCount      int
 	CustodyLogSize int64
+	ContactCount   int // Other peers whose address is in the identity file.
+	AddressCount   int // Other peers whose address is in any other file.
 }
 
-// finalState describes the archive after the faults have stopped.
+// confirmedOrder is an order whose command succeeded, and the disks just afterwards.
+type confirmedOrder struct {
+	Command         string
+	ConfirmingPeers []client.PeerID // Of an alert.
+	SavedBy         []client.PeerID
+}
+
+// recoveryRun is one invocation of "custody recover-group --json".
+type recoveryRun struct {
+	interval
+	Group         client.GroupID
+	ExitCode      int
+	IsInterrupted bool   // The checker killed it.
+	Generation    uint64 // Zero if it printed no report.
+	IsOpen        bool   `json:"is_open"`
+	Error         struct{ Code, Message string }
+}
+
+// groupLoss describes the destruction of one group's majority, and its recovery.
+type groupLoss struct {
+	Group       client.GroupID
+	HasSurvivor bool
+	// Closed lasts from the loss until the start of the absent holder, which has the newest version of SupersededCount
+	// objects whose previous version is on a running peer.
+	Closed          interval
+	SupersededCount int
+}
+
+// finalState describes the archive after a period with faults.
 type finalState struct {
 	RotatedAt     time.Duration   // When the listing Rotated began.
 	Rotated       []custodyRecord // The last listing before rotation was paused.
@@ -144,7 +179,6 @@ type record struct {
 
 	Origin          time.Time
 	Epoch           time.Duration
-	FaultsEndedAt   time.Duration
 	Operations      []operation
 	Probes          []probe
 	Events          []epochEvent // Of the objects that are written only once.
@@ -153,7 +187,10 @@ type record struct {
 	LostCopies      []diskCopy // Copies that the checker destroyed with an old or empty disk.
 	PlaintextFiles  []string
 	ProcessFailures []string
-	Final           finalState
+	Orders          []confirmedOrder
+	RecoveryRuns    []recoveryRun
+	Loss            groupLoss
+	FinalStates     []*finalState // After the random faults, and after the recovery.
 }
 
 func (r *record) getNow() time.Duration { return time.Since(r.Origin) }

@@ -44,7 +44,9 @@ func printSummary(history *record, output io.Writer) {
 	}
 	fmt.Fprintf(output, "%d operations: %v\n", len(history.Operations), outcomeCounts)
 	fmt.Fprintf(output, "%d faults: %v\n", len(faults), faultCounts)
-	fmt.Fprintf(output, "%d epochs of static names, %d probes, %d evacuated disks, %d destroyed copies, %d objects lost at the end\n",
-		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(findLostNames(history)))
+	fmt.Fprintf(output, "%d epochs of static names, %d probes, %d evacuated disks, %d destroyed copies, %d orders\n",
+		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
+	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups; group %d had %d superseded copies, survivor: %t\n",
+		len(history.RecoveryRuns), len(findRebuiltGroups(history)), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
 	fmt.Fprintf(output, "longest tenure without a fault: %.1f s of %s\n", longestTenure.Seconds(), history.Epoch+rotationGracePeriod)
 }

@@ -51,11 +51,51 @@ func (e *experiment) injectFaults(ctx, period context.Context, hotGroups []clien
 		experiment: e, hotGroups: hotGroups, isBusy: map[*testbed.Peer]bool{},
 		hasLostDisk: map[*testbed.Peer]bool{}, unrepairedLosses: map[*testbed.Peer]time.Duration{},
 	}
+	if err := s.injectRandomFaults(ctx, period); err != nil {
+		return err
+	}
+	return s.replaceBulkWitnesses(ctx, period)
+}
+
+// replaceBulkWitnesses puts all witnesses of the bulk names in danger. Every replica then comes from a snapshot that was encoded under load.
+func (s *scheduler) replaceBulkWitnesses(ctx, period context.Context) error {
+	witnesses, err := s.findWitnesses(ctx, s.hotGroups[0])
+	if err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	for _, peer := range witnesses {
+		active := &fault{scheduler: s, faultKind: dangerKind, period: period, random: s.newRandom(), peers: []*testbed.Peer{peer}}
+		tasks.Go(func() error { return s.runFault(ctx, active) })
+	}
+	return tasks.Wait()
+}
+
+// findWitnesses waits until the group has a majority, and no witness that has left.
+func (e *experiment) findWitnesses(ctx context.Context, group client.GroupID) (witnesses []*testbed.Peer, err error) {
+	err = testbed.WaitUntil(ctx, func() error {
+		groups, err := queryRows[groupReport](ctx, e, "groups", "--reply-timeout", "2s")
+		if err != nil {
+			return err
+		}
+		witnesses = nil
+		for _, id := range groups[group].Witnesses {
+			witnesses = append(witnesses, e.archive.FindPeer(id))
+		}
+		if !groups[group].HasMajority || slices.ContainsFunc(witnesses, e.isRetired) {
+			return fmt.Errorf("group %d is %+v, expected a majority and no retired witness", group, groups[group])
+		}
+		return nil
+	})
+	return witnesses, err
+}
+
+func (s *scheduler) injectRandomFaults(ctx, period context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { s.pollGroups(period); return nil })
-	random := e.newRandom()
-	gap := max(meanFaultGap*referencePeerCount/time.Duration(e.peerCount), meanFaultGap/2)
-	gap = min(gap, e.faultDuration/time.Duration(len(faultKinds)))
+	random := s.newRandom()
+	gap := max(meanFaultGap*referencePeerCount/time.Duration(s.peerCount), meanFaultGap/2)
+	gap = min(gap, s.faultDuration/time.Duration(len(faultKinds)))
 	var queue []faultKind
 	kinds := slices.Clone(faultKinds)
 	for period.Err() == nil && ctx.Err() == nil {

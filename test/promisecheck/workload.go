@@ -19,6 +19,11 @@ const (
 	hotPrefix       = "check/" + plaintextMarker + "/hot/"
 	coldPrefix      = "check/" + plaintextMarker + "/cold/"
 	staticPrefix    = "check/" + plaintextMarker + "/static/"
+	bulkPrefix      = "check/" + plaintextMarker + "/bulk/"
+
+	// bulkNameCount gives one group a snapshot of several parts. Its documents are small, so that their rotation is cheap.
+	bulkNameCount = 8000
+	maxBulkSize   = 100
 
 	hotNameCount       = 6
 	coldNamesPerPeer   = 10
@@ -31,9 +36,10 @@ const (
 )
 
 // nameSpace has the names of the workload. Static names are written once, so the loss of any copy stays visible.
-type nameSpace struct{ hot, cold, static, all []string }
+// Bulk names all belong to the group of the first hot name.
+type nameSpace struct{ hot, cold, static, bulk, all []string }
 
-func newNameSpace(peerCount int) (names nameSpace) {
+func newNameSpace(peerCount int, getGroup func(name string) client.GroupID) (names nameSpace) {
 	generateNames := func(prefix string, count int) []string {
 		generated := make([]string, count)
 		for index := range generated {
@@ -45,6 +51,11 @@ func newNameSpace(peerCount int) (names nameSpace) {
 	names.hot = generateNames(hotPrefix, hotNameCount)
 	names.cold = generateNames(coldPrefix, coldNamesPerPeer*peerCount)
 	names.static = generateNames(staticPrefix, staticNamesPerPeer*peerCount)
+	for index, group := 0, getGroup(names.hot[0]); len(names.bulk) < bulkNameCount; index++ {
+		if name := fmt.Sprint(bulkPrefix, index); getGroup(name) == group {
+			names.bulk, names.all = append(names.bulk, name), append(names.all, name)
+		}
+	}
 	return names
 }
 
@@ -52,9 +63,11 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
-func generateContents(random *rand.Rand) []byte {
+func generateContents(random *rand.Rand, name string) []byte {
 	var size int
 	switch draw := random.IntN(1000); {
+	case strings.HasPrefix(name, bulkPrefix):
+		size = random.IntN(maxBulkSize)
 	case draw < 20:
 		size = 0
 	case draw < 25:
@@ -80,16 +93,18 @@ type worker struct {
 	connection *client.Client
 	drive      driver
 	versions   map[string]client.Version // The last version that this worker saw.
+
+	usesBulkNames bool
 }
 
 // performOperation records a call with its answer.
 func (w *worker) performOperation(ctx context.Context, call operation) operation {
 	var body []byte
 	if call.Kind == kindPut {
-		body = generateContents(w.random)
+		body = generateContents(w.random, call.Name)
 		call.Digest = computeDigest(body)
 	}
-	call.Object, call.Start = w.connection.GetObjectID(call.Name), w.history.getNow()
+	call.Object, call.Group, call.Start = w.connection.GetObjectID(call.Name), w.connection.GetGroup(call.Name), w.history.getNow()
 	w.drive(ctx, &call, body)
 	call.End = w.history.getNow()
 	appendTo(w.history, &w.history.Operations, call)
@@ -102,27 +117,33 @@ func (w *worker) performOperation(ctx context.Context, call operation) operation
 	return call
 }
 
-// storeInitially repeats a put until the name exists. It never overwrites.
-func (w *worker) storeInitially(ctx context.Context, name string) error {
-	for ctx.Err() == nil {
-		call := w.performOperation(ctx, operation{Kind: kindPut, Name: name, IfVersion: new(client.Version)})
-		if call.Outcome == outcomeOK || call.Outcome == outcomePreconditionFailed {
-			return nil
+// storeDocuments repeats a put of each name until it succeeds or its precondition fails.
+func storeDocuments(ctx context.Context, workers []*worker, names []string, ifVersion *client.Version) error {
+	return visitNames(workers, names, func(w *worker, name string) error {
+		for ctx.Err() == nil {
+			call := w.performOperation(ctx, operation{Kind: kindPut, Name: name, IfVersion: ifVersion})
+			if call.Outcome == outcomeOK || call.Outcome == outcomePreconditionFailed {
+				return nil
+			}
 		}
+		return fmt.Errorf("store %s: %w", name, ctx.Err())
+	})
+}
+
+func (w *worker) pickName() string {
+	switch draw := w.random.IntN(10); {
+	case w.usesBulkNames:
+		return pickElement(w.random, w.names.bulk)
+	case draw < 4:
+		return w.names.hot[min(w.random.IntN(hotNameCount), w.random.IntN(hotNameCount))]
+	case draw < 8:
+		return pickElement(w.random, w.names.cold)
 	}
-	return fmt.Errorf("store %s before any fault: %w", name, ctx.Err())
+	return pickElement(w.random, w.names.static)
 }
 
 func (w *worker) performRandomOperation(ctx context.Context) {
-	call := operation{Kind: pickElement(w.random, []operationKind{kindGet, kindGet, kindGet, kindStat})}
-	switch draw := w.random.IntN(10); {
-	case draw < 4:
-		call.Name = w.names.hot[min(w.random.IntN(hotNameCount), w.random.IntN(hotNameCount))]
-	case draw < 8:
-		call.Name = pickElement(w.random, w.names.cold)
-	default:
-		call.Name = pickElement(w.random, w.names.static)
-	}
+	call := operation{Kind: pickElement(w.random, []operationKind{kindGet, kindGet, kindGet, kindStat}), Name: w.pickName()}
 	if !strings.HasPrefix(call.Name, staticPrefix) && w.random.IntN(2) == 0 {
 		call.Kind = pickElement(w.random, []operationKind{kindPut, kindPut, kindPut, kindPut, kindDelete})
 		if version := w.versions[call.Name]; w.random.IntN(3) == 0 && (call.Kind == kindPut || version != 0) {
@@ -164,7 +185,7 @@ func (w *worker) performListing(ctx context.Context) {
 		reads = append(reads, operation{Name: prefix, Outcome: classifyError(failure), Error: failure.Error()})
 	}
 	for index, end := 0, w.history.getNow(); index < len(reads); index++ {
-		reads[index].Kind, reads[index].interval = kindList, interval{start, end}
+		reads[index].Kind, reads[index].Group, reads[index].interval = kindList, w.connection.GetGroup(reads[index].Name), interval{start, end}
 	}
 	appendTo(w.history, &w.history.Operations, reads...)
 	sleepFor(ctx, listingPause)

@@ -1,0 +1,283 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/client"
+	"custody/internal/datadir"
+	"custody/internal/testbed"
+)
+
+const (
+	concurrentRecoveryCount = 3
+	// minClosedRoundCount is the number of times that the concurrent runs start while a holder is absent.
+	minClosedRoundCount = 3
+	// maxInterruptionDelay is about the duration of a run that waits for no peer.
+	maxInterruptionDelay = 500 * time.Millisecond
+	// survivorLag is how long the group works under load without the survivor.
+	survivorLag = 2 * time.Second
+)
+
+// recoveryPhase destroys the majority of the group of the bulk names, and rebuilds it under load. It avoids the cases
+// in which docs/promises.md permits a wrong answer, so the history must stay linearizable.
+type recoveryPhase struct {
+	*experiment
+	random *rand.Rand
+	loss   *groupLoss
+
+	survivor     *testbed.Peer // A witness that misses the group's last writes.
+	formerHolder *testbed.Peer // It misses the overwrites of its objects.
+	absentHolder *testbed.Peer // It has some of the new versions.
+}
+
+// runRecovery starts from a final state, in which rotation is paused and every obsolete copy is wiped.
+func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
+	phase := &recoveryPhase{experiment: e, random: e.newRandom(), loss: &e.history.Loss}
+	phase.loss.Group, phase.loss.HasSurvivor = workers[0].connection.GetGroup(e.names.bulk[0]), phase.random.IntN(3) > 0
+	start := e.history.getNow()
+	if err := phase.prepareSupersededCopies(ctx); err != nil {
+		return err
+	}
+	if err := phase.destroyMajority(ctx, workers); err != nil {
+		return err
+	}
+	e.printProgress("group %d has lost its majority", phase.loss.Group)
+	stopLoad := e.startLoad(ctx, workers)
+	defer stopLoad()
+	if err := phase.rebuildGroups(ctx); err != nil {
+		return err
+	}
+	appendTo(e.history, &e.history.Faults, injectedFault{interval: interval{start, e.history.getNow()}, Kind: "lose group", IsWidespread: true})
+	e.printProgress("the runs of recover-group have ended")
+	return e.collectFinalState(ctx, stopLoad)
+}
+
+// prepareSupersededCopies stops two holders, one with the previous and one with the newest version of some objects.
+func (p *recoveryPhase) prepareSupersededCopies(ctx context.Context) error {
+	// Without a survivor, an object that has no copy would be "not found".
+	lostNames := slices.Collect(maps.Keys(findLostNames(p.history, p.history.FinalStates[0])))
+	if err := errors.Join(storeDocuments(ctx, p.sweepWorkers, lostNames, nil), p.revokeUnusedID(ctx)); err != nil {
+		return err
+	}
+	witnesses, err := p.findWitnesses(ctx, p.loss.Group)
+	if err != nil {
+		return err
+	}
+	p.survivor = pickElement(p.random, witnesses)
+	p.survivor.Kill()
+	var names []string
+	if p.formerHolder, names, err = p.killBusiestHolder(ctx, p.names.bulk, witnesses); err != nil {
+		return err
+	}
+	if err := storeDocuments(ctx, p.sweepWorkers, names, nil); err != nil {
+		return err
+	}
+	p.absentHolder, names, err = p.killBusiestHolder(ctx, names, witnesses)
+	p.loss.SupersededCount = len(names)
+	return err
+}
+
+// killBusiestHolder kills the peer, other than a witness, that holds most of names, and returns those that it holds.
+func (p *recoveryPhase) killBusiestHolder(ctx context.Context, names []string, witnesses []*testbed.Peer) (busiest *testbed.Peer, heldNames []string, err error) {
+	err = testbed.WaitUntil(ctx, func() error {
+		namesByHolder, isIncluded := map[client.PeerID][]string{}, collectSet(names)
+		for found, err := range p.sweepWorkers[0].connection.ListGroup(ctx, p.loss.Group, client.ListOptions{Prefix: bulkPrefix}) {
+			if err != nil {
+				return err
+			}
+			if isIncluded[found.Name] {
+				namesByHolder[found.Holder] = append(namesByHolder[found.Holder], found.Name)
+			}
+		}
+		for _, peer := range p.archive.GetPeers() {
+			if len(namesByHolder[peer.ID]) > len(heldNames) && !slices.Contains(witnesses, peer) {
+				busiest, heldNames = peer, namesByHolder[peer.ID]
+			}
+		}
+		if busiest == nil {
+			return fmt.Errorf("no peer outside group %d holds one of %d names", p.loss.Group, len(names))
+		}
+		busiest.Kill()
+		return nil
+	})
+	return busiest, heldNames, err
+}
+
+// destroyMajority erases the witness logs under load, and keeps the copies. Other groups of those peers may lose their majority too.
+func (p *recoveryPhase) destroyMajority(ctx context.Context, workers []*worker) error {
+	if err := p.setRotation(ctx, "on"); err != nil {
+		return err
+	}
+	var steps []func(context.Context)
+	for _, assigned := range workers {
+		steps = append(steps, p.newLastWriteStep(assigned.connection))
+	}
+	stopLoad := repeatSteps(ctx, steps...)
+	defer stopLoad()
+	sleepFor(ctx, survivorLag)
+	destroyed, err := p.findWitnesses(ctx, p.loss.Group)
+	if err != nil {
+		return err
+	}
+	stopped := []*testbed.Peer{p.survivor, p.formerHolder}
+	destroyed = slices.DeleteFunc(destroyed, func(peer *testbed.Peer) bool { return !peer.IsRunning() })
+	if stopped = append(stopped, destroyed...); !p.loss.HasSurvivor {
+		destroyed = append(destroyed, p.survivor)
+	}
+	err = visitPeers(destroyed, func(peer *testbed.Peer) error {
+		peer.Kill()
+		return removeStoredData(peer, (*datadir.Directory).GetWitnessPath)
+	})
+	p.loss.Closed.Start = p.history.getNow()
+	return errors.Join(err, visitPeers(stopped, func(peer *testbed.Peer) error { return peer.Start(ctx) }))
+}
+
+// newLastWriteStep returns the load in a group's last moments. A recovery may undo a delete or apply a failed store
+// of that time, so it sends no delete and no precondition, and records a refusal as an unknown outcome.
+func (p *recoveryPhase) newLastWriteStep(connection *client.Client) func(context.Context) {
+	w := p.newWorker(p.newRandom(), connection, false)
+	drive := w.drive
+	w.drive = func(ctx context.Context, call *operation, body []byte) {
+		if drive(ctx, call, body); call.Outcome == outcomeRefused {
+			call.Outcome = outcomeUnknown
+		}
+	}
+	return func(ctx context.Context) {
+		names := pickElement(w.random, [][]string{w.names.cold, w.names.bulk})
+		w.performOperation(ctx, operation{Kind: kindPut, Name: pickElement(w.random, names)})
+		sleepFor(ctx, meanRequestPause)
+	}
+}
+
+// rebuildGroups founds the new generation without the absent holder, and finishes it after that holder's return.
+func (p *recoveryPhase) rebuildGroups(ctx context.Context) error {
+	deadline := time.Now().Add(rotationGracePeriod)
+	for round, isFounded := 0, false; (round < minClosedRoundCount || !isFounded) && time.Now().Before(deadline); round++ {
+		restarted, delay := pickElement(p.random, p.listRunningPeers()), p.drawInterruptionDelay()
+		restartErrors := make(chan error, 1)
+		go func() {
+			sleepFor(ctx, delay)
+			restartErrors <- restarted.Restart(ctx)
+		}()
+		runs := p.runConcurrentRecoveries(ctx, p.loss.Group)
+		if err := <-restartErrors; err != nil {
+			return err
+		}
+		isFounded = isFounded || slices.ContainsFunc(runs, func(run recoveryRun) bool { return run.Generation > 0 })
+	}
+	p.loss.Closed.End = p.history.getNow()
+	if err := p.absentHolder.Start(ctx); err != nil {
+		return err
+	}
+	deadline = time.Now().Add(rotationGracePeriod)
+	for isFinished := false; !isFinished && time.Now().Before(deadline) && ctx.Err() == nil; {
+		isFinished = slices.ContainsFunc(p.runConcurrentRecoveries(ctx, p.loss.Group), recoveryRun.isFinal)
+	}
+	for group := range client.GroupID(p.peerCount / peersPerGroup) {
+		for !p.recoverGroup(ctx, group).isFinal() && time.Now().Before(deadline) && ctx.Err() == nil {
+			sleepFor(ctx, listingPause)
+		}
+	}
+	return nil
+}
+
+func (p *recoveryPhase) drawInterruptionDelay() time.Duration {
+	return time.Duration(p.random.Int64N(int64(maxInterruptionDelay)))
+}
+
+// runConcurrentRecoveries starts several runs at once, and kills the first after a random delay.
+func (p *recoveryPhase) runConcurrentRecoveries(ctx context.Context, group client.GroupID) []recoveryRun {
+	interrupted, cancel := context.WithTimeout(ctx, p.drawInterruptionDelay())
+	defer cancel()
+	runs := make([]recoveryRun, concurrentRecoveryCount)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { runs[0] = p.recoverGroup(interrupted, group) })
+	for index := 1; index < len(runs); index++ {
+		tasks.Go(func() { runs[index] = p.recoverGroup(ctx, group) })
+	}
+	tasks.Wait()
+	return runs
+}
+
+// startNeedlessRecoveries tries to rebuild the groups that the random faults disturb most, until period ends.
+func (e *experiment) startNeedlessRecoveries(period context.Context, groups []client.GroupID) (stop func()) {
+	random := e.newRandom()
+	return repeatSteps(period, func(ctx context.Context) {
+		e.recoverGroup(ctx, pickElement(random, groups))
+		sleepFor(ctx, listingPause)
+	})
+}
+
+func (e *experiment) recoverGroup(ctx context.Context, group client.GroupID) recoveryRun {
+	run := recoveryRun{Group: group, interval: interval{Start: e.history.getNow()}}
+	result := e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--reply-timeout", "1s")
+	run.End, run.ExitCode, run.IsInterrupted = e.history.getNow(), result.exitCode, result.exitCode == -1 && ctx.Err() != nil
+	for _, output := range [][]byte{result.stdout, result.stderr} {
+		_ = json.Unmarshal(output, &run) // One has the report or the error, and the other the error or nothing.
+	}
+	appendTo(e.history, &e.history.RecoveryRuns, run)
+	return run
+}
+
+// isFinal reports whether the group needs no further run.
+func (r recoveryRun) isFinal() bool { return r.ExitCode == 0 || r.Error.Code == "group_is_alive" }
+
+func (r recoveryRun) describeRun() string {
+	return fmt.Sprintf("%s recover-group %d exited with %d, generation %d, open: %t %s", r.formatBounds(), r.Group, r.ExitCode, r.Generation, r.IsOpen, r.Error.Message)
+}
+
+func findRebuiltGroups(history *record) map[client.GroupID]bool {
+	groups := map[client.GroupID]bool{}
+	for _, run := range history.RecoveryRuns {
+		if run.Generation > 0 {
+			groups[run.Group] = true
+		}
+	}
+	return groups
+}
+
+// checkRecoveryRuns requires documented exit codes, no new generation before the loss, and a final result for each group after it.
+func checkRecoveryRuns(history *record) []string {
+	var violations violationList
+	lastRuns := map[client.GroupID]recoveryRun{}
+	for _, run := range history.RecoveryRuns {
+		violations.addIf(!run.isFinal() && !run.IsInterrupted && run.ExitCode != 4, "%s; expected 0, 4 or group_is_alive", run.describeRun())
+		if run.End < history.Loss.Closed.Start {
+			violations.addIf(run.Generation > 0, "%s; the group had not lost its majority", run.describeRun())
+		} else {
+			lastRuns[run.Group] = run
+		}
+	}
+	for _, run := range lastRuns {
+		violations.addIf(!run.isFinal(), "%s; it was the last run within %s", run.describeRun(), rotationGracePeriod)
+	}
+	return violations
+}
+
+// checkClosedGroup requires that the lost group is rebuilt, but answers nothing, while a holder is absent.
+func checkClosedGroup(history *record) []string {
+	var violations violationList
+	loss, isFounded, refusalCount := history.Loss, false, 0
+	for _, run := range history.RecoveryRuns {
+		if run.Group == loss.Group && loss.Closed.containsInterval(run.interval) {
+			isFounded = isFounded || run.Generation > 0
+			violations.addIf(run.IsOpen || run.ExitCode == 0, "%s; a holder had not been asked", run.describeRun())
+		}
+	}
+	for _, call := range history.Operations {
+		if call.Group == loss.Group && loss.Closed.containsInterval(call.interval) {
+			refusalCount++
+			violations.addIf(call.Outcome != outcomeRefused && call.Outcome != outcomeUnknown, "%s; the group was closed", call.describeCall())
+		}
+	}
+	violations.addIf(!isFounded || refusalCount == 0, "%s group %d had %d requests, and a new generation: %t", loss.Closed.formatBounds(), loss.Group, refusalCount, isFounded)
+	return violations
+}
