@@ -74,7 +74,8 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
 		l.recovery = newRecoveryState(0)
 	}
-	l.recovery.isClosed, l.recovery.askedPeers, l.recovery.isComplete = true, nil, false
+	l.recovery.isClosed, l.recovery.askedPeers = true, nil
+	l.recovery.isComplete = false
 	l.objects.Scan(func(entry indexEntry) bool {
 		entry.object.Damage = protocol.CodeUnrecovered
 		return true

@@ -173,6 +173,8 @@ func (w *worker) performListing(ctx context.Context) {
 		read := operation{Name: found.Name, Outcome: outcomeOK}
 		if read.setCustody(convertRecord(found)); listed[found.Name] || !strings.HasPrefix(found.Name, prefix) {
 			read.Outcome, read.Error = outcomeUnclassified, "listed twice, or outside the prefix "+prefix
+		} else if found.Damage == client.CodeUnrecovered {
+			read.Code = found.Damage.String()
 		}
 		listed[found.Name], reads = true, append(reads, read)
 	}
@@ -182,6 +184,12 @@ func (w *worker) performListing(ctx context.Context) {
 		}
 	}
 	if failure != nil {
+		// A recovering group marks the records that it cannot confirm, and fails the listing.
+		for index, read := range reads {
+			if read.Code != "" {
+				reads[index] = operation{Name: read.Name, Outcome: outcomeRefused, Code: read.Code}
+			}
+		}
 		reads = append(reads, operation{Name: prefix, Outcome: classifyError(failure), Error: failure.Error()})
 	}
 	for index, end := 0, w.history.getNow(); index < len(reads); index++ {
