@@ -43,6 +43,9 @@ func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
 	phase := &recoveryPhase{experiment: e, random: e.newRandom(), loss: &e.history.Loss}
 	phase.loss.Group, phase.loss.HasSurvivor = workers[0].connection.GetGroup(e.names.bulk[0]), phase.random.IntN(3) > 0
 	start := e.history.getNow()
+	if err := phase.cutOffMajority(ctx); err != nil {
+		return err
+	}
 	if err := phase.prepareSupersededCopies(ctx); err != nil {
 		return err
 	}
@@ -58,6 +61,21 @@ func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
 	appendTo(e.history, &e.history.Faults, injectedFault{interval: interval{start, e.history.getNow()}, Kind: "lose group", IsWidespread: true})
 	e.printProgress("the runs of recover-group have ended")
 	return e.collectFinalState(ctx, stopLoad)
+}
+
+// cutOffMajority tries to rebuild the group while its majority is only unreachable.
+func (p *recoveryPhase) cutOffMajority(ctx context.Context) error {
+	witnesses, err := p.findWitnesses(ctx, p.loss.Group)
+	if err != nil {
+		return err
+	}
+	p.archive.CutOff(witnesses[:len(witnesses)/2+1]...)
+	defer p.archive.Heal()
+	// The remaining steps need an open group.
+	if run := p.recoverGroup(ctx, p.loss.Group); run.Generation > 0 {
+		return fmt.Errorf("%w: the majority was only cut off: %s", errViolation, run.describeRun())
+	}
+	return nil
 }
 
 // prepareSupersededCopies stops two holders, one with the previous and one with the newest version of some objects.
