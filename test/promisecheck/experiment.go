@@ -208,6 +208,7 @@ func repeatSteps(ctx context.Context, steps ...func(context.Context)) (stop func
 }
 
 // followEvents records the epochs of the static names, whose epoch numbers no write restarts.
+// It returns after the first event, because the command is refused if a fault stops all its contacts before it has connected.
 func (e *experiment) followEvents(ctx context.Context, connection *client.Client) (stop func(), err error) {
 	isStatic := map[client.ObjectID]bool{}
 	for _, name := range e.names.static {
@@ -222,14 +223,17 @@ func (e *experiment) followEvents(ctx context.Context, connection *client.Client
 		return nil, err
 	}
 	var reader sync.WaitGroup
+	connected, setConnected := context.WithCancel(ctx)
 	reader.Go(func() {
+		defer setConnected()
 		// The kill may truncate the last line.
 		_ = decodeRows(stdout, func(event epochEvent) {
-			if isStatic[event.Object] {
+			if setConnected(); isStatic[event.Object] {
 				appendTo(e.history, &e.history.Events, event)
 			}
 		})
 	})
+	<-connected.Done()
 	return func() {
 		_ = command.Process.Kill()
 		reader.Wait()

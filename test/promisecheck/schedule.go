@@ -63,6 +63,13 @@ func (s *scheduler) replaceBulkWitnesses(ctx, period context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Encoding takes a few milliseconds, in which the ordinary load seldom touches a record.
+	var steps []func(context.Context)
+	for _, assigned := range s.sweepWorkers {
+		assigned.usesBulkNames, steps = true, append(steps, assigned.performRandomOperation)
+	}
+	stopLoad := repeatSteps(ctx, steps...)
+	defer stopLoad()
 	var tasks errgroup.Group
 	for _, peer := range witnesses {
 		active := &fault{scheduler: s, faultKind: dangerKind, period: period, random: s.newRandom(), peers: []*testbed.Peer{peer}}
