@@ -24,7 +24,7 @@ func commitCommand[Reply protocol.Message](ctx context.Context, r *recovery, com
 			return reply, err
 		}
 		if ctx.Err() != nil {
-			return reply, fmt.Errorf("generation %d exists but needs %d voters, and repeating the command resumes it: %w",
+			return reply, fmt.Errorf("generation %d exists but needs %d voters that run this release, and repeating the command resumes it: %w",
 				r.report.Generation, protocol.MinVoterCount, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"custody/internal/protocol"
@@ -10,6 +11,8 @@ import (
 const (
 	// CandidateCount is the number of candidates with which a Search should start.
 	CandidateCount = 12
+	// UnknownLoad is the load of a receiver that sent no LoadReport.
+	UnknownLoad = math.MaxInt
 	// offerHedgeDelay is the wait for an answer before the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
 	// searchTimeout is the wait for silent candidates, from the start of the search. A late offer gets minOfferTimeout.
@@ -34,7 +37,7 @@ type Search struct {
 // Receiver is the result of a search. ID is zero if no candidate accepted.
 type Receiver struct {
 	ID   protocol.PeerID
-	Load int // From its LoadReport, or zero.
+	Load int // From its LoadReport, or UnknownLoad.
 }
 
 // runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
@@ -90,7 +93,8 @@ func (s *runningSearch) sendNextOffer() {
 		switch {
 		case s.done == nil:
 			return
-		case err == nil:
+		// A peer that does not know Offer.StoreCount has still shown that it reaches the leader.
+		case err == nil, protocol.GetCode(err) == protocol.CodeInvalid && offer.Purpose == protocol.PurposeStore:
 			s.recordAcceptance(candidate, reply)
 		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != 0:
 			// Balance is a preference, so a loaded candidate is asked again once the limit is lifted.
@@ -105,7 +109,7 @@ func (s *runningSearch) sendNextOffer() {
 }
 
 func (s *runningSearch) recordAcceptance(candidate protocol.PeerID, reply protocol.Message) {
-	load := 0
+	load := UnknownLoad
 	if report, isReport := reply.(*protocol.LoadReport); isReport {
 		load = report.ObjectCount
 	}

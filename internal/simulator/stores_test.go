@@ -58,3 +58,26 @@ func TestStoreProceedsIfNoCandidateAnswersTheLeader(t *testing.T) {
 		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
 	})
 }
+
+// An earlier release reserves capacity for each valid Offer, and only a stream from the offering peer releases it.
+func TestStoreReservesNothingOnAPeerOfAnEarlierRelease(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		offeredPeers := map[protocol.PeerID]bool{}
+		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {
+			offer, isOffer := envelope.Body.Message.(*protocol.Offer)
+			if !isOffer {
+				return false
+			}
+			c.assertTrue(offer.ObjectCount == 0, "peer %s would reserve capacity for %+v", to, offer)
+			offeredPeers[to] = true
+			known := protocol.Offer{Group: offer.Group, Purpose: offer.Purpose, ByteCount: offer.ByteCount, LoadLimit: offer.LoadLimit}
+			if isReplaced = known != *offer; isReplaced {
+				envelope.Body.Message = &known
+				c.hostsByID[from].process.Send(to, envelope)
+			}
+			return isReplaced
+		}
+		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
+		c.assertTrue(len(offeredPeers) == 1, "%d peers got an offer, expected that the first answer ends the search", len(offeredPeers))
+	})
+}

@@ -75,14 +75,14 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 			done(search.Candidates[0])
 			return
 		}
-		if search.ChoiceCount == 1 {
+		if search.ChoiceCount == 1 || receiver.Load == placement.UnknownLoad {
 			selectReceiver(receiver.ID)
 			return
 		}
 		assignment := search.Offer
 		assignment.IsAssigned = true
 		if searchNumber < maxSearchCount {
-			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.ObjectCount
+			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.StoreCount
 		}
 		reactor.Call(l.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
 			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
@@ -97,7 +97,7 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 
 // planSearch also returns the collector if it is the first candidate, and otherwise zero.
 func (l *leadership) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
-	search.Offer = protocol.Offer{Group: l.group, Purpose: protocol.PurposeStore, ObjectCount: len(request.Items)}
+	search.Offer = protocol.Offer{Group: l.group, Purpose: protocol.PurposeStore, StoreCount: len(request.Items)}
 	var holders []protocol.PeerID
 	for index := range request.Items {
 		item := &request.Items[index]
