@@ -77,7 +77,7 @@ type RaftBatch struct {
 type SnapshotChunk struct {
 	Group   GroupID
 	Replica ReplicaID
-	Index   uint64 // Raft index of the snapshot.
+	Index   uint64 // Random, and equal in the chunks of one encoding. Two encodings of one state can order their records differently.
 	Offset  int
 	IsLast  bool
 	Data    []byte

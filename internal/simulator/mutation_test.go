@@ -89,6 +89,10 @@ var mutations = []mutation{
 		original: "mark).Sequence > r.durableSequence", replacement: "mark).Sequence > r.durableSequence && false",
 	},
 	{
+		name: "chunks of two snapshots combined", file: "witness/snapshot_sender.go", tests: "DelayedChunk",
+		original: "encodingID: l.reactor.Random.Uint64()", replacement: "encodingID: l.getAppliedIndex()",
+	},
+	{
 		name: "boots of a watermark ignored", file: "witness/watermarks.go", tests: "WriteCountHasCaughtUp",
 		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
 	},

@@ -15,14 +15,32 @@ func getAllocatedByteCount() int {
 	return int(statistics.TotalAlloc)
 }
 
-// A simulated event takes no time, so the bytes that it allocates stand for how long it blocks the leader's heartbeats.
-func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
+// runLargeLedgerScript runs script on a group whose snapshot has several chunks.
+func runLargeLedgerScript(t *testing.T, script func(*cluster)) {
+	t.Helper()
 	size := shape{peerCount: 9, groupCount: 1, witnessCount: 5, objectCount: 20 * protocol.MaxBatchCount, clientCount: 1, epoch: time.Hour}
 	runScript(t, size, func(c *cluster) {
 		c.setRotationPaused(true)
 		for objects := range slices.Chunk(c.objects, protocol.MaxBatchCount) {
 			c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, 1, false, done) })
 		}
+		script(c)
+	})
+}
+
+// assertReplaced waits until a witness is replaced, and expects every ledger to equal the leader's.
+func (c *cluster) assertReplaced(lost, leader *host) {
+	c.waitForCondition(time.Minute, "the learner replaces the lost witness", func() bool { return !c.isWitness(lost, 0) })
+	c.RunFor(time.Second)
+	expected := leader.node.Witness.GetLedger(0).EncodeSnapshot()
+	for _, witness := range c.listWitnesses() {
+		c.assertTrue(slices.Equal(witness.node.Witness.GetLedger(0).EncodeSnapshot(), expected), "the ledger of peer %s differs from the leader's", witness)
+	}
+}
+
+// A simulated event takes no time, so the bytes that it allocates stand for how long it blocks the leader's heartbeats.
+func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
+	runLargeLedgerScript(t, func(c *cluster) {
 		leader, followers := c.getRoles()
 		// The oracle's own encoding of the ledger must not fall into the measurement.
 		for leader.node.Witness.GetLedger(0).GetApplied()%stateCheckInterval != 0 {
@@ -35,7 +53,7 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 			return false
 		})
 		followers[0].destroyHost()
-		hasLearner := c.RunUntil(time.Minute, func() bool { return len(c.oracle.groups[0].route.Members) > size.witnessCount })
+		hasLearner := c.RunUntil(time.Minute, func() bool { return len(c.oracle.groups[0].route.Members) > c.witnessCount })
 		c.assertTrue(hasLearner && !isSending, "expected a learner that waits for its snapshot")
 
 		largest, previous := 0, getAllocatedByteCount()
@@ -45,12 +63,41 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 			return isSending
 		})
 		c.assertTrue(isSending && largest < snapshotSize, "one event allocated %d bytes for a snapshot of %d bytes", largest, snapshotSize)
+		c.assertReplaced(followers[0], leader)
+	})
+}
 
-		c.waitForCondition(time.Minute, "the learner replaces the lost witness", func() bool { return !c.isWitness(followers[0], 0) })
-		c.RunFor(time.Second)
-		expected := leader.node.Witness.GetLedger(0).EncodeSnapshot()
-		for _, witness := range c.listWitnesses() {
-			c.assertTrue(slices.Equal(witness.node.Witness.GetLedger(0).EncodeSnapshot(), expected), "the ledger of peer %s differs from the leader's", witness)
+// A lookup during the encoding moves a record forward, so two snapshots of one index can differ.
+func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
+	runLargeLedgerScript(t, func(c *cluster) {
+		leader, followers := c.getRoles()
+		var lastChunks []protocol.SnapshotChunk
+		var deliverFirst func()
+		var firstPosition protocol.Position
+		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			chunk, isChunk := envelope.Body.Message.(*protocol.SnapshotChunk)
+			if !isChunk || !chunk.IsLast || len(lastChunks) == 2 {
+				return false
+			}
+			if lastChunks = append(lastChunks, *chunk); len(lastChunks) == 1 {
+				deliverFirst, firstPosition = deliver, c.oracle.groups[0].position
+			} else {
+				deliverFirst()
+				c.Schedule(time.Second, deliver)
+			}
+			return true
 		}
+		followers[0].destroyHost()
+		highest := slices.MaxFunc(c.objects, func(left, right protocol.ObjectID) int { return slices.Compare(left[:], right[:]) })
+		c.RunUntil(time.Minute, func() bool {
+			_, err := leader.node.Witness.GetLedger(0).GetRecord(highest)
+			return err != nil || len(lastChunks) == 1
+		})
+		c.waitForCondition(time.Minute, "the leader sends a second snapshot", func() bool { return len(lastChunks) == 2 })
+		first, second := lastChunks[0], lastChunks[1]
+		c.assertTrue(firstPosition == c.oracle.groups[0].position && first.Offset == second.Offset && !slices.Equal(first.Data, second.Data),
+			"the last chunks have the positions %d and %d and the offsets %d and %d, expected that only their data differ",
+			firstPosition, c.oracle.groups[0].position, first.Offset, second.Offset)
+		c.assertReplaced(followers[0], leader)
 	})
 }

@@ -30,6 +30,7 @@ type snapshotSender struct {
 	peer       protocol.PeerID
 	message    *raftpb.Message // Without the snapshot's data.
 	encoder    *ledger.SnapshotEncoder
+	encodingID uint64
 	chunks     [][]byte // Not yet sent.
 	sentSize   int
 }
@@ -39,7 +40,7 @@ func (l *leadership) sendSnapshot(peer protocol.PeerID, message *raftpb.Message)
 	snapshot, err := l.Snapshot()
 	assertNoError(err)
 	message.Snapshot = snapshot
-	sender := &snapshotSender{leadership: l, peer: peer, message: message, encoder: l.ledger.BeginSnapshot()}
+	sender := &snapshotSender{leadership: l, peer: peer, message: message, encoder: l.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64()}
 	sender.encodeNextPart()
 }
 
@@ -75,7 +76,7 @@ func encodeSnapshotPrefix(message *raftpb.Message, dataSize int) []byte {
 func (s *snapshotSender) sendNextChunk() {
 	l, target := s.leadership, s.message.GetTo()
 	chunk := &protocol.SnapshotChunk{
-		Group: l.group, Replica: protocol.ReplicaID(target), Index: s.message.GetSnapshot().GetMetadata().GetIndex(),
+		Group: l.group, Replica: protocol.ReplicaID(target), Index: s.encodingID,
 		Offset: s.sentSize, IsLast: len(s.chunks) == 1, Data: s.chunks[0],
 	}
 	s.chunks, s.sentSize = slices.Delete(s.chunks, 0, 1), s.sentSize+len(chunk.Data)
