@@ -94,12 +94,17 @@ func TestBenchRepeatsRefusedReadBack(t *testing.T) {
 
 	verify := newBenchCommand(c, "--objects", "1", "--phases", "verify", "--state", statePath)
 	testassert.RequireNoError(t, verify.Start())
-	// This read outlasts the 6 s after which the benchmark's first one is refused.
-	c.RunCommand("get", "bench-7/0", "-", "--timeout", "9s").ExpectExitCode(4)
+	// One read is refused as soon as the benchmark's first one, so only two outlast it.
+	for _, timeout := range []string{"9s", "2s"} {
+		c.RunCommand("get", "bench-7/0", "-", "--timeout", timeout).ExpectExitCode(4)
+	}
 	c.ResumePeer(holder)
-	report := testcluster.ParseJSON[bench.Report](verify.WaitForOutput().ExpectExitCode(0))
+	report := testcluster.ParseJSON[bench.Report](verify.WaitForOutput())
 	if report.ReadBack[bench.VerdictAnswered] != 1 || len(report.ReadBack) != 1 {
 		t.Errorf("the read-back is %v, expected only 1 answer", report.ReadBack)
+	}
+	if int64(len(report.Violations)) != report.RefusedFirstReadBackCount {
+		t.Errorf("the violations are %q, expected one for each of %d first refusals", report.Violations, report.RefusedFirstReadBackCount)
 	}
 }
 

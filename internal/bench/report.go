@@ -14,7 +14,7 @@ type Report struct {
 	Ranges   []Summary          `json:"ranges,omitempty"`
 	Figures  []Figure           `json:"figures,omitempty"`
 	ReadBack map[Verdict]uint64 `json:"read_back,omitempty"`
-	// RefusedFirstReadBackCount is that of the Result.
+	// RefusedFirstReadBackCount counts the objects whose first read-back was refused.
 	RefusedFirstReadBackCount int64                `json:"refused_first_read_back_count,omitzero"`
 	Audit                     *AuditResult         `json:"audit,omitempty"`
 	Examples                  map[Verdict][]string `json:"examples,omitempty"`
@@ -37,7 +37,7 @@ type LoadSummary struct {
 func NewReport(result *Result) *Report {
 	report := &Report{
 		Dataset: result.Dataset, Figures: result.Figures, ReadBack: result.ReadBack.Counts, Audit: result.Audit,
-		RefusedFirstReadBackCount: result.RefusedFirstReadBackCount,
+		RefusedFirstReadBackCount: int64(result.RefusedFirstReadBacks.getTotal()),
 		Examples:                  result.Examples, ShardCounts: map[Phase]string{}, Violations: findViolations(result),
 	}
 	for phase, shards := range result.Shards {
@@ -91,8 +91,11 @@ func findViolations(result *Result) []string {
 	addViolation(int64(operations.Counts[VerdictWrong]), "wrong answers")
 	addViolation(int64(operations.Counts[VerdictLost]), "reads of a missing or corrupt copy")
 
-	readBack := result.ReadBack.Counts
-	addViolation(int64(readBack[VerdictNoMajority]+readBack[VerdictOtherRefusal]), "objects refused in the read-back")
+	// A repetition verifies the contents, but does not excuse the first refusal.
+	countRefusals := func(verdict Verdict) int64 {
+		return int64(max(result.RefusedFirstReadBacks.Counts[verdict], result.ReadBack.Counts[verdict]))
+	}
+	addViolation(countRefusals(VerdictNoMajority)+countRefusals(VerdictOtherRefusal), "objects refused in the read-back")
 	var audit AuditResult
 	if result.Audit != nil {
 		audit = *result.Audit
@@ -103,7 +106,7 @@ func findViolations(result *Result) []string {
 	addViolation(audit.IncompleteGroupCount, "groups that the audit could not check")
 	if !result.ExpectsFaults {
 		addViolation(overdueCount, "overdue objects during the run")
-		addViolation(int64(readBack[VerdictHolderUnreachable]), "objects on unreachable holders in the read-back")
+		addViolation(countRefusals(VerdictHolderUnreachable), "objects on unreachable holders in the read-back")
 		addViolation(audit.UnreachablePeerCount, "unreachable peers in the audit")
 	}
 	return violations

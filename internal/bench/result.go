@@ -22,10 +22,10 @@ type Result struct {
 	Figures          []Figure          `json:"figures,omitempty"`
 	ScenarioFailures []string          `json:"scenario_failures,omitempty"`
 	ReadBack         Operations        `json:"read_back,omitzero"`
-	// RefusedFirstReadBackCount counts the objects whose first read-back was refused. ReadBack has their last verdicts.
-	RefusedFirstReadBackCount int64                `json:"refused_first_read_back_count,omitzero"`
-	Audit                     *AuditResult         `json:"audit,omitempty"`
-	Examples                  map[Verdict][]string `json:"examples,omitempty"`
+	// RefusedFirstReadBacks has the first verdicts of the objects whose read-back was repeated. ReadBack has their last ones.
+	RefusedFirstReadBacks Operations           `json:"refused_first_read_backs,omitzero"`
+	Audit                 *AuditResult         `json:"audit,omitempty"`
+	Examples              map[Verdict][]string `json:"examples,omitempty"`
 }
 
 // LoadResult describes the initial load.
@@ -78,7 +78,7 @@ func (r *Result) Merge(other *Result) error {
 	r.Figures = append(r.Figures, other.Figures...)
 	r.ScenarioFailures = append(r.ScenarioFailures, other.ScenarioFailures...)
 	r.ReadBack.addTotals(&other.ReadBack)
-	r.RefusedFirstReadBackCount += other.RefusedFirstReadBackCount
+	r.RefusedFirstReadBacks.addTotals(&other.RefusedFirstReadBacks)
 	if other.Audit != nil {
 		r.Audit = cmp.Or(r.Audit, new(AuditResult))
 		r.Audit.addTotals(other.Audit)

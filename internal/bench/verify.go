@@ -24,7 +24,7 @@ type readBack struct {
 }
 
 // readObjectsBack is the verify phase. A refusal leaves the contents unchecked, so such a read is
-// repeated after the others, and only its last verdict counts. A wrong answer or a lost copy is final.
+// repeated after the others. A wrong answer or a lost copy is final.
 func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	if err := b.pauseLocalRotation(ctx); err != nil {
 		return err
@@ -32,6 +32,7 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	var counter operationCounter
 	var mutex sync.Mutex
 	var refused []readBack
+	var firstRefusals Operations
 	attemptRead := func(index int) operationResult {
 		return runOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) })
 	}
@@ -48,6 +49,7 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		refused = append(refused, readBack{index, result})
+		firstRefusals.addCount(result.verdict, 1)
 	})
 	retryContext, cancel := context.WithTimeout(ctx, readBackRetryPeriod)
 	defer cancel()
@@ -61,7 +63,7 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	for _, read := range refused {
 		b.recordResult(read.result, &counter)
 	}
-	b.result.ReadBack, b.result.RefusedFirstReadBackCount = *counter.takeOperations(), int64(len(refused))
+	b.result.ReadBack, b.result.RefusedFirstReadBacks = *counter.takeOperations(), firstRefusals
 	return ctx.Err()
 }
 
