@@ -45,7 +45,32 @@ CPU in 15 s was 7.2 s with the defaults, 5.6 s with one processor, 6.0 s with 1 
 |---|---|---|
 | 100 audit shards could not check 1,427 groups between them, and 10 read-backs were refused meanwhile | Each shard first pinged all 12,000 peers: 1.2 million handshakes | A shard probes only its own peers and groups. The unsharded audit, alone, was complete. |
 | One machine's load gave up on 397 objects, and was repeated | One group did not answer it for about 20 s during the load, and had an election. Its leader was probably starved; no log shows the cause. None of the 397 had been acknowledged. | The load retries for 2 minutes instead of three rounds. |
-| About 800 more elections in the storm than the 170 transfers of leadership that it needs | Leaders starved of CPU on saturated machines | None. The election timeout does not follow load. |
+| About 800 more elections in the storm than the 170 transfers of leadership that it needs | Thought to be starvation; mostly the encoding of snapshots | [leader-stalls.md](leader-stalls.md) |
 
 In a 10-machine rehearsal, 16 of 10,316 read-backs timed out while other shards were auditing. The script now runs the two steps in turn on each machine,
 with 8 reads in flight instead of 128. That changes the measurement, not the product: a saturated archive refuses reads.
+
+## A cold start at twice the density
+
+Ten machines with 2 vCPUs and 120 peers each, 4 million objects and a 60 s epoch: 66,000 handoffs a second are due, which these machines cannot move. All peers were restarted with everything overdue,
+and seconds 60 to 140 were measured. Each row is one run, and includes the rows above it unless it says otherwise. The archive's state differs from run to run.
+
+| Version | Handoffs/s | Failed transfers | Elections |
+|---|---|---|---|
+| Snapshots in parts ([leader-stalls.md](leader-stalls.md)) | 2,806 | 2,901 | 235 |
+| Followers wait longer for a leader whose heartbeats were late | 2,489 | 2,169 | 59 |
+| The same with one processor a peer; not kept | 2,176 | 1,880 | 58 |
+| Offers on the data connection, and a smoother heap size ([connections.md](connections.md)) | 5,182 | 2,282 | 28 |
+| Bounded reminders and advice, a scaled forwarding timeout, and fewer offers with a load limit | 11,376 | 683 | 10 |
+| Also refusing a handshake that has queued for 2.5 s; not kept | 8,994 | 838 | 18 |
+
+Fewer elections alone moved nothing. Counting messages by type showed why: **the most frequent request was the leaders' reminder to restarted holders**, 98,575 against 16,594 `PrepareHandoff`.
+Each scan sent one to every holder at once, each needed a handshake, and each timeout of a fixed 5 s repeated it. With the queue there were 11,402, and timeouts of all calls fell from 60,029 to 9,657.
+
+The four changes of that row went in together. The one to offers was dropped, because by itself it saved no CPU and worsened the balance ([connections.md](connections.md)).
+
+**A failed measurement.** Nine alternating runs were meant to separate them. Each machine timed its own restarts, and two drifted behind by minutes, so the runs mixed versions and overlapped with restarts.
+They gave 325 to 6,091 handoffs a second without the changes and 1,166 to 3,954 with them. They neither confirm nor refute the table.
+
+From the state that those runs left, with a 10-minute epoch, a last cold start drained the backlog in three minutes, at up to 23,000 handoffs a second. In the first two minutes almost no read was answered:
+**an archive whose machines are saturated still serves reads badly**, because the operating system gives a leader no more CPU than any of the 59 other peers on its core.
