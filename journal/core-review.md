@@ -48,7 +48,7 @@ This list covers both reviews.
 - A recovery that cannot read an adopted object's header, even through a transient error, finishes without its name. The document is readable, but the group's listings stay incomplete.
 - While one copy has a read error, the audit counts all copies of its holder as stranded, until a handoff or read records that copy as corrupt.
 - A follower takes its own pause for a late leader. If the leader then freezes within 30 s, that follower waits up to 15 s longer.
-- `recover-group` cannot resume under a leader of the earlier release, and reports that only at its timeout.
+- `recover-group` cannot resume under a leader of the earlier release, and reports that only at its timeout. For seconds after a witness is upgraded, it may still be refused.
 - Any peer can send the `Offer` of a store, and any writer can name a leader in its stream header. Both only steer preferences.
 - An emptied peer cannot rejoin if its address has changed and all of its 40 contacts are gone.
 - Decoding can allocate about 200 times a message's size (computed: an empty `Record` is one byte).

@@ -114,7 +114,8 @@ func (l *leadership) checkReleases(command protocol.Command) *protocol.Error {
 	for _, mark := range l.getWatermarks() {
 		if mark.Boot == 0 && mark.Sequence != rolledBackSequence {
 			return protocol.NewError(protocol.CodeIneligible,
-				"witness %s of group %d runs an earlier release, so upgrade it and repeat the command", l.findPeer(mark.Replica), l.group)
+				"witness %s of group %d last answered with an earlier release, so repeat the command once it is upgraded and has rejoined",
+				l.findPeer(mark.Replica), l.group)
 		}
 	}
 	return nil
