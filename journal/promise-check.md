@@ -79,3 +79,75 @@ Each was built with `go build -overlay` and run with `-binary`, seed 7 and 14 pe
 Bugs that need a fault within one particular millisecond are rarely hit by 70 random faults. The simulator and the breakpoint tests cover those.
 
 After the last product change (the random source of directory pulls), seed 939828707 passed every check with 100 peers, 124,047 operations and 69 faults.
+
+# Second check: recovery, orders, addresses and large snapshots
+
+Another reader listed the promises again, from the requirements and the documents, and compared them with the checker.
+
+| Promise | Before | Now |
+|---|---|---|
+| P1 to P5; the meaning of each answer; an empty safe disk; lost copies are listed; SIGTERM; no plaintext; old and empty disks | Checked, and each check fails on an altered record | The same, with 8,000 more names in one group |
+| A recovery serves no older version; runs may be concurrent and interrupted; it does not start on a living or cut-off group | No recovery ran | Linearizability across a recovery, and two new checks |
+| A confirmed order is on three disks, and on each confirming alerted peer | Not checked | The peers are paused when the command returns, and their files are read |
+| A safe disk has at most 8 + 32 addresses, and none after `leave` | Not checked | Every file of the disk is searched |
+| A snapshot of several parts, encoded while commands apply | One part | All witnesses of the large group are replaced under load |
+| Roles, revocation's effect, S3, `--accept-stale`, a survivor's unapplied deletes, unreadable copies, unsynchronized writes, erasure of replaced files, P5 in a split | Other tests | Still only other tests |
+
+The limit of 32 contacts can fail only above 33 peers. For an alert only the alerted peers' disks are read, since other faults change the rest.
+In the 2 s before the loss the clients send only unconditional puts, and a refused one counts as unknown: the documents permit
+a recovery to undo a delete or apply a refused store of that time.
+
+## Runs
+
+The machine was shared.
+
+| Seed | Commit | Peers | Clients | Faults for | Operations | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| 953448245 | b34d2fb | 24 | 24 | 60 s | 35,846 | 26 | pass, with the earlier checker |
+| 236484039 | b34d2fb, checker before 4960b11 | 14 | 8 | 10 s | 44,875 | 12 | **6 names not linearizable** |
+| 16423835 | 4960b11 before its rebase | 24 | 24 | 60 s | 77,446 | 35 | pass |
+| 364216285 | the same | 100 | 128 | 90 s | 250,290 | 72 | **3 listed rows from a closed group**; 159 s |
+| 236484039 again | 7583007 before its rebase | 14 | 8 | 10 s | 47,683 | 12 | pass |
+| 1 (`go test`) | 3ef9a5d | 14 | 8 | 20 s | 40,465 | 17 | **`events` was refused** |
+| 1 (`go test`) | 4ba8a3a | 14 | 8 | 20 s | | | pass |
+| 201064632 | 4ba8a3a | 100 | 128 | 90 s | 110,565 | 75 | pass; 404 s at a load average of 300 |
+| 840667884 | 1195ceb | 24 | 24 | 60 s | 52,950 | 31 | pass |
+| 520274987 | 1195ceb | 100 | 128 | 90 s | 90,200 | 63 | pass; 335 s at a load average of 270 |
+| 130469845 | 1195ceb | 24 | 24 | 60 s | 54,241 | 37 | pass |
+| 140507375 | 5b997b0 | 100 | 128 | 90 s | 180,682 | 70 | pass; 259 s at a load average of 270 |
+
+## Finding: `rm` of an absent name succeeded during a recovery
+
+A rebuilt group opens once every peer was asked, and finishes after it has restored the names, here 4 s later. In between, a delete
+of a name without a record succeeded. That is needed after `--accept-stale`, where the tombstone supersedes a copy on an absent peer,
+but the ledger could not tell the two cases apart. No data was affected.
+
+| Option | Judgement |
+|---|---|
+| Refuse such a delete in every recovering group | A user could not delete a document that is on an absent peer, and stored logs would replay differently. |
+| Answer "not found" from the opening on | It also changes which copies are adopted and wiped, for 4 s of availability. |
+| **`RecordProgress.IsComplete`; the delete is then refused, as a read of that name is** | Chosen. `TestDeleteWithoutRecordSucceedsOnlyWhileAPeerIsUnasked` fails without it. |
+
+## The checker's own faults
+
+**A closed group lists names.** `ls` shows the survivor's records, marks each with the damage `unrecovered`, and fails as incomplete.
+That is deliberate, and lets the operator see what an absent peer held, but no document said so, and the checker dropped the mark.
+A marked row of a failed listing now counts as a refusal. An unmarked row, or a marked one in a complete listing, is still a read.
+The table that `ls` prints without `--json` does not show the mark, only the final error.
+
+**The first fault could precede the event stream.** With seed 1 it killed every peer as `events --follow` started, so the command
+was refused, correctly. The faults now begin after the first event.
+
+## Planted bugs
+
+Each was run with seed 7, 14 peers and 30 s of faults.
+
+| Bug | Result |
+|---|---|
+| An order is confirmed before it is saved | 5 violations |
+| A safe peer keeps every address | 8 violations |
+| A rebuilt group is open from the start | 1,437 answers or reports from a closed group, and 12 names not linearizable |
+| A higher version does not replace an adopted one | 214 names not linearizable |
+| A recovery ignores silent witnesses | Missed by the random faults. A cut-off majority is now a fixed step, which catches it. |
+| A record that a command touches during a snapshot is encoded with a wrong version | Missed at first, since encoding takes milliseconds. With 64 more clients during the replacement: 67 names not linearizable. |
+| Such a record is not preserved at all | Missed, and not repeated with those clients. A receiver rejects a snapshot with a wrong record count, which probably hides it. |
