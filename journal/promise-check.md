@@ -115,6 +115,7 @@ The machine was shared.
 | 520274987 | 1195ceb | 100 | 128 | 90 s | 90,200 | 63 | pass; 335 s at a load average of 270 |
 | 130469845 | 1195ceb | 24 | 24 | 60 s | 54,241 | 37 | pass |
 | 140507375 | 5b997b0 | 100 | 128 | 90 s | 180,682 | 70 | pass; 259 s at a load average of 270 |
+| 41740250 | 023e009 | 100 | 128 | 90 s | 211,531 | 77 | pass; 188 s at a load average of 130 |
 
 ## Finding: `rm` of an absent name succeeded during a recovery
 
