@@ -152,3 +152,17 @@ Each was run with seed 7, 14 peers and 30 s of faults.
 | A recovery ignores silent witnesses | Missed by the random faults. A cut-off majority is now a fixed step, which catches it. |
 | A record that a command touches during a snapshot is encoded with a wrong version | Missed at first, since encoding takes milliseconds. With 64 more clients during the replacement: 67 names not linearizable. |
 | Such a record is not preserved at all | Missed, and not repeated with those clients. A receiver rejects a snapshot with a wrong record count, which probably hides it. |
+
+## Review of these changes
+
+A model that wrote none of them read the following commits against the requirements and the release afdf094. It ran their ledger,
+file and simulator regression tests, but no real peers and no mixed releases.
+
+| Commit | Verdict |
+|---|---|
+| 7583007 | Accepted. It accepts one more answer, a marked row of a failed listing, which docs/promises.md now describes. A `get`, a `stat`, an unmarked row and a complete listing are judged as before. The table of `ls` still shows such a row without its mark. |
+| 4ba8a3a, 3ef9a5d | As strict: they add load and a check. An event stream that ends early is still a violation. |
+| f6eb1e8, 4eab655, 27533b0, cb6dcd6, ae6dc55 | No fault found. The earlier release only compares `SnapshotChunk.Index` for equality, and sends no offer of a store. |
+| f025354 | At least as strict as the release. |
+| 5e70776 | **One narrow loss.** A run adopts a copy with a read error as intact. If the error is permanent, and an absent peer has an intact copy of that version, the ledger judges that copy obsolete, and a later run cannot adopt it. With `LacksBytes`, as before, it could. Reproduced on the ledger. It falls under the documented limit that of two copies the corrupt one can be kept. |
+| 56066e6 | No loss found. By reading only: `CreateDirectory` fails after it has created the directory if the parent cannot be opened, which Windows does for writing. A repetition succeeds. |
