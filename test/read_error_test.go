@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"testing"
 
 	"custody/internal/admin"
@@ -31,5 +32,27 @@ func TestRecoverGroupAdoptsCopyThatIsListedDuringReadError(t *testing.T) {
 		t.Fatalf("the recovery reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
+	expectWorkingArchive(t, cluster, documents, witnesses...)
+}
+
+func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 1, PausesRotation: true, UsesBreakpoints: true})
+	documents := storeGeneratedDocuments(cluster, 20)
+	witnesses, peers := cluster.GetWitnesses(0), cluster.GetPeers()
+	silent := peers[slices.IndexFunc(peers, func(peer *testcluster.Peer) bool {
+		return !slices.Contains(witnesses, peer) && len(listNamesOnPeer(cluster, documents, peer)) == 0
+	})]
+	silent.Kill()
+	destroyPeers(cluster, witnesses...)
+	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
+		t.Fatalf("the recovery reported %+v, expected no adopted object, and the holders as not asked", report)
+	}
+	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
+	cluster.StartPeer(silent)
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.AdoptedCount != len(documents) {
+		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
+	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)
 }

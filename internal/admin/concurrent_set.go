@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// concurrentSet is a grow-only set whose zero value is empty.
+// concurrentSet is a set whose zero value is empty.
 type concurrentSet[Element cmp.Ordered] struct {
 	mutex    sync.Mutex
 	elements map[Element]bool
@@ -20,6 +20,12 @@ func (s *concurrentSet[Element]) addElement(element Element) {
 		s.elements = map[Element]bool{}
 	}
 	s.elements[element] = true
+}
+
+func (s *concurrentSet[Element]) removeElement(element Element) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.elements, element)
 }
 
 func (s *concurrentSet[Element]) hasElement(element Element) bool {

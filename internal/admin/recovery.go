@@ -206,8 +206,26 @@ func (r *recovery) foundGeneration(ctx context.Context, plan *witness.Generation
 type candidate struct {
 	candidateSource
 	label protocol.Label
-	// rank orders the copies of one version: readable, hidden by a read error, without bytes.
-	rank int
+	state copyState
+}
+
+// copyState orders the copies of one version, the best first.
+type copyState int
+
+const (
+	copyIsReadable copyState = iota
+	copyHasReadError
+	copyLacksBytes
+)
+
+func newCandidate(holder protocol.PeerID, listed protocol.ListedCopy) candidate {
+	found := candidate{candidateSource: candidateSource{holder: holder}, label: listed.Label}
+	if listed.HasReadError {
+		found.state = copyHasReadError
+	} else if !listed.HasBytes {
+		found.state, found.lacksBytes = copyLacksBytes, true
+	}
+	return found
 }
 
 // candidateSource is what the candidates of one Adopt command share.
@@ -232,8 +250,7 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 			mutex.Lock()
 			for _, listed := range copies {
 				if label := listed.Label; protocol.Position(label.Transfer).GetGeneration() < r.report.Generation {
-					source := candidateSource{holder: peer, lacksBytes: !listed.HasBytes && !listed.HasReadError}
-					candidates[label.Object] = append(candidates[label.Object], candidate{source, label, countIf(!listed.HasBytes) + countIf(source.lacksBytes)})
+					candidates[label.Object] = append(candidates[label.Object], newCandidate(peer, listed))
 				}
 			}
 			mutex.Unlock()
@@ -243,9 +260,25 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 	})
 	for _, copies := range candidates {
 		slices.SortFunc(copies, func(left, right candidate) int {
-			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), left.rank-right.rank, cmp.Compare(right.label.Transfer, left.label.Transfer))
+			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), cmp.Compare(left.state, right.state), cmp.Compare(right.label.Transfer, left.label.Transfer))
 		})
 	}
 	r.report.FoundObjectCount, r.report.UnreachablePeers = len(candidates), r.silentPeers.listSorted()
+	if len(r.report.UnreachablePeers) > 0 {
+		r.postponeReadErrors(candidates)
+	}
 	return candidates, err
+}
+
+// postponeReadErrors leaves the copies with a read error, and their holders, to a later run. The error
+// may be permanent, and adopting such a copy would make an intact one on a silent peer obsolete.
+func (r *recovery) postponeReadErrors(candidates map[protocol.ObjectID][]candidate) {
+	for _, copies := range candidates {
+		for index := range copies {
+			if found := &copies[index]; found.state == copyHasReadError {
+				found.lacksBytes = true
+				r.listedPeers.removeElement(found.holder)
+			}
+		}
+	}
 }

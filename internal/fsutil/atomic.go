@@ -56,7 +56,7 @@ func fillFile(file *os.File, mode fs.FileMode, writeContents func(io.Writer) err
 	return file.Sync()
 }
 
-// CreateDirectory is like os.MkdirAll, and makes the entry of each directory that it creates durable.
+// CreateDirectory is like os.MkdirAll, and makes the entry of each directory that it creates durable, if it may open the parent.
 func CreateDirectory(path string, mode fs.FileMode) error {
 	var absent []string
 	for current := filepath.Clean(path); current != filepath.Dir(current); current = filepath.Dir(current) {
@@ -65,13 +65,16 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 		}
 		absent = append(absent, current)
 	}
-	err := os.MkdirAll(path, mode)
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
 	for _, created := range absent {
-		if err == nil {
-			err = SyncDirectory(filepath.Dir(created))
+		// A user may be allowed to create an entry in a directory, but not to open it.
+		if err := SyncDirectory(filepath.Dir(created)); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // RemoveFile durably removes path. An absent file is not an error, but an absent directory is.
