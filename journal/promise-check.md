@@ -166,3 +166,10 @@ file and simulator regression tests, but no real peers and no mixed releases.
 | f025354 | At least as strict as the release. |
 | 5e70776 | **One narrow loss.** A run adopts a copy with a read error as intact. If the error is permanent, and an absent peer has an intact copy of that version, the ledger judges that copy obsolete, and a later run cannot adopt it. With `LacksBytes`, as before, it could. Reproduced on the ledger. It falls under the documented limit that of two copies the corrupt one can be kept. |
 | 56066e6 | No loss found. By reading only: `CreateDirectory` fails after it has created the directory if the parent cannot be opened, which Windows does for writing. A repetition succeeds. |
+
+Both were fixed in 55765f9: a run postpones a copy with a read error while a peer is silent (`TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent`), and an unreadable parent is skipped.
+
+## After the last fix
+
+At 55765f9, `-peers 100 -clients 128 -duration 90s` with seed 160722175 passed all 17 checks: 278,961 operations, 73 faults, and one rebuilt group.
+So did 50,000 simulator seeds from 2000001 and 6,000 recovery seeds from 2100001.

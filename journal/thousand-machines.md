@@ -11,15 +11,20 @@ new TCP connection for 2 s. That caused no election and no witness replacement, 
 | Elections in the storm | 955 | 500 | About 170 are transfers of leadership. Fewer leaders starve, but some still do. |
 | Load | 0.3% of the stores repeated | 256 of 40 million repeated | Each shard loaded whole groups. |
 
-## Open faults
+## Faults
 
-None of these is fixed, and none has a regression test. The causes are guesses.
+**None of the fixes was rerun on 1,000 machines.** All were in a second [run on 100 machines](hundred-machines.md) with the same population, which has no slow first packets.
 
-- **The sharded audit left 17 groups unchecked** and called about 100 running peers unreachable. All shards start together, and one probe of 6 s excludes a
-  group or peer from the whole audit. The network also reported broken links to four machines. The audit should ask again at its end. The sampler had reached
-  every group 30 s earlier. No second audit fitted the time, and `status` from one machine with 1 vCPU did not finish in 45 s.
-  Both have since been fixed, with tests: see [audit.md](audit.md#transient-failures).
-- **A peer without a seat reached 927 connections** around the split, against a target of 200. Only outbound connections are limited to 200, so these were
-  inbound, perhaps from the load generators' directory pulls, which favour the profile's few contacts. Since confirmed and fixed: [connections.md](connections.md).
-- **One group did not answer for about 20 s longer than the others after the heal**, and the last evacuation took 36 s.
-- **The split replaced about 1,500 healthy witnesses**, as the 30 s rule requires. That work doubles the CPU per peer while the backlog drains.
+| Fault | Cause | Fix | Regression test |
+|---|---|---|---|
+| The sharded audit left 17 groups unchecked, and called about 100 running peers unreachable. | About 1% of first contacts missed one probe of 6 s, which excluded the target from the whole audit. | Ask again for 30 s ([audit.md](audit.md#transient-failures)). | `TestAuditWaitsForGroupAndPeersThatMissTheReplyTimeout`, `TestAuditWaitsForRestartingHolder` |
+| `status` did not finish in 45 s on 1 vCPU. | 12,000 handshakes, 1,024 at a time, which also queued past their own timeout. | Fewer at a time, and no new poll after 10 s. | `TestStatusCountsUnpolledPeersSeparately` |
+| A peer without a seat had 927 connections. | Clients pulled the directory from the profile's 32 contacts, and idle inbound connections stayed ([connections.md](connections.md)). | Contacts come last; eviction above 160. | `TestRefreshPrefersNoContact`, `TestOnlyAPeerWithoutASeatEvictsIdleClients` |
+| 500 elections in the storm, where 170 are needed, and a last evacuation of 36 s. | The leader encoded a whole snapshot in one event ([leader-stalls.md](leader-stalls.md)). | Encode in parts; wait longer for a slow leader. On 100 machines the last evacuation still takes 36 s, on saturated CPUs. | `TestLeaderEncodesALargeSnapshotOverSeveralEvents`, `TestLeaderWhoseHeartbeatsAreLateIsReplacedOnlyWhenTheyStop` |
+| "One group" did not answer for 20 s after the heal. | It was two groups, each for one sample of 10 s. Both replaced a witness in those seconds, so the same stall is the probable cause. | The same. | The same. |
+| 102 stores found no receiver, or another refusal. | The leader chose receivers that it could not reach ([store-placement.md](store-placement.md)). The run's one example fits; the cause was reproduced at 100 peers. | Offer first. | `TestStoresInASplitGoToTheSideOfTheMajority` |
+| One of 63,870 read-backs was refused. | Not established; it fell among the audits of other shards. A refusal breaks no promise. | `bench` repeats the read, so that the contents are checked, and still reports the refusal. | `TestBenchRepeatsRefusedReadBack` |
+
+**A wrong guess.** The 20 s after the heal matched the restart check's timeout. A scratch simulation of 60 splits, with 60 groups each and with crashes during the split, found no group that needed more than 5 s.
+
+**Not a fault.** The split replaced about 1,500 healthy witnesses. A leader cannot tell a split from a loss, and a longer wait than 30 s would multiply the rate at which churn destroys majorities.
