@@ -29,3 +29,8 @@ copies in two groups, the command could end between the two records. Such a copy
 The first guess came from the allocation profile: a recorded history kept its own copy of each 150 KB value that a read returned. Sharing them took the peak only from
 5.2 to 4.5 GB. A heap profile taken during the run showed the rest. Package `testing` keeps a finished subtest's cleanup functions until its parent ends, and those
 referred to two clients with a 6 MB cache each. The cluster now drops them, and the peak of `go test ./test` on 6 cores is 0.74 GB.
+
+## An empty receiver file
+
+On 2 cores, one case of `TestInterruptedHandoff` read an empty receiver ID. The breakpoint rewrote that file in place at each `Prepare`, and the test read it between the truncation and the write.
+The file is now replaced by a rename. No limit, timing or assertion changed.

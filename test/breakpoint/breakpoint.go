@@ -95,7 +95,10 @@ func ReachMessage(action string, message protocol.Message) {
 
 func recordReceiver(receiver protocol.PeerID) {
 	if controller := Controller(os.Getenv(directoryVariable)); controller != "" {
-		// A failure shows as an error of GetReceiver.
-		_ = os.WriteFile(controller.getReceiverPath(), []byte(receiver.String()), 0o600)
+		// The rename keeps GetReceiver from reading a truncated file. A failure shows as an error of GetReceiver.
+		temporaryPath := fmt.Sprintf("%s %d", controller.getReceiverPath(), os.Getpid())
+		if os.WriteFile(temporaryPath, []byte(receiver.String()), 0o600) == nil {
+			_ = os.Rename(temporaryPath, controller.getReceiverPath())
+		}
 	}
 }
