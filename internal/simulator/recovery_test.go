@@ -81,9 +81,7 @@ func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		current := c.getHolder(c.objects[0])
 		current.crashPeer(false)
-		for _, h := range c.listWitnesses() {
-			h.destroyHost()
-		}
+		c.destroyWitnesses()
 		administrator := c.recoverGroup(c.listRunningHosts()[0])
 		c.adoptCopies(administrator)
 		c.assertResult(c.readFirstObject(), resultRefused)
@@ -129,9 +127,7 @@ func TestFailedWipeIsNotRepeatedOnAdoptedCopy(t *testing.T) {
 		c.waitForStep(stepWiping)
 		receiver := c.getHolder(c.objects[0])
 		receiver.crashPeer(false)
-		for _, h := range c.listWitnesses() {
-			h.destroyHost()
-		}
+		c.destroyWitnesses()
 		administrator := c.recoverGroup(c.listHosts(func(h *host) bool { return h.isRunning() && h != sender })[0])
 		c.adoptCopies(administrator)
 		sender.disk.isReadOnly = false
@@ -181,9 +177,7 @@ func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 
 func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		for _, h := range c.listWitnesses() {
-			h.destroyHost()
-		}
+		c.destroyWitnesses()
 		founders := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
 		// The first founder starts generation 1, but neither its reply nor its gossip arrives.
 		abandoned := founders[0]
