@@ -15,10 +15,10 @@ const maxSnapshotSize = 1<<31 - 1
 
 // incomingSnapshot is a partly received Raft snapshot message.
 type incomingSnapshot struct {
-	sender protocol.PeerID
-	index  uint64
-	chunks [][]byte
-	size   int
+	sender     protocol.PeerID
+	encodingID uint64
+	chunks     [][]byte
+	size       int
 }
 
 func (s *Service) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
@@ -36,9 +36,9 @@ func (s *Service) handleSnapshotChunk(request reactor.Request, chunk *protocol.S
 
 func (r *replica) receiveSnapshotChunk(sender protocol.PeerID, chunk *protocol.SnapshotChunk) error {
 	if chunk.Offset == 0 {
-		r.snapshot = incomingSnapshot{sender: sender, index: chunk.Index}
+		r.snapshot = incomingSnapshot{sender: sender, encodingID: chunk.Index}
 	}
-	if r.snapshot.sender != sender || r.snapshot.index != chunk.Index || r.snapshot.size != chunk.Offset ||
+	if r.snapshot.sender != sender || r.snapshot.encodingID != chunk.Index || r.snapshot.size != chunk.Offset ||
 		chunk.Offset > maxSnapshotSize-len(chunk.Data) {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot chunk at offset %d does not continue a transfer", chunk.Offset)
 	}
