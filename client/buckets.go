@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 // markerTimeout bounds the steps of HeadBucket that only save work, so that they cannot make it fail.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"custody/internal/access/sealing"
+	"custody/internal/network/stream"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
-	"custody/internal/stream"
 )
 
 const (

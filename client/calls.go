@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
+	"custody/internal/network/session"
+	"custody/internal/network/stream"
 	"custody/internal/protocol"
-	"custody/internal/session"
-	"custody/internal/stream"
 )
 
 // callGroup sends a command or query to a group until it has an answer, timeout passes or ctx ends.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"custody/internal/profile"
-	"custody/internal/sealing"
-	"custody/internal/session"
+	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
+	"custody/internal/network/session"
 )
 
 // DefaultTimeout is the default of Options.Timeout.

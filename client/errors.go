@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 // Code is the precise cause of a failure. Its String method returns a name such as "no_majority".

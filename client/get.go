@@ -6,8 +6,8 @@ import (
 	"io"
 	"io/fs"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 // prefetchSize is the number of sealed bytes that Get reads before it returns: any header and the first chunk.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"custody/internal/directory"
+	"custody/internal/core/directory"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"strings"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 // ListOptions selects the documents of a listing. The zero value selects all.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
 )
 
 // TestMain runs the examples against an archive of real peer processes.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 const (

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"custody/internal/directory"
+	"custody/internal/core/directory"
 )
 
 // IsPeerKnown reports whether the client's directory has a peer with this ID, in any state.

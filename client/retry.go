@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 const (

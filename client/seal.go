@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 type copyBuffer [sealing.ChunkSize]byte

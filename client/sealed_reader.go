@@ -5,8 +5,8 @@ import (
 	"context"
 	"io"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 // sealedReader reads a range of one version of a sealed object, from whichever peer holds it.

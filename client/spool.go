@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"custody/internal/fsutil"
+	"custody/internal/base/fsutil"
 )
 
 // maxSpoolMemorySize is the size in bytes above which a spool moves to a temporary file.

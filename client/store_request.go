@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"custody/internal/network/stream"
 	"custody/internal/protocol"
-	"custody/internal/stream"
 )
 
 // maxExtensionCount bounds the failed streams whose progress extends the timeout of a store.

@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
-	"custody/internal/sealing"
 )
 
 type (

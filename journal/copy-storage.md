@@ -14,7 +14,7 @@ Two variants of reused extents were measured as local patches: `O_DIRECT` for th
 
 ## Figures
 
-`go test -run '^$' -bench Rotation -benchtime 1500x ./internal/blobstore` (600x for lognormal sizes). 32 stores in one process each store a batch, then read and wipe a random
+`go test -run '^$' -bench Rotation -benchtime 1500x ./internal/storage/blobstore` (600x for lognormal sizes). 32 stores in one process each store a batch, then read and wipe a random
 older one. A batch has between half its limit and all of it. Lognormal sizes have a mean of 200 KB, including one of 32 MiB in 2,000. "Fragmented" adds one
 single-object wipe for every eight objects of the limit. AMD EPYC, 32 vCPUs, ext4 without a journal on virtio. Other jobs shared the machine and the disk (load average about 30),
 so the ranges are wide. Median (range) of three alternating runs.

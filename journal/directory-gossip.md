@@ -12,7 +12,7 @@ Records are a slice in arrival order. The only index is 256 buckets of `int32`, 
 each. That one structure is the lookup index, the ring for `GetMonitors`, and the unit of anti-entropy. A bucket's digest is the
 XOR of its entries' digests, so a change costs two hashes.
 
-| 12,000 peers, 1,024 routes (`go test -bench . ./internal/directory`, shared 32-core EPYC, one run) | |
+| 12,000 peers, 1,024 routes (`go test -bench . ./internal/core/directory`, shared 32-core EPYC, one run) | |
 |---|---|
 | Heap | 1.74 MB |
 | File | 705 KB |

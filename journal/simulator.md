@@ -6,10 +6,10 @@ The faults that lose data need several rare events in a particular order, and a 
 minute. The node performs no I/O, so the same code can run on a simulated clock, network and disk, where a seed reproduces its run.
 
 ```sh
-go test ./internal/simulator                              # 1,000 seeds, the scripts, 300 peers: 67 s of CPU
+go test ./test/simulator                              # 1,000 seeds, the scripts, 300 peers: 67 s of CPU
 scripts/simulate.sh 100000                                # more seeds, in parallel processes
-go test ./internal/simulator -run Planted -mutations -v   # planted bugs
-go test ./internal/simulator -run Population -peer-count 12000 -timeout 1h -v
+go test ./test/simulator -run Planted -mutations -v   # planted bugs
+go test ./test/simulator -run Population -peer-count 12000 -timeout 1h -v
 ```
 
 ## Design

@@ -16,7 +16,7 @@ for platform in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64;
   contents=$staging_directory/$name
   mkdir "$contents"
   CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -C "$repository" -trimpath \
-    -ldflags "-s -w -X custody/internal/version.release=$version" -o "$contents/" ./cmd/custody
+    -ldflags "-s -w -X custody/internal/base/version.release=$version" -o "$contents/" ./cmd/custody
   cp -R "$repository"/{README.md,CHANGELOG.md,LICENSE,docs} "$contents/"
   if [[ $system == linux ]]; then
     cp "$repository/packaging/custody.service" "$contents/"

@@ -11,7 +11,7 @@ chunk_size=200
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-go test -c -o "$work_directory/simulator.test" ./internal/simulator
+go test -c -o "$work_directory/simulator.test" ./test/simulator
 
 end_seed=$((first_seed + seed_count))
 exit_code=0

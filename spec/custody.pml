@@ -67,7 +67,7 @@ hidden byte spareCopyIsWipeable, versionIncreases, requestAppliesOnce;
 
 #define VERSION(object) transfers[current[object]].contents[object]
 
-/* Ledger: internal/ledger. */
+/* Ledger: internal/core/ledger. */
 
 /* CheckCopy. The result accumulates, because a holder may act on a reply from any earlier state. */
 inline sendVerdicts() {
@@ -194,7 +194,7 @@ inline deleteObject() {
   latestVersion[DELETED_OBJECT] = 0
 }
 
-/* Holder: internal/holder and internal/blobstore. */
+/* Holder: internal/core/holder and internal/storage/blobstore. */
 
 inline sendCommit(id) { transfers[id].sentCommits = transfers[id].sentCommits | MASK(transfers[id].verified) }
 

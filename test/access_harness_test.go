@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/admin"
-	"custody/internal/datadir"
-	"custody/internal/identity"
-	"custody/internal/profile"
+	"custody/internal/access/identity"
+	"custody/internal/access/profile"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -14,10 +14,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"custody/internal/admin"
-	"custody/internal/directory"
+	"custody/internal/core/directory"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

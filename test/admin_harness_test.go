@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"custody/internal/admin"
-	"custody/internal/testassert"
+	"custody/internal/operator/admin"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"custody/internal/admin"
-	"custody/internal/datadir"
-	"custody/internal/directory"
+	"custody/internal/core/directory"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -12,10 +12,10 @@ import (
 	"testing"
 
 	"custody/client"
-	"custody/internal/admin"
+	"custody/internal/network/session"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/session"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

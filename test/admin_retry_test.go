@@ -5,9 +5,9 @@ import (
 	"errors"
 	"testing"
 
-	"custody/internal/admin"
-	"custody/internal/profile"
-	"custody/internal/testassert"
+	"custody/internal/access/profile"
+	"custody/internal/operator/admin"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

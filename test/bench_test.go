@@ -13,8 +13,8 @@ import (
 
 	"custody/client"
 	"custody/internal/bench"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

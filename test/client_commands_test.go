@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
-	"custody/internal/testassert"
 	"custody/test/breakpoint"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -14,12 +14,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"custody/client"
-	"custody/internal/admin"
-	"custody/internal/dashboard"
-	"custody/internal/directory"
+	"custody/internal/core/directory"
+	"custody/internal/frontend/dashboard"
+	"custody/internal/frontend/webserver"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
-	"custody/internal/webserver"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

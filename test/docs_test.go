@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"custody/internal/testassert"
+	"custody/test/testassert"
 )
 
 const codeMapPath = "../docs/code.md"

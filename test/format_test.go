@@ -9,14 +9,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"custody/internal/admin"
-	"custody/internal/datadir"
-	"custody/internal/profile"
+	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 	"custody/internal/protocol"
-	"custody/internal/roster"
-	"custody/internal/sealing"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"custody/client"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"custody/internal/testassert"
 	"custody/test/breakpoint"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/bench/testbed"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
 	"custody/test/breakpoint"
 	"custody/test/history"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

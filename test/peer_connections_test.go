@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"testing"
 
+	"custody/internal/network/session"
 	"custody/internal/protocol"
-	"custody/internal/session"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

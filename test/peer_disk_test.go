@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"custody/client"
-	"custody/internal/blobstore"
-	"custody/internal/logstore"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/internal/storage/blobstore"
+	"custody/internal/storage/logstore"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

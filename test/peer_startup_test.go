@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/datadir"
-	"custody/internal/identity"
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
-	"custody/internal/testassert"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

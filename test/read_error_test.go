@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"custody/internal/admin"
-	"custody/internal/testassert"
+	"custody/internal/operator/admin"
 	"custody/test/breakpoint"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

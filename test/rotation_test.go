@@ -16,8 +16,8 @@ import (
 
 	"custody/client"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
 	"custody/test/history"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

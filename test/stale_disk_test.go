@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/bench/testbed"
+	"custody/internal/network/session"
 	"custody/internal/protocol"
-	"custody/internal/session"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
 	"custody/test/history"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/admin"
-	"custody/internal/profile"
-	"custody/internal/session"
-	"custody/internal/testbed"
+	"custody/internal/access/profile"
+	"custody/internal/bench/testbed"
+	"custody/internal/network/session"
+	"custody/internal/operator/admin"
 )
 
 // operationTimeout is how long a read or write retries before it counts as refused.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"custody/internal/fsutil"
+	"custody/internal/base/fsutil"
 )
 
 // fileFormatVersion is the version of result and state files, which are gzip-compressed JSON.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 // LoadMode selects how the load phase stores the objects.

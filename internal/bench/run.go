@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 // runWorkload is the run phase. It begins and ends at the bounds of Intervals.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"custody/internal/admin"
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
 

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"custody/internal/admin"
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testbed"
 )
 
 // ScenarioName selects the faults that the run phase injects into a local archive.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"custody/internal/admin"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testbed"
 )
 
 // runStorm measures the time from an alert on a sixth of the peers until the last of their disks is empty.

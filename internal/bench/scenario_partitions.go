@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
+	"custody/internal/bench/testbed"
 	"custody/internal/protocol"
-	"custody/internal/testbed"
 )
 
 // maxStaleCount bounds the objects that ScenarioStaleHolder overwrites.

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"custody/internal/admin"
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testbed"
 )
 
 // leaderFaultCount is the number of leaders that ScenarioLeaderKill kills, and the number that it freezes.

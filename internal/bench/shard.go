@@ -1,6 +1,6 @@
 package bench
 
-import "custody/internal/admin"
+import "custody/internal/operator/admin"
 
 // Shard is one of Count equal shares of the objects, peers and groups.
 type Shard admin.Shard

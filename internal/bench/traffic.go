@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/profile"
+	"custody/internal/access/profile"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/roster"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 )
 
 // alertNoticeInterval is the least time between two progress lines of alert --wait.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
 )
 
 func newAuditCommand(app *application) *cobra.Command {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"custody/internal/base/fsutil"
+	"custody/internal/base/units"
 	"custody/internal/bench"
-	"custody/internal/fsutil"
-	"custody/internal/testbed"
-	"custody/internal/units"
+	"custody/internal/bench/testbed"
 )
 
 const benchHelp = `Load generated objects, read and write them during rotation, check every answer, and print the figures.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/dashboard"
-	"custody/internal/textfile"
-	"custody/internal/webserver"
+	"custody/internal/base/textfile"
+	"custody/internal/frontend/dashboard"
+	"custody/internal/frontend/webserver"
 )
 
 const defaultDashboardAddress = "127.0.0.1:7098"

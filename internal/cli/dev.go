@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"custody/internal/admin"
-	"custody/internal/localarchive"
-	"custody/internal/profile"
-	"custody/internal/roster"
-	"custody/internal/webserver"
+	"custody/internal/access/profile"
+	"custody/internal/frontend/webserver"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/localarchive"
+	"custody/internal/operator/roster"
 )
 
 const (

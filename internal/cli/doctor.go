@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
-	"custody/internal/volunteer"
 )
 
 const defaultDoctorTimeout = 15 * time.Second

@@ -9,10 +9,10 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"custody/internal/datadir"
+	"custody/internal/base/units"
+	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
-	"custody/internal/units"
-	"custody/internal/volunteer"
+	"custody/internal/storage/datadir"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/gateway"
+	"custody/internal/frontend/gateway"
+	"custody/internal/frontend/webserver"
 	"custody/internal/protocol"
-	"custody/internal/webserver"
 )
 
 const defaultGatewayAddress = "127.0.0.1:7099"

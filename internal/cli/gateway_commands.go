@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
-	"custody/internal/admin"
-	"custody/internal/profile"
-	"custody/internal/webserver"
+	"custody/internal/access/profile"
+	"custody/internal/frontend/webserver"
+	"custody/internal/operator/admin"
 )
 
 func newGatewayCommands(app *application) []*cobra.Command {

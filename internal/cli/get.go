@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
-	"custody/internal/filetree"
-	"custody/internal/units"
+	"custody/internal/base/units"
+	"custody/internal/frontend/filetree"
 )
 
 func newGetCommand(app *application) *cobra.Command {

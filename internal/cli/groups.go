@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
 )
 
 func newGroupsCommand(app *application) *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/localarchive"
-	"custody/internal/roster"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/localarchive"
+	"custody/internal/operator/roster"
 )
 
 type hostOptions struct {

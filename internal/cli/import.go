@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
-	"custody/internal/filetree"
+	"custody/internal/frontend/filetree"
 )
 
 func newImportCommand(app *application) *cobra.Command {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 	"custody/internal/protocol"
-	"custody/internal/roster"
 )
 
 type operatorFiles struct {

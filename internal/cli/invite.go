@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/fsutil"
+	"custody/internal/base/fsutil"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 	"custody/internal/protocol"
-	"custody/internal/roster"
 )
 
 // maxFileStemLength bounds the characters of a volunteer's name in the name of an invitation file.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/datadir"
+	"custody/internal/base/units"
 	"custody/internal/protocol"
-	"custody/internal/units"
+	"custody/internal/storage/datadir"
 )
 
 // referenceLoad is the amount for which join states the cost of a peer that has no limits.

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
 
-	"custody/internal/admin"
-	"custody/internal/textfile"
+	"custody/internal/base/textfile"
+	"custody/internal/operator/admin"
 )
 
 const passphraseVariable = "CUSTODY_PASSPHRASE"

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"custody/internal/datadir"
-	"custody/internal/localarchive"
+	"custody/internal/operator/localarchive"
 	"custody/internal/peer"
 	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
 )
 
 type peerOptions struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"custody/internal/units"
+	"custody/internal/base/units"
 )
 
 const (

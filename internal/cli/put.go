@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
-	"custody/internal/units"
+	"custody/internal/base/units"
 )
 
 func newPutCommand(app *application) *cobra.Command {

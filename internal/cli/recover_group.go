@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/witness"
+	"custody/internal/core/witness"
+	"custody/internal/operator/admin"
 )
 
 const (

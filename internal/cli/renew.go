@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/admin"
-	"custody/internal/identity"
+	"custody/internal/access/identity"
+	"custody/internal/operator/admin"
 )
 
 type renewalReport struct {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/profile"
-	"custody/internal/version"
+	"custody/internal/access/profile"
+	"custody/internal/base/version"
 )
 
 // profileVariable is the environment variable that supplies the default of --profile.

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"custody/internal/units"
+	"custody/internal/base/units"
 )
 
 // tablePageRowCount bounds the memory of a table: columns are aligned within this many rows.

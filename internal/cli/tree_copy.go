@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"custody/client"
-	"custody/internal/filetree"
-	"custody/internal/units"
+	"custody/internal/base/units"
+	"custody/internal/frontend/filetree"
 )
 
 // treeReport is the result of import and export.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/version"
+	"custody/internal/base/version"
 )
 
 func newVersionCommand(app *application) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"custody/internal/datadir"
+	"custody/internal/storage/datadir"
 )
 
 // dataDirectoryVariable is the environment variable that supplies the default of --data-dir.

@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"time"
 
-	"custody/internal/control"
-	"custody/internal/datadir"
-	"custody/internal/directory"
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
-	"custody/internal/reactor"
+	"custody/internal/storage/datadir"
 )
 
 const (

@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"custody/internal/control"
+	"custody/internal/peer/control"
 )
 
 func (p *Peer) answerControlRequest(request control.Request) (control.Report, error) {

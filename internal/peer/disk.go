@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"time"
 
-	"custody/internal/blobstore"
-	"custody/internal/datadir"
-	"custody/internal/directory"
-	"custody/internal/holder"
-	"custody/internal/logstore"
+	"custody/internal/core/directory"
+	"custody/internal/core/holder"
 	"custody/internal/protocol"
+	"custody/internal/storage/blobstore"
+	"custody/internal/storage/datadir"
+	"custody/internal/storage/logstore"
 )
 
 // disk is the open data directory.

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
-	"custody/internal/control"
+	"custody/internal/core/reactor"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
-	"custody/internal/reactor"
 )
 
 const (

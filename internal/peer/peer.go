@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"custody/internal/control"
-	"custody/internal/datadir"
-	"custody/internal/directory"
-	"custody/internal/eventloop"
-	"custody/internal/node"
+	"custody/internal/base/version"
+	"custody/internal/core/directory"
+	"custody/internal/core/node"
+	"custody/internal/core/reactor"
+	"custody/internal/network/eventloop"
+	"custody/internal/network/transport"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
-	"custody/internal/reactor"
-	"custody/internal/transport"
-	"custody/internal/version"
+	"custody/internal/storage/datadir"
 )
 
 const (

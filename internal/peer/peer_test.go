@@ -7,10 +7,10 @@ import (
 	"net/netip"
 	"testing"
 
-	"custody/internal/control"
-	"custody/internal/datadir"
-	"custody/internal/directory"
+	"custody/internal/core/directory"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
 )
 
 func TestChooseAddress(t *testing.T) {

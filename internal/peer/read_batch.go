@@ -1,8 +1,8 @@
 package peer
 
 import (
+	"custody/internal/network/stream"
 	"custody/internal/protocol"
-	"custody/internal/stream"
 )
 
 // maxActiveReadBatchCount is a limit of its own, so that batches take no slot from single reads.

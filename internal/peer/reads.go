@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"custody/internal/blobstore"
+	"custody/internal/network/stream"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
-	"custody/internal/stream"
-	"custody/internal/transport"
+	"custody/internal/storage/blobstore"
 )
 
 // Reads share no queue with handoffs, and the upload limiter serves all streams in turn, so handoffs cannot starve them.

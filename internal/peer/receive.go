@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"custody/internal/blobstore"
+	"custody/internal/network/stream"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
-	"custody/internal/stream"
-	"custody/internal/transport"
+	"custody/internal/storage/blobstore"
 )
 
 // incomingTransfer implements holder.IncomingStream. The holder's calls queue

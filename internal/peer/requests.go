@@ -5,9 +5,9 @@ import (
 	"errors"
 	"io"
 
-	"custody/internal/blobstore"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
-	"custody/internal/reactor"
+	"custody/internal/storage/blobstore"
 )
 
 // maxBackgroundRequestCount bounds the control requests that wait for the disk or the network.

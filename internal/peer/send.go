@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"custody/internal/blobstore"
-	"custody/internal/holder"
-	"custody/internal/stream"
+	"custody/internal/core/holder"
+	"custody/internal/network/stream"
+	"custody/internal/storage/blobstore"
 )
 
 // streamer implements holder.Streamer.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"custody/internal/directory"
+	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 

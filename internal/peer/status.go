@@ -1,9 +1,9 @@
 package peer
 
 import (
-	"custody/internal/holder"
+	"custody/internal/core/holder"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
-	"custody/internal/reactor"
 )
 
 func (p *Peer) recordHandoff(handoff holder.CompletedHandoff) {

@@ -3,9 +3,9 @@ package peer
 import (
 	"time"
 
-	"custody/internal/datadir"
-	"custody/internal/directory"
-	"custody/internal/reactor"
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/storage/datadir"
 )
 
 const (

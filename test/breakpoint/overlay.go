@@ -40,15 +40,15 @@ type insertion struct {
 }
 
 var insertions = []insertion{
-	{"internal/routing", "Call", `breakpoint.ReachMessage("call", body)`},
-	{"internal/witness", "proposeCommand", `breakpoint.ReachMessage("propose", command)`},
-	{"internal/witness", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
-	{"internal/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
-	{"internal/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
-	{"internal/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
-	{"internal/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
-	{"internal/blobstore", "fillBuffer", `if breakpoint.IsArmed(breakpoint.HolderReadsCopy) { return classifyReadError(breakpoint.ErrDisk) }`},
-	{"internal/blobstore", "checkPresence", `if breakpoint.IsArmed(breakpoint.HolderChecksPresence) { return classifyReadError(breakpoint.ErrDisk) }`},
+	{"internal/core/routing", "Call", `breakpoint.ReachMessage("call", body)`},
+	{"internal/core/witness", "proposeCommand", `breakpoint.ReachMessage("propose", command)`},
+	{"internal/core/witness", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
+	{"internal/core/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
+	{"internal/core/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
+	{"internal/core/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
+	{"internal/core/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
+	{"internal/storage/blobstore", "fillBuffer", `if breakpoint.IsArmed(breakpoint.HolderReadsCopy) { return classifyReadError(breakpoint.ErrDisk) }`},
+	{"internal/storage/blobstore", "checkPresence", `if breakpoint.IsArmed(breakpoint.HolderChecksPresence) { return classifyReadError(breakpoint.ErrDisk) }`},
 }
 
 // WriteOverlay writes the changed sources to outputDirectory, and returns the argument of "go build -overlay".

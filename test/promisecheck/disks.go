@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"custody/internal/datadir"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/internal/storage/datadir"
 )
 
 // lockDisk keeps an inspection from seeing a data directory that is half replaced.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
-	"custody/internal/datadir"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/internal/storage/datadir"
 )
 
 // faultKind is one way to disturb peers. Its inject function returns when it has reverted the fault.

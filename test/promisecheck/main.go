@@ -18,7 +18,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"custody/client"
-	"custody/internal/datadir"
-	"custody/internal/directory"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/internal/core/directory"
+	"custody/internal/storage/datadir"
 )
 
 // minOrderCopyCount is the number of peers on which a confirmed order is durable.

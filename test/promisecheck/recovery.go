@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/datadir"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/internal/storage/datadir"
 )
 
 const (

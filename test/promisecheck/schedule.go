@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
 )
 
 const (

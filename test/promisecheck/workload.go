@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"custody/internal/concurrency"
+	"custody/internal/base/concurrency"
 )
 
 // RepeatInBackground calls step on workerCount goroutines, each with a pause between its calls.

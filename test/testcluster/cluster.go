@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"custody/client"
-	"custody/internal/admin"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 	"custody/test/breakpoint"
+	"custody/test/testassert"
 )
 
 // Timeout bounds every wait and command. It exceeds each timeout of the protocol, and detects only a hang.

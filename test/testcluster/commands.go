@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"custody/internal/testassert"
+	"custody/test/testassert"
 )
 
 // Command is one invocation of the custody executable. It is killed after Timeout, and when its test ends.

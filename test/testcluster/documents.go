@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
+	"custody/internal/bench/testbed"
+	"custody/test/testassert"
 )
 
 const readConcurrency = 32

@@ -19,8 +19,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"custody/internal/testassert"
 	"custody/test/breakpoint"
+	"custody/test/testassert"
 )
 
 // peersPerCore bounds the peer processes of the tests that run at once. Most of them are idle.

@@ -5,10 +5,10 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"custody/internal/datadir"
+	"custody/internal/bench/testbed"
 	"custody/internal/protocol"
-	"custody/internal/testassert"
-	"custody/internal/testbed"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 )
 
 // StartAllPeers starts every peer that is not running, and waits until every group answers.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"custody/internal/admin"
+	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
-	"custody/internal/testbed"
 )
 
 // WaitUntil repeats check until it returns nil. After Timeout it fails the test with condition and the last error.

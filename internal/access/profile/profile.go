@@ -1,0 +1,107 @@
+// Package profile reads and writes a client's profile: one self-contained TOML
+// file with the archive's parameters, credentials, contacts and keys.
+package profile
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"custody/internal/access/sealing"
+	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
+)
+
+const formatVersion = 1
+
+// Profile holds everything that a client needs. All of it is secret.
+type Profile struct {
+	SealingKey  Key    `toml:"sealing_key,omitempty"`
+	S3AccessKey string `toml:"s3_access_key,omitempty"`
+	S3SecretKey string `toml:"s3_secret_key,omitempty"`
+	// OrderSigningKey is an ed25519.PrivateKey. Only the administrator has it.
+	OrderSigningKey Key `toml:"order_signing_key,omitempty"`
+	Membership
+}
+
+type document struct {
+	Version int `toml:"version"`
+	Profile
+}
+
+// Load reads and validates a profile file.
+func Load(path string) (*Profile, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read profile: %w", err)
+	}
+	profile, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a valid profile of a reader, writer or administrator: %w", path, err)
+	}
+	return profile, nil
+}
+
+// Parse decodes and validates the contents of a profile file.
+func Parse(text []byte) (*Profile, error) {
+	var decoded document
+	if err := DecodeTOML(text, formatVersion, &decoded); err != nil {
+		return nil, err
+	}
+	if err := decoded.validateFields(); err != nil {
+		return nil, err
+	}
+	return &decoded.Profile, nil
+}
+
+// Encode validates the profile and returns the contents of its file.
+func (p *Profile) Encode() ([]byte, error) {
+	if err := p.validateFields(); err != nil {
+		return nil, err
+	}
+	return toml.Marshal(document{Version: formatVersion, Profile: *p})
+}
+
+// Save durably replaces the file at path, with mode 0600.
+func (p *Profile) Save(path string) error {
+	text, err := p.Encode()
+	if err != nil {
+		return fmt.Errorf("profile %s: %w", path, err)
+	}
+	return fsutil.WriteFile(path, text, 0o600)
+}
+
+// GetOrderSigningKey returns the key for directory.SignOrder, or a CodeDenied error if the profile has none.
+func (p *Profile) GetOrderSigningKey() (ed25519.PrivateKey, error) {
+	if len(p.OrderSigningKey) == 0 {
+		return nil, protocol.NewError(protocol.CodeDenied, "the profile has no order_signing_key: use the administrator's profile")
+	}
+	return ed25519.PrivateKey(p.OrderSigningKey), nil
+}
+
+func (p *Profile) validateFields() error {
+	subject, err := p.LoadIdentity()
+	switch {
+	case err != nil:
+		return err
+	case subject.Role == protocol.RolePeer:
+		return errors.New("the credentials have role peer: expected those of a reader, writer or administrator")
+	case len(p.Contacts) == 0:
+		return errors.New("there is no [[contacts]] entry: add the id and address of a peer")
+	case len(p.SealingKey) != sealing.KeySize:
+		return fmt.Errorf("sealing_key has %d bytes, expected %d", len(p.SealingKey), sealing.KeySize)
+	case len(p.OrderSigningKey) > 0 && !isKeyPair(p.OrderSigningKey, p.Archive.OrderKey):
+		return errors.New("order_signing_key does not match archive.order_key")
+	}
+	return nil
+}
+
+func isKeyPair(privateKey, publicKey Key) bool {
+	return len(privateKey) == ed25519.PrivateKeySize &&
+		bytes.Equal(ed25519.NewKeyFromSeed(privateKey[:ed25519.SeedSize]), privateKey) &&
+		bytes.Equal(privateKey[ed25519.SeedSize:], publicKey)
+}

@@ -1,0 +1,258 @@
+// Package testbed runs an archive of real peer processes on this machine and
+// injects faults into it. Benchmarks and tests share it.
+//
+// Each peer has its own address in 127.0.0.0/8, which Linux and Windows provide without configuration.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/internal/access/profile"
+	"custody/internal/base/concurrency"
+	"custody/internal/bench/faultproxy"
+	"custody/internal/operator/admin"
+	"custody/internal/operator/localarchive"
+	"custody/internal/operator/roster"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+// pollInterval is the pause between the checks of WaitUntil, and so the resolution of times measured with it.
+const pollInterval = 50 * time.Millisecond
+
+// Config describes a new archive. A zero GroupCount, WitnessCount or Epoch selects the default of "custody init".
+type Config struct {
+	Binary       string // Path of the custody executable.
+	Directory    string // Must be absent or empty.
+	PeerCount    int
+	GroupCount   int
+	WitnessCount int
+	Epoch        time.Duration
+	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
+	UsesProxy bool
+	// UsesPacketFilter makes CutOff and Partition drop packets instead. It excludes the proxy, and needs PacketFilterCommand.
+	UsesPacketFilter bool
+	// RoundTrip delays every connection, and UplinkRate caps the bytes per second that each peer sends. Either implies UsesProxy.
+	RoundTrip   time.Duration
+	UplinkRate  int64
+	Environment []string // KEY=VALUE pairs for every peer.
+}
+
+// Archive is a local archive. It is safe for concurrent use once Start has returned.
+type Archive struct {
+	admin.Layout
+	// Admin is open from Start until Close.
+	Admin *admin.Admin
+
+	operator   *profile.Profile
+	addresses  addressPlan
+	launcher   *localarchive.Launcher
+	network    *faultproxy.Network // Nil without Config.UsesProxy.
+	filter     *packetFilter       // Nil without Config.UsesPacketFilter.
+	uplinkRate int64
+
+	mutex     sync.Mutex
+	peers     []*Peer
+	hostCount int
+}
+
+// Create writes the files of an archive and starts no peer. The caller must call Close.
+func Create(ctx context.Context, config Config) (*Archive, error) {
+	addresses, err := reservePort()
+	if err != nil {
+		return nil, err
+	}
+	archive := &Archive{
+		Layout: admin.Layout(config.Directory), addresses: addresses, uplinkRate: config.UplinkRate,
+		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: config.Environment}),
+	}
+	if config.UsesProxy || config.RoundTrip > 0 || config.UplinkRate > 0 {
+		archive.network = faultproxy.New()
+		archive.network.SetRoundTrip(config.RoundTrip)
+	}
+	switch {
+	case config.UsesPacketFilter && archive.network != nil:
+		err = errors.New("the packet filter cannot be combined with a round trip or a link limit, which need the proxy")
+	case config.UsesPacketFilter:
+		archive.filter, err = newPacketFilter(addresses.port)
+	}
+	if err == nil {
+		err = archive.createFounders(ctx, config)
+	}
+	if err != nil {
+		return nil, errors.Join(err, archive.Close())
+	}
+	return archive, nil
+}
+
+func (a *Archive) createFounders(ctx context.Context, config Config) (err error) {
+	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
+	var hosts []Host
+	for range config.PeerCount {
+		host, err := a.AllocateHost()
+		if err != nil {
+			return err
+		}
+		hosts = append(hosts, host)
+		spec.Founders = append(spec.Founders, roster.Founder{Address: host.Advertise.String(), Domain: host.Listen.Addr().String()})
+	}
+	ids, err := admin.CreateArchive(ctx, a.Layout, spec)
+	if err != nil {
+		return err
+	}
+	for index, id := range ids {
+		if _, err := a.AddPeer(id, a.GetPeerDirectory(index), hosts[index]); err != nil {
+			return err
+		}
+	}
+	a.operator, err = profile.Load(a.GetAdminProfilePath())
+	return err
+}
+
+// Start starts every peer that is not running, and waits until every group answers.
+func (a *Archive) Start(ctx context.Context) (err error) {
+	if err := a.launcher.StartAll(ctx); err != nil {
+		return err
+	}
+	if a.Admin == nil {
+		if a.Admin, err = admin.Open(ctx, a.operator, admin.Options{CacheDirectory: a.GetCacheDirectory()}); err != nil {
+			return err
+		}
+	}
+	return WaitUntil(ctx, func() error {
+		groups, err := a.Admin.ListGroups(ctx)
+		if index := slices.IndexFunc(groups, func(group admin.Group) bool { return !group.HasMajority }); index >= 0 && err == nil {
+			return fmt.Errorf("group %d has no majority", index)
+		}
+		return err
+	})
+}
+
+// Close kills every peer and releases the addresses. It leaves the files.
+func (a *Archive) Close() error {
+	if a.Admin != nil {
+		a.Admin.Close()
+	}
+	a.launcher.KillAll()
+	if a.network != nil {
+		a.network.Close()
+	}
+	if a.filter != nil {
+		a.Heal()
+	}
+	return errors.Join(a.CheckNetwork(), a.addresses.reservation.Close())
+}
+
+// GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
+func (a *Archive) GetCacheDirectory() string { return filepath.Join(string(a.Layout), "cache") }
+
+// GetPeers returns the founders in order, and then the peers that joined.
+func (a *Archive) GetPeers() []*Peer {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.peers)
+}
+
+// FindPeer returns nil if no peer has the ID.
+func (a *Archive) FindPeer(id protocol.PeerID) *Peer {
+	for _, peer := range a.GetPeers() {
+		if peer.ID == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+// Host is the pair of addresses of one simulated machine. They are equal without a proxy.
+type Host struct {
+	Listen, Advertise netip.AddrPort
+}
+
+// AllocateHost returns addresses that no peer has used.
+func (a *Archive) AllocateHost() (Host, error) {
+	a.mutex.Lock()
+	index := a.hostCount
+	a.hostCount++
+	a.mutex.Unlock()
+	if index >= maxHostCount {
+		return Host{}, fmt.Errorf("a local archive has at most %d peers", maxHostCount)
+	}
+	listen := a.addresses.getAddress(peerSubnet, index)
+	if a.network == nil {
+		return Host{Listen: listen, Advertise: listen}, nil
+	}
+	a.network.LimitUplink(listen.Addr(), a.uplinkRate)
+	advertise, err := a.network.Forward(a.addresses.getAddress(proxySubnet, index), listen)
+	return Host{Listen: listen, Advertise: advertise}, err
+}
+
+// InvitePeer creates the data directory of a new peer on a new host, and does not start it.
+func (a *Archive) InvitePeer() (*Peer, error) {
+	host, err := a.AllocateHost()
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := admin.LoadIssuer(a.operator, a.GetAuthorityPath())
+	if err != nil {
+		return nil, err
+	}
+	dataDirectory := filepath.Join(filepath.Dir(a.GetPeerDirectory(0)), host.Listen.Addr().String())
+	invitationPath := dataDirectory + ".invitation"
+	id, err := issuer.InvitePeer(invitationPath, host.Listen.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(invitationPath)
+	invitation, _, err := datadir.ReadInvitation(invitationPath)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := datadir.Create(dataDirectory, datadir.Spec{Invitation: invitation, Config: datadir.Config{Listen: host.Listen.String()}}); err != nil {
+		return nil, err
+	}
+	return a.AddPeer(id, dataDirectory, host)
+}
+
+// AddPeer takes control of an existing data directory, such as one from "custody join", and does not start it.
+func (a *Archive) AddPeer(id protocol.PeerID, dataDirectory string, host Host) (*Peer, error) {
+	a.mutex.Lock()
+	index := len(a.peers)
+	process := a.launcher.AddPeer(localarchive.PeerSpec{DataDirectory: dataDirectory, LogPath: a.GetPeerLogPath(index)})
+	peer := &Peer{Peer: process, ID: id, Index: index}
+	a.peers = append(a.peers, peer)
+	a.mutex.Unlock()
+	return peer, peer.MoveTo(host)
+}
+
+// SetRotation pauses or resumes rotation.
+func (a *Archive) SetRotation(ctx context.Context, rotation admin.Rotation) error {
+	if err := a.Admin.RefreshDirectory(ctx); err != nil {
+		return err
+	}
+	return a.Admin.SetSettings(ctx, admin.Settings{Epoch: a.Admin.GetSettings().Epoch, Rotation: rotation})
+}
+
+// WaitUntil repeats check until it returns nil. If ctx ends first, the error includes the last one that check returned in time.
+func WaitUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if err := concurrency.SleepFor(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
+		}
+	}
+}

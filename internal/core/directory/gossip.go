@@ -1,0 +1,77 @@
+package directory
+
+import (
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// Gossip keeps a peer's Table consistent with those of the other peers, and answers clients' pulls.
+// Changes are pushed over a sparse random overlay; periodic anti-entropy repairs lost pushes.
+type Gossip struct {
+	table   *Table
+	self    protocol.PeerRecord
+	overlay *overlay
+	pusher  *pusher
+}
+
+// NewGossip publishes self, which must pass ValidatePeer, and starts gossiping. A Table has at most one Gossip.
+// Whenever the table gets a different record for self.ID, self is published again with a higher revision.
+func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
+	g := &Gossip{table: t, self: self}
+	g.overlay = newOverlay(r, t, func(peer protocol.PeerID, done func(error)) {
+		merge := func(entries *protocol.DirectoryEntries) error { return g.pusher.mergeFrom(peer, entries) }
+		(&exchange{reactor: r, table: t, peer: peer, isGossip: true, merge: merge, done: done}).compareDigests()
+	})
+	g.pusher = newPusher(r, t, g.overlay)
+	t.Observe(func(change Change) {
+		if change.Kind == ChangePeer && change.Peer == self.ID {
+			g.publishSelf()
+		}
+	})
+	reactor.Handle(r, g.handleCompare)
+	reactor.Handle(r, func(request reactor.Request, pull *protocol.PullDirectory) { request.Reply(t.answerPull(pull)) })
+	reactor.Handle(r, func(request reactor.Request, entries *protocol.DirectoryEntries) {
+		request.Reply(g.AnswerPush(request.Caller, entries))
+	})
+	g.publishSelf()
+	return g
+}
+
+// GetSelf returns the record that this peer publishes.
+func (g *Gossip) GetSelf() protocol.PeerRecord { return g.self }
+
+// UpdateSelf changes this peer's record, raises its revision and spreads it at once.
+// update must not change the ID, and the result must pass ValidatePeer.
+func (g *Gossip) UpdateSelf(update func(*protocol.PeerRecord)) {
+	update(&g.self)
+	g.self.Revision++
+	g.publishSelf()
+	g.pusher.expediteFlush()
+}
+
+// publishSelf makes g.self the table's record of this peer.
+func (g *Gossip) publishSelf() {
+	known, found := g.table.GetPeer(g.self.ID)
+	if found && known != g.self {
+		g.self.Revision = max(g.self.Revision, known.Revision+1)
+	}
+	g.table.MergePeer(g.self)
+}
+
+func (g *Gossip) handleCompare(request reactor.Request, compare *protocol.CompareDirectory) {
+	if compare.Subscribe && request.Caller.Role == protocol.RolePeer {
+		g.overlay.addSubscriber(request.Caller.ID)
+	}
+	request.Reply(g.table.answerCompare(compare))
+}
+
+// AnswerPush merges the entries that caller pushed, and returns the reply: Done or an Error.
+func (g *Gossip) AnswerPush(caller protocol.Caller, entries *protocol.DirectoryEntries) protocol.Message {
+	if caller.Role != protocol.RolePeer && len(entries.Peers)+len(entries.Routes) > 0 {
+		return protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit pushing peer records or routes", caller.Role, caller.ID)
+	}
+	if err := g.pusher.mergeFrom(caller.ID, entries); err != nil {
+		return protocol.NewError(protocol.CodeInvalid, "rejected order: %v", err)
+	}
+	return &protocol.Done{}
+}

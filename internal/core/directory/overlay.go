@@ -1,0 +1,166 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// neighborCount is the number of outgoing links that a peer maintains.
+	neighborCount = 3
+	// maxSubscriberCount bounds the incoming links. A dropped subscriber still pulls.
+	maxSubscriberCount = 16
+	// subscriptionPeriod exceeds the longest time between two exchanges with one neighbor.
+	subscriptionPeriod = time.Minute
+
+	// The interval between anti-entropy rounds doubles from firstRoundInterval to roundInterval.
+	firstRoundInterval = time.Second
+	roundInterval      = 10 * time.Second
+	// minRefillDelay and maxRefillDelay bound the backoff between attempts to find a neighbor.
+	minRefillDelay = 50 * time.Millisecond
+	maxRefillDelay = 2 * time.Second
+
+	// A round also probes a random peer with probability minProbeProbability, or more often if the archive
+	// would otherwise make fewer than minProbesPerRound probes. Probes are what reconnects a split overlay.
+	minProbeProbability = 1.0 / 6
+	minProbesPerRound   = 32
+	// candidateScanLength bounds the records that one choice of a neighbor examines.
+	candidateScanLength = 64
+)
+
+// overlay maintains a peer's gossip links: the neighbors that it chose, and the subscribers that chose it.
+type overlay struct {
+	reactor     *reactor.Reactor
+	table       *Table
+	runExchange func(peer protocol.PeerID, done func(error))
+
+	neighbors   []protocol.PeerID // Each completed its last exchange. Least recently synchronized first.
+	exchanging  []protocol.PeerID // Peers with an exchange in progress.
+	subscribers []subscriber      // Oldest first.
+
+	roundTimer  *reactor.Timer
+	roundDelay  time.Duration
+	refillTimer *reactor.Timer
+	refillDelay time.Duration
+}
+
+type subscriber struct {
+	peer      protocol.PeerID
+	expiresAt reactor.Instant
+}
+
+func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
+	o := &overlay{reactor: r, table: t, runExchange: runExchange, roundDelay: firstRoundInterval, refillDelay: minRefillDelay}
+	o.roundTimer = r.RunAfter(r.AddJitter(firstRoundInterval), o.runRound)
+	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
+	r.ObserveDisconnects(o.dropLinks)
+	return o
+}
+
+func (o *overlay) runRound() {
+	o.roundDelay = min(2*o.roundDelay, roundInterval)
+	o.roundTimer.Reset(o.reactor.AddJitter(o.roundDelay))
+	if len(o.neighbors) > 0 {
+		o.synchronizePeer(o.neighbors[0])
+	}
+	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.GetPeerCount())) {
+		if peer, found := o.chooseCandidate(true); found {
+			o.synchronizePeer(peer)
+		}
+	}
+	o.refillNeighbors()
+}
+
+// refillNeighbors starts one exchange for each missing neighbor.
+func (o *overlay) refillNeighbors() {
+	for range neighborCount - len(o.neighbors) - len(o.exchanging) {
+		peer, found := o.chooseCandidate(false)
+		if !found {
+			peer, found = o.chooseCandidate(true)
+		}
+		if found {
+			o.synchronizePeer(peer)
+		}
+	}
+}
+
+// chooseCandidate returns a random peer that is not yet a neighbor and may still run.
+func (o *overlay) chooseCandidate(allowsSuspect bool) (protocol.PeerID, bool) {
+	peerCount := o.table.GetPeerCount()
+	if peerCount == 0 {
+		return 0, false
+	}
+	start := o.reactor.Random.IntN(peerCount)
+	for step := range min(peerCount, candidateScanLength) {
+		id := o.table.GetPeerAt((start + step) % peerCount).ID
+		isLinked := id == o.reactor.Self || slices.Contains(o.neighbors, id) || slices.Contains(o.exchanging, id)
+		if !isLinked && !o.table.IsRetired(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+func (o *overlay) synchronizeNeighbors() {
+	for _, peer := range o.neighbors {
+		o.synchronizePeer(peer)
+	}
+}
+
+// synchronizePeer runs an exchange. A peer that completes it is a neighbor, and one that fails is not.
+func (o *overlay) synchronizePeer(peer protocol.PeerID) {
+	if slices.Contains(o.exchanging, peer) {
+		return
+	}
+	o.exchanging = append(o.exchanging, peer)
+	o.runExchange(peer, func(err error) {
+		o.exchanging, o.neighbors = removePeer(o.exchanging, peer), removePeer(o.neighbors, peer)
+		if err == nil {
+			o.neighbors = append(o.neighbors, peer)
+			o.neighbors = slices.Delete(o.neighbors, 0, max(0, len(o.neighbors)-neighborCount))
+			o.refillDelay = minRefillDelay
+		}
+		o.scheduleRefill()
+	})
+}
+
+func (o *overlay) scheduleRefill() {
+	if len(o.neighbors) < neighborCount && !o.refillTimer.IsRunning() {
+		o.refillTimer.Reset(o.reactor.AddJitter(o.refillDelay))
+		o.refillDelay = min(2*o.refillDelay, maxRefillDelay)
+	}
+}
+
+func (o *overlay) dropLinks(peer protocol.PeerID) {
+	o.removeSubscriber(peer)
+	o.neighbors = removePeer(o.neighbors, peer)
+	o.scheduleRefill()
+}
+
+func (o *overlay) addSubscriber(peer protocol.PeerID) {
+	o.removeSubscriber(peer)
+	o.subscribers = append(o.subscribers, subscriber{peer: peer, expiresAt: o.reactor.GetNow() + subscriptionPeriod})
+	o.subscribers = slices.Delete(o.subscribers, 0, max(0, len(o.subscribers)-maxSubscriberCount))
+}
+
+func (o *overlay) removeSubscriber(peer protocol.PeerID) {
+	o.subscribers = slices.DeleteFunc(o.subscribers, func(s subscriber) bool { return s.peer == peer })
+}
+
+// listLinks returns the distinct peers that receive pushes.
+func (o *overlay) listLinks() []protocol.PeerID {
+	links := slices.Clone(o.neighbors)
+	for _, s := range o.subscribers {
+		if s.expiresAt > o.reactor.GetNow() && !slices.Contains(links, s.peer) {
+			links = append(links, s.peer)
+		}
+	}
+	return slices.DeleteFunc(links, o.table.IsRevoked)
+}
+
+func removePeer(peers []protocol.PeerID, peer protocol.PeerID) []protocol.PeerID {
+	return slices.DeleteFunc(peers, func(other protocol.PeerID) bool { return other == peer })
+}

@@ -1,0 +1,152 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	reservationLifetime = 10 * time.Second
+	// maxUploadShare is the share of the configured upload rate that rotation may need.
+	maxUploadShare = 0.8
+)
+
+// maxIncomingCounts bounds the reservations and streams beyond which a transfer is refused.
+// A busy peer therefore refuses rotation first, and clients last.
+var maxIncomingCounts = map[protocol.Purpose]int{
+	protocol.PurposeRotation: 24, protocol.PurposeBacklog: 24, protocol.PurposeEvacuation: 64, protocol.PurposeStore: 256,
+}
+
+type transferKey struct {
+	group    protocol.GroupID
+	transfer protocol.TransferID
+}
+
+// load is an amount of copies.
+type load struct {
+	objectCount int
+	byteCount   int64
+}
+
+type reservation struct {
+	load
+	sender    protocol.PeerID
+	group     protocol.GroupID
+	expiresAt reactor.Instant
+}
+
+// admission is the capacity that is promised to incoming transfers.
+type admission struct {
+	reservations []reservation
+	assignments  []reservation        // Stores whose stream has not arrived. They count as load, but hold no capacity.
+	streams      map[transferKey]bool // From the header until the final reply.
+	streamed     load                 // Of the streams that are not yet in the inventory.
+}
+
+func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
+	if offer.Purpose == protocol.PurposeStore {
+		offer.ObjectCount = offer.StoreCount
+	}
+	if err := h.checkCapacity(offer); err != nil {
+		request.Reply(err)
+		return
+	}
+	if offer.Purpose == protocol.PurposeStore {
+		request.Reply(h.reportLoad(offer))
+		return
+	}
+	h.admission.reservations = append(h.admission.reservations, reservation{
+		load: load{offer.ObjectCount, offer.ByteCount}, sender: request.Caller.ID, group: offer.Group,
+		expiresAt: h.reactor.GetNow() + reservationLifetime,
+	})
+	request.Reply(&protocol.Done{})
+}
+
+// reportLoad answers the offer of a store. It reserves no capacity, because no stream follows if a precondition fails.
+func (h *Holder) reportLoad(offer *protocol.Offer) *protocol.LoadReport {
+	a := &h.admission
+	if offer.IsAssigned && len(a.assignments) < maxIncomingCounts[protocol.PurposeStore] {
+		a.assignments = append(a.assignments, reservation{
+			load: load{objectCount: offer.ObjectCount}, group: offer.Group, expiresAt: h.reactor.GetNow() + reservationLifetime,
+		})
+	}
+	return &protocol.LoadReport{ObjectCount: h.getExpectedCount()}
+}
+
+// getExpectedCount returns the number of copies that the peer will hold once every announced transfer has arrived.
+func (h *Holder) getExpectedCount() int {
+	count := h.inventory.copyCount + h.admission.streamed.objectCount
+	for _, r := range slices.Concat(h.admission.reservations, h.admission.assignments) {
+		count += r.objectCount
+	}
+	return count
+}
+
+func (a *admission) releaseAssignment(id protocol.GroupID) {
+	if index := slices.IndexFunc(a.assignments, func(r reservation) bool { return r.group == id }); index >= 0 {
+		a.assignments = slices.Delete(a.assignments, index, index+1)
+	}
+}
+
+// releaseReservation reports whether the sender had a reservation for at least size bytes.
+func (a *admission) releaseReservation(sender protocol.PeerID, id protocol.GroupID, size int64) bool {
+	index := slices.IndexFunc(a.reservations, func(r reservation) bool { return r.sender == sender && r.group == id && r.byteCount >= size })
+	if index >= 0 {
+		a.reservations = slices.Delete(a.reservations, index, index+1)
+	}
+	return index >= 0
+}
+
+// checkEligibility returns the reason why this peer may hold no copy of a group, or nil.
+func (h *Holder) checkEligibility(id protocol.GroupID) *protocol.Error {
+	switch {
+	case h.isEvacuating():
+		return protocol.NewError(protocol.CodeIneligible, "peer %s is evacuating", h.reactor.Self)
+	case h.isWitness(id):
+		return protocol.NewError(protocol.CodeIneligible, "peer %s is a witness of group %d", h.reactor.Self, id)
+	default:
+		return nil
+	}
+}
+
+// checkCapacity returns the reason why this peer cannot take an offered transfer now, or nil.
+func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
+	if offer.ObjectCount < 1 || offer.ObjectCount > protocol.MaxBatchCount || offer.ByteCount < 0 || offer.ByteCount > protocol.MaxObjectSize {
+		return protocol.NewError(protocol.CodeInvalid, "a transfer of %d objects and %d bytes exceeds the limits", offer.ObjectCount, offer.ByteCount)
+	}
+	if err := h.checkEligibility(offer.Group); err != nil {
+		return err
+	}
+	now, self := h.reactor.GetNow(), h.reactor.Self
+	isExpired := func(r reservation) bool { return r.expiresAt <= now }
+	h.admission.reservations = slices.DeleteFunc(h.admission.reservations, isExpired)
+	h.admission.assignments = slices.DeleteFunc(h.admission.assignments, isExpired)
+	incomingBytes := h.admission.streamed.byteCount + offer.ByteCount
+	for _, r := range h.admission.reservations {
+		incomingBytes += r.byteCount
+	}
+	rotatableBytes := maxUploadShare * float64(h.uplink.limit) * h.scheduler.epoch.Seconds()
+	switch transferCount := len(h.admission.reservations) + len(h.admission.streams); {
+	case incomingBytes > h.store.GetAvailableBytes():
+		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
+	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incomingBytes) > rotatableBytes:
+		return protocol.NewError(protocol.CodeIneligible, "peer %s could not rotate %d more bytes within its upload limit", self, offer.ByteCount)
+	case transferCount >= maxIncomingCounts[offer.Purpose]:
+		return protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d transfers", self, transferCount)
+	case offer.LoadLimit > 0 && h.getExpectedCount()+offer.ObjectCount > offer.LoadLimit:
+		return protocol.NewError(protocol.CodeOverloaded, "peer %s would hold more than %d objects", self, offer.LoadLimit)
+	default:
+		return nil
+	}
+}
+
+func (h *Holder) handleProbeTransfer(request reactor.Request, probe *protocol.ProbeTransfer) {
+	if h.admission.streams[transferKey{probe.Group, probe.Transfer}] {
+		request.Reply(&protocol.Done{})
+	} else {
+		request.Reply(protocol.NewError(protocol.CodeMissing, "peer %s is not receiving transfer %d", h.reactor.Self, probe.Transfer))
+	}
+}

@@ -1,0 +1,141 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+// handoff is the sender's side of one transfer.
+type handoff struct {
+	group    *group
+	purpose  protocol.Purpose
+	copies   []*heldCopy // Grouped by batch.
+	size     int64
+	deadline reactor.Instant
+	receiver protocol.PeerID
+
+	isAwaitingVerdicts bool
+}
+
+// startHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
+func (h *Holder) startHandoff(head *batch) {
+	now, advice := h.reactor.GetNow(), head.group.advice
+	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
+	if h.isEvacuating() {
+		outgoing.purpose, outgoing.deadline = protocol.PurposeEvacuation, now
+	} else if now-head.deadline > h.scheduler.epoch/2 {
+		outgoing.purpose = protocol.PurposeBacklog
+	}
+	outgoing.copies, outgoing.size = selectCopies(head, advice.BatchLimit, now)
+	for _, held := range outgoing.copies {
+		held.setState(stateSending)
+	}
+	h.scheduler.handoffCount++
+	h.scheduler.handoffBytes += outgoing.size
+	h.requestScheduling()
+	h.findReceiver(outgoing, advice, func(receiver protocol.PeerID) {
+		if h.counters.LacksReceiver = receiver == 0; receiver == 0 {
+			h.finishHandoff(outgoing, stateCurrent, false)
+			return
+		}
+		outgoing.receiver = receiver
+		h.prepareHandoff(outgoing)
+	})
+}
+
+// prepareHandoff opens the transfer at the group. No byte leaves before a majority has recorded it.
+func (h *Holder) prepareHandoff(outgoing *handoff) {
+	self, _ := h.table.GetPeer(h.reactor.Self)
+	h.lastAttempt++
+	command := &protocol.PrepareHandoff{
+		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: outgoing.receiver, Copies: getRefs(outgoing.copies),
+	}
+	routing.Call(h.router, outgoing.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
+		h.recordGroupResult(outgoing.group, err)
+		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
+			h.finishHandoff(outgoing, stateUnconfirmed, false)
+			return
+		}
+		h.streamHandoff(outgoing, prepared)
+	})
+}
+
+func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
+	stream := OutgoingStream{
+		Receiver: outgoing.receiver, Sources: make([]protocol.CopyRef, 0, len(outgoing.copies)),
+		Header: protocol.StreamHeader{
+			Group: outgoing.group.id, Transfer: prepared.Transfer, Purpose: outgoing.purpose, Labels: make([]protocol.Label, 0, len(outgoing.copies)),
+			Leader: h.router.GetLeader(outgoing.group.id),
+		},
+		OnLastByte: func() { h.awaitVerdicts(outgoing, prepared.Transfer) },
+	}
+	for index, held := range outgoing.copies {
+		if prepared.Codes[index] == protocol.CodeOK {
+			label := held.label
+			label.Transfer = prepared.Transfer
+			stream.Header.Labels, stream.Sources = append(stream.Header.Labels, label), append(stream.Sources, held.label.GetRef())
+		}
+	}
+	var monitor *streamMonitor
+	handle := h.streamer.Send(stream, func(result SendResult) {
+		monitor.finishMonitoring(result)
+		h.ReportDamage(outgoing.group.id, protocol.CodeMissing, result.Missing)
+		h.ReportDamage(outgoing.group.id, protocol.CodeCorrupt, result.Corrupt)
+		if result.Err != nil {
+			h.reactor.Logger.Debug("handoff stream failed", "group", outgoing.group.id, "receiver", outgoing.receiver, "error", result.Err)
+			h.reactor.MarkSuspect(outgoing.receiver)
+			h.abortTransfer(outgoing.group.id, prepared.Transfer, func() { h.finishHandoff(outgoing, stateUnconfirmed, false) })
+			return
+		}
+		// The receiver's reply is only a hint. The group's verdict decides each copy.
+		h.finishHandoff(outgoing, stateUnconfirmed, true)
+	})
+	monitor = h.monitorStream(outgoing, handle)
+}
+
+// awaitVerdicts asks the group to answer when the transfer ends. Asking only after the
+// receiver's reply would leave two readable copies for one and a half round trips longer.
+func (h *Holder) awaitVerdicts(outgoing *handoff, transfer protocol.TransferID) {
+	now := h.reactor.GetNow()
+	for _, held := range outgoing.copies {
+		held.sentAt = now
+	}
+	outgoing.isAwaitingVerdicts = true
+	check := &protocol.CheckCopies{Copies: getRefs(outgoing.copies), AwaitedTransfer: transfer}
+	h.requestVerdicts(outgoing.group, check, outgoing.copies, func(verdicts []protocol.Verdict) {
+		if outgoing.isAwaitingVerdicts = false; verdicts != nil {
+			h.applyVerdicts(outgoing.group, outgoing.copies, verdicts)
+		}
+	})
+}
+
+// finishHandoff frees the slot and moves the copies that are still being sent to the next state.
+func (h *Holder) finishHandoff(outgoing *handoff, next copyState, isSuccess bool) {
+	h.scheduler.handoffCount--
+	h.scheduler.handoffBytes -= outgoing.size
+	if !isSuccess {
+		h.counters.FailedHandoffCount++
+	}
+	for _, held := range outgoing.copies {
+		if held.state == stateSending {
+			held.setState(next)
+		}
+	}
+	var checkDelay time.Duration
+	if isSuccess && outgoing.isAwaitingVerdicts {
+		checkDelay = recheckInterval
+	}
+	for _, b := range getBatches(outgoing.copies) {
+		if !isSuccess {
+			h.delayRetry(b)
+		}
+		if next == stateUnconfirmed {
+			h.requestCheck(b, checkDelay)
+		}
+	}
+	h.requestScheduling()
+}

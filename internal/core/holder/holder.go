@@ -1,0 +1,125 @@
+// Package holder keeps a peer's copies in step with the witnesses, and moves them on time.
+//
+// The witnesses own all protocol state; the disk has only labelled copies. One
+// rule (reconcile.go) covers every interruption: ask the group about each copy,
+// keep it while it is current or pending, and wipe it on the verdict obsolete.
+//
+// One handoff, in the order of the code:
+//
+//	schedule.go   picks the copies with the earliest deadline
+//	offer.go      finds a receiver
+//	admission.go  (on the receiver) reserves space, or refuses
+//	handoff.go    prepares the transfer at the group, and streams the copies
+//	receive.go    (on the receiver) stores them durably, and commits
+//	reconcile.go  (on the sender) learns the outcome, and wipes
+//
+// docs/code.md adds the parts that run in other packages.
+// The package is deterministic and performs no I/O of its own.
+package holder
+
+import (
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	queryTimeout   = 3 * time.Second
+	commandTimeout = 8 * time.Second
+)
+
+// Config holds the dependencies of a Holder.
+type Config struct {
+	Reactor  *reactor.Reactor
+	Table    *directory.Table
+	Router   *routing.Router
+	Store    Store
+	Streamer Streamer
+	// MaxUploadRate is the volunteer's limit in bytes per second, or 0 for none.
+	MaxUploadRate int64
+}
+
+// Holder manages the copies of one peer.
+type Holder struct {
+	reactor  *reactor.Reactor
+	table    *directory.Table
+	router   *routing.Router
+	store    Store
+	streamer Streamer
+
+	inventory inventory
+	admission admission
+	scheduler scheduler
+	contacts  contactQueue
+	uplink    uplinkEstimate
+
+	isStopping      bool
+	isVerifying     bool // A call of Store.FindReadable is running.
+	lastAttempt     uint64
+	counters        Status
+	handoffObserver func(CompletedHandoff)
+}
+
+// New returns a Holder of the batches found on the disk, and starts to reconcile them.
+func New(config Config, stored []StoredBatch) *Holder {
+	h := &Holder{
+		reactor: config.Reactor, table: config.Table, router: config.Router, store: config.Store, streamer: config.Streamer,
+		inventory: inventory{groups: map[protocol.GroupID]*group{}},
+		admission: admission{streams: map[transferKey]bool{}},
+		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
+	}
+	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
+	for _, found := range stored {
+		// The wall clock may have been stepped, so the age is only a hint; the leader reports overdue copies.
+		age := min(max(h.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*h.scheduler.epoch)
+		restored := h.addBatch(found.Group, found.Transfer, found.Labels, h.drawTenure()-age)
+		restored.acquiredAt -= age
+		h.requestCheck(restored, 0)
+	}
+	h.scheduleSweep()
+	reactor.Handle(h.reactor, h.handleOffer)
+	reactor.Handle(h.reactor, h.handleProbeTransfer)
+	reactor.Handle(h.reactor, h.handleRecheck)
+	reactor.Handle(h.reactor, h.handleRemind)
+	h.table.Observe(h.handleDirectoryChange)
+	return h
+}
+
+// BeginStop makes the peer refuse transfers and hand off its copies, until the process ends.
+func (h *Holder) BeginStop() {
+	h.isStopping, h.counters.LacksReceiver = true, false
+	h.requestScheduling()
+}
+
+func (h *Holder) isEvacuating() bool { return h.isStopping || h.table.IsFleeing(h.reactor.Self) }
+
+func (h *Holder) isWitness(id protocol.GroupID) bool {
+	return h.table.GetRoute(id).HasPeer(h.reactor.Self)
+}
+
+func (h *Holder) handleDirectoryChange(change directory.Change) {
+	switch change.Kind {
+	case directory.ChangeOrder:
+		h.rescaleDeadlines(h.table.GetSettings().Epoch)
+		h.requestScheduling()
+	case directory.ChangePeer:
+		if change.Peer == h.reactor.Self {
+			h.requestScheduling()
+		}
+	case directory.ChangeRoute:
+		// A witness holds no data of its group.
+		if held := h.inventory.groups[change.Group]; held != nil && h.isWitness(change.Group) {
+			for _, b := range held.batches {
+				h.expediteBatch(b)
+			}
+		}
+	}
+}
+
+// abortTransfer asks the group to close a transfer, and then runs done. Only a later verdict tells the outcome.
+func (h *Holder) abortTransfer(id protocol.GroupID, transfer protocol.TransferID, done func()) {
+	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, h.reactor.ScaleTimeout(queryTimeout), func(*protocol.Done, error) { done() })
+}

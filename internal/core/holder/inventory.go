@@ -1,0 +1,182 @@
+package holder
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// copyState is what the holder believes about a copy. Only the last two states follow from proof.
+type copyState uint8
+
+const (
+	stateUnconfirmed copyState = iota // Waiting for a verdict.
+	stateCurrent                      // Ready for a handoff.
+	stateSending                      // Part of a running handoff.
+	stateDamaged                      // Unreadable, so it cannot move.
+	stateWiping                       // Obsolete, and the wipe is not yet durable.
+	stateWiped
+)
+
+type heldCopy struct {
+	label protocol.Label
+	batch *batch
+	state copyState
+
+	damage     protocol.Code
+	isReported bool // The group has recorded the damage.
+	isAbsent   bool // The group lists the copy on this peer, but the disk has no label for it.
+
+	sentAt reactor.Instant // When the last byte of the latest stream left, or zero.
+}
+
+// batch is the copies that arrived in one transfer.
+type batch struct {
+	group    *group
+	transfer protocol.TransferID
+	sender   protocol.PeerID // Zero after a restart.
+	copies   []*heldCopy
+
+	// currentCount and currentSize total the copies in stateCurrent.
+	currentCount int
+	currentSize  int64
+
+	acquiredAt   reactor.Instant
+	deadline     reactor.Instant // When the next handoff should start.
+	retryAt      reactor.Instant
+	failureCount int
+
+	needsCheck bool
+	// isCommitting is set from the write of the keys until the reply to Commit. No verdict is requested meanwhile.
+	isCommitting bool
+}
+
+// group is the holder's state for one witness group of which it has copies.
+type group struct {
+	id      protocol.GroupID
+	batches []*batch
+
+	checkTimer *reactor.Timer
+	isChecking bool
+
+	advice         *protocol.HandoffAdvice // Nil unless the group answered recently.
+	advisedAt      reactor.Instant
+	askedAt        reactor.Instant // The start of the last request for advice.
+	isAskingAdvice bool
+	answeredAt     reactor.Instant
+	isBlocked      bool // The last request found no majority.
+	probeAt        reactor.Instant
+}
+
+type inventory struct {
+	groups    map[protocol.GroupID]*group
+	batches   []*batch // In deadline order.
+	copyCount int      // Copies on the disk.
+	byteCount int64
+}
+
+func (c *heldCopy) setState(state copyState) {
+	if c.state == stateCurrent {
+		c.batch.currentCount, c.batch.currentSize = c.batch.currentCount-1, c.batch.currentSize-c.label.Size
+	}
+	if c.state = state; state == stateCurrent {
+		c.batch.currentCount, c.batch.currentSize = c.batch.currentCount+1, c.batch.currentSize+c.label.Size
+	}
+}
+
+func (c *heldCopy) isObsolete() bool { return c.state >= stateWiping }
+
+func getRefs(copies []*heldCopy) []protocol.CopyRef {
+	refs := make([]protocol.CopyRef, len(copies))
+	for index, held := range copies {
+		refs[index] = held.label.GetRef()
+	}
+	return refs
+}
+
+// getBatches returns the distinct batches of copies that are grouped by batch.
+func getBatches(copies []*heldCopy) []*batch {
+	var batches []*batch
+	for _, held := range copies {
+		if len(batches) == 0 || batches[len(batches)-1] != held.batch {
+			batches = append(batches, held.batch)
+		}
+	}
+	return batches
+}
+
+// addBatch records copies that are, or may be, on the disk. They are due after tenure.
+func (h *Holder) addBatch(id protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label, tenure time.Duration) *batch {
+	owner := h.inventory.groups[id]
+	if owner == nil {
+		owner = &group{id: id}
+		owner.checkTimer = h.reactor.NewTimer(func() { h.checkCopies(owner) })
+		h.inventory.groups[id] = owner
+	}
+	now := h.reactor.GetNow()
+	added := &batch{group: owner, transfer: transfer, acquiredAt: now, deadline: now + tenure, copies: make([]*heldCopy, len(labels))}
+	copies := make([]heldCopy, len(labels))
+	for index, label := range labels {
+		copies[index] = heldCopy{label: label, batch: added}
+		added.copies[index] = &copies[index]
+		h.inventory.byteCount += label.Size
+	}
+	h.inventory.copyCount += len(labels)
+	owner.batches = append(owner.batches, added)
+	h.inventory.insertByDeadline(added)
+	return added
+}
+
+// removeCopies forgets wiped copies of one group, which are grouped by batch.
+func (h *Holder) removeCopies(copies []*heldCopy) {
+	for _, held := range copies {
+		held.setState(stateWiped)
+		if !held.isAbsent {
+			h.inventory.copyCount, h.inventory.byteCount = h.inventory.copyCount-1, h.inventory.byteCount-held.label.Size
+		}
+	}
+	for _, b := range getBatches(copies) {
+		if b.copies = slices.DeleteFunc(b.copies, func(held *heldCopy) bool { return held.state == stateWiped }); len(b.copies) > 0 {
+			continue
+		}
+		h.inventory.batches = removeBatch(h.inventory.batches, b)
+		if b.group.batches = removeBatch(b.group.batches, b); len(b.group.batches) == 0 && h.inventory.groups[b.group.id] == b.group {
+			b.group.checkTimer.Stop()
+			delete(h.inventory.groups, b.group.id)
+		}
+	}
+}
+
+func removeBatch(batches []*batch, removed *batch) []*batch {
+	return slices.DeleteFunc(batches, func(b *batch) bool { return b == removed })
+}
+
+func (v *inventory) insertByDeadline(inserted *batch) {
+	index := sort.Search(len(v.batches), func(index int) bool { return v.batches[index].deadline > inserted.deadline })
+	v.batches = slices.Insert(v.batches, index, inserted)
+}
+
+func (v *inventory) findBatch(id protocol.GroupID, transfer protocol.TransferID) *batch {
+	if owner := v.groups[id]; owner != nil {
+		for _, b := range owner.batches {
+			if b.transfer == transfer {
+				return b
+			}
+		}
+	}
+	return nil
+}
+
+func (v *inventory) findCopy(id protocol.GroupID, ref protocol.CopyRef) *heldCopy {
+	if b := v.findBatch(id, ref.Transfer); b != nil {
+		for _, held := range b.copies {
+			if held.label.Object == ref.Object {
+				return held
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package holder
+
+import (
+	"slices"
+
+	"custody/internal/core/placement"
+	"custody/internal/protocol"
+)
+
+// findReceiver passes a peer that has reserved capacity for the handoff to done, or zero.
+func (h *Holder) findReceiver(outgoing *handoff, advice *protocol.HandoffAdvice, done func(receiver protocol.PeerID)) {
+	self, _ := h.table.GetPeer(h.reactor.Self)
+	previousHolder := outgoing.copies[0].batch.sender
+	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(outgoing.group.id), placement.CandidateCount,
+		func(id protocol.PeerID) bool { return id != self.ID },
+		func(record protocol.PeerRecord) (penalty int) {
+			if h.uplink.isSlowReceiver(record.ID) {
+				penalty += 4
+			}
+			if record.ID == previousHolder {
+				penalty += 2
+			}
+			if record.Domain == self.Domain {
+				penalty++
+			}
+			return penalty
+		})
+	count, collector := len(outgoing.copies), advice.Collector
+	if count <= advice.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
+		candidates = slices.Insert(candidates, 0, collector)
+		advice.CollectorRoom -= count
+	}
+	offer := protocol.Offer{
+		Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size,
+		LoadLimit: max(advice.FairLoad*5/4, advice.FairLoad+2*count),
+	}
+	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}
+	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })
+}

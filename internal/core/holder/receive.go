@@ -1,0 +1,153 @@
+package holder
+
+import (
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+// incomingTransfer is the receiver's side of one transfer.
+type incomingTransfer struct {
+	transferKey
+	sender  protocol.PeerID
+	purpose protocol.Purpose
+	stream  IncomingStream
+}
+
+// AcceptStream receives one transfer: bytes, then keys, then Commit. It always ends with stream.Finish.
+func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHeader, stream IncomingStream) {
+	claimed, err := h.admitStream(caller, header)
+	if err != nil {
+		stream.Finish(err)
+		return
+	}
+	if header.Leader != 0 {
+		h.router.SuggestLeader(header.Group, header.Leader)
+	}
+	incoming := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
+	h.admission.streams[incoming.transferKey] = true
+	h.admission.streamed.objectCount += claimed.objectCount
+	h.admission.streamed.byteCount += claimed.byteCount
+	stream.ReceiveBytes(func(verified []protocol.Label, err error) {
+		h.admission.streamed.objectCount -= claimed.objectCount
+		h.admission.streamed.byteCount -= claimed.byteCount
+		if err == nil && len(verified) == 0 {
+			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", incoming.transfer)
+		}
+		if refusal := h.checkEligibility(incoming.group); err == nil && refusal != nil {
+			err = refusal
+		}
+		if err != nil {
+			// No key has reached the disk, so the bytes are not a copy.
+			h.finishIncoming(incoming, protocol.ConvertError(err))
+			h.abortTransfer(incoming.group, incoming.transfer, func() {})
+			return
+		}
+		h.writeKeysAndCommit(incoming, verified)
+	})
+}
+
+// admitStream checks a header and claims capacity for its objects.
+func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHeader) (load, *protocol.Error) {
+	if err := protocol.Authorize(caller, header); err != nil {
+		return load{}, err
+	}
+	if (header.Purpose == protocol.PurposeStore) == (caller.Role == protocol.RolePeer) {
+		return load{}, protocol.NewError(protocol.CodeDenied, "role %s may not send a transfer with purpose %d", caller.Role, header.Purpose)
+	}
+	claimed, err := h.validateLabels(header)
+	if err != nil {
+		return load{}, err
+	}
+	// A finished copy is never replaced: its Commit may be in flight.
+	if h.admission.streams[transferKey{header.Group, header.Transfer}] || h.inventory.findBatch(header.Group, header.Transfer) != nil {
+		return load{}, protocol.NewError(protocol.CodeSuperseded, "peer %s has already received transfer %d", h.reactor.Self, header.Transfer)
+	}
+	if header.Purpose == protocol.PurposeStore {
+		h.admission.releaseAssignment(header.Group)
+	}
+	if h.admission.releaseReservation(caller.ID, header.Group, claimed.byteCount) {
+		return claimed, h.checkEligibility(header.Group)
+	}
+	return claimed, h.checkCapacity(&protocol.Offer{
+		Group: header.Group, Purpose: header.Purpose, ObjectCount: claimed.objectCount, ByteCount: claimed.byteCount,
+	})
+}
+
+func (h *Holder) validateLabels(header *protocol.StreamHeader) (load, *protocol.Error) {
+	total := load{objectCount: len(header.Labels)}
+	if total.objectCount == 0 || total.objectCount > protocol.MaxBatchCount {
+		return load{}, protocol.NewError(protocol.CodeInvalid, "transfer has %d objects, expected 1 to %d", total.objectCount, protocol.MaxBatchCount)
+	}
+	groupCount, seen := h.table.GetArchive().GroupCount, make(map[protocol.ObjectID]bool, total.objectCount)
+	for _, label := range header.Labels {
+		if label.Transfer != header.Transfer || label.Object.GetGroup(groupCount) != header.Group ||
+			label.Size < 0 || label.Size > protocol.MaxObjectSize || seen[label.Object] {
+			return load{}, protocol.NewError(protocol.CodeInvalid,
+				"label of object %s with size %d is not valid in transfer %d of group %d", label.Object, label.Size, header.Transfer, header.Group)
+		}
+		seen[label.Object] = true
+		total.byteCount += label.Size
+	}
+	return total, nil
+}
+
+// writeKeysAndCommit turns the received bytes into copies, and commits the transfer. From here on only a verdict removes them.
+func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []protocol.Label) {
+	tenure := h.drawTenure()
+	if incoming.purpose != protocol.PurposeRotation {
+		tenure = h.drawFirstTenure(incoming.group)
+	}
+	b := h.addBatch(incoming.group, incoming.transfer, verified, tenure)
+	b.sender, b.isCommitting = incoming.sender, true
+	incoming.stream.WriteKeys(func(err error) {
+		if err != nil {
+			h.reactor.Logger.Error("storing a transfer failed", "group", incoming.group, "error", err)
+			h.finishCommit(incoming, b, nil, err)
+			return
+		}
+		commit := &protocol.Commit{Transfer: incoming.transfer, Objects: make([]protocol.VerifiedObject, len(verified))}
+		for index, label := range verified {
+			commit.Objects[index] = protocol.VerifiedObject{Object: label.Object, Digest: label.Digest}
+		}
+		routing.Call(h.router, incoming.group, commit, h.reactor.ScaleTimeout(commandTimeout), func(outcome *protocol.Outcome, err error) {
+			h.finishCommit(incoming, b, outcome, err)
+		})
+	})
+}
+
+func (h *Holder) finishCommit(incoming *incomingTransfer, b *batch, outcome *protocol.Outcome, err error) {
+	b.isCommitting = false
+	if err != nil {
+		h.requestCheck(b, 0)
+		h.finishIncoming(incoming, protocol.ConvertError(err))
+		return
+	}
+	committedCount := 0
+	for _, code := range outcome.Codes {
+		if code == protocol.CodeOK {
+			committedCount++
+		}
+	}
+	h.recordGroupResult(b.group, nil)
+	h.counters.ReceivedCount += uint64(committedCount)
+	if committedCount == len(b.copies) {
+		for _, held := range b.copies {
+			if held.state == stateUnconfirmed {
+				held.setState(stateCurrent)
+			}
+		}
+	}
+	if committedCount != len(b.copies) || b.needsCheck {
+		h.requestCheck(b, 0)
+	}
+	if outcome.KeptHolder || h.isWitness(incoming.group) {
+		h.expediteBatch(b)
+	}
+	h.requestScheduling()
+	h.finishIncoming(incoming, outcome)
+}
+
+func (h *Holder) finishIncoming(incoming *incomingTransfer, reply protocol.Message) {
+	delete(h.admission.streams, incoming.transferKey)
+	incoming.stream.Finish(reply)
+}

@@ -1,0 +1,212 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// recheckInterval is the pause between checks of a copy whose outcome is undecided.
+	recheckInterval = time.Second
+	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost.
+	sweepInterval  = 3 * time.Minute
+	wipeRetryDelay = time.Second
+)
+
+func (h *Holder) scheduleSweep() {
+	h.reactor.RunAfter(h.reactor.AddJitter(sweepInterval), func() {
+		for _, b := range h.inventory.batches {
+			h.requestCheck(b, 0)
+		}
+		h.verifyDamagedCopies()
+		h.scheduleSweep()
+	})
+}
+
+// requestCheck makes the holder ask for verdicts on a batch within delay.
+func (h *Holder) requestCheck(b *batch, delay time.Duration) {
+	b.needsCheck = true
+	b.group.checkTimer.RunWithin(delay)
+}
+
+// checkCopies asks one group about the batches that need it. One check per group runs at a time.
+func (h *Holder) checkCopies(g *group) {
+	if g.isChecking || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
+		return
+	}
+	g.isChecking = true
+	h.contactGroup(g, func(done func()) { h.sendCheck(g, done) })
+}
+
+func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
+
+func (h *Holder) sendCheck(g *group, done func()) {
+	var copies []*heldCopy
+	for _, b := range g.batches {
+		if !b.isCheckDue() || len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
+			continue
+		}
+		b.needsCheck = false
+		for _, held := range b.copies {
+			if !held.isObsolete() {
+				copies = append(copies, held)
+			}
+		}
+	}
+	if len(copies) == 0 {
+		g.isChecking = false
+		done()
+		return
+	}
+	h.requestVerdicts(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(verdicts []protocol.Verdict) {
+		g.isChecking = false
+		done()
+		if verdicts == nil {
+			return
+		}
+		for _, b := range g.batches {
+			if b.needsCheck {
+				g.checkTimer.RunWithin(0) // It was requested during this check, or did not fit.
+			}
+		}
+		h.applyVerdicts(g, copies, verdicts)
+	})
+}
+
+// requestVerdicts sends a request whose reply is Verdicts. On failure it schedules a new check and passes nil to done.
+func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.Verdict)) {
+	routing.Call(h.router, g.id, request, h.reactor.ScaleTimeout(queryTimeout), func(reply *protocol.Verdicts, err error) {
+		if h.recordGroupResult(g, err); err == nil && len(reply.Verdicts) == len(copies) {
+			done(reply.Verdicts)
+			return
+		}
+		for _, b := range getBatches(copies) {
+			h.requestCheck(b, h.getProbeDelay())
+		}
+		done(nil)
+	})
+}
+
+// applyVerdicts is the only code that decides to wipe a copy.
+func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol.Verdict) {
+	var obsolete, undecided, pending, unreported, unrecoverable []*heldCopy
+	generation := h.table.GetRoute(g.id).Position.GetGeneration()
+	for index, held := range copies {
+		if held.isObsolete() {
+			continue
+		}
+		switch verdict := verdicts[index]; verdict {
+		case protocol.VerdictObsolete:
+			obsolete = append(obsolete, held)
+		case protocol.VerdictCurrent, protocol.VerdictLeaving:
+			// If another check is already requested, this verdict may predate the end of a handoff.
+			if held.state == stateUnconfirmed && !held.batch.needsCheck {
+				held.setState(stateCurrent)
+				held.sentAt = 0
+			}
+			if held.state == stateDamaged && !held.isReported {
+				unreported = append(unreported, held)
+			}
+			if verdict == protocol.VerdictLeaving && held.state != stateSending {
+				undecided = append(undecided, held)
+			}
+		case protocol.VerdictPending:
+			pending, undecided = append(pending, held), append(undecided, held)
+		default:
+			// A recovery cannot adopt a copy that is not on the disk, so its verdict would stay unknown for good.
+			if held.isAbsent && protocol.Position(held.label.Transfer).GetGeneration() < generation {
+				unrecoverable = append(unrecoverable, held)
+			} else {
+				undecided = append(undecided, held)
+			}
+		}
+	}
+	for _, b := range getBatches(undecided) {
+		h.requestCheck(b, recheckInterval)
+	}
+	for _, b := range getBatches(pending) {
+		// This peer's Commit was lost or never sent. Aborting decides the transfer one way or the other.
+		h.abortTransfer(g.id, b.transfer, func() {})
+	}
+	h.removeCopies(unrecoverable)
+	h.wipeCopies(g.id, obsolete)
+	h.sendDamageReports(g, unreported)
+	h.requestScheduling()
+}
+
+func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {
+	if len(copies) == 0 {
+		return
+	}
+	for _, held := range copies {
+		held.setState(stateWiping)
+	}
+	h.store.Wipe(id, getRefs(copies), func(err error) {
+		if err != nil {
+			h.reactor.Logger.Error("wipe failed", "group", id, "copy_count", len(copies), "error", err)
+			h.reopenCopies(copies)
+			return
+		}
+		h.recordWipes(copies)
+		h.removeCopies(copies)
+	})
+}
+
+// reopenCopies asks again about copies whose wipe failed. A verdict is final only within its
+// generation, and a recovery may adopt any copy that is still on the disk.
+func (h *Holder) reopenCopies(copies []*heldCopy) {
+	for _, held := range copies {
+		if held.damage == protocol.CodeOK {
+			held.setState(stateUnconfirmed)
+		} else {
+			held.setState(stateDamaged)
+		}
+	}
+	for _, b := range getBatches(copies) {
+		h.requestCheck(b, wipeRetryDelay)
+	}
+}
+
+// FenceGroup adds the route of a recovering group to the directory, after which the router discards the verdicts
+// of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
+// It refuses the route of a generation that has been replaced.
+func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool, refusal *protocol.Error) {
+	if refusal := h.table.CheckGeneration(route.Group, route.Position.GetGeneration()); refusal != nil {
+		return nil, refusal
+	}
+	h.table.MergeRoute(route)
+	wiping = map[protocol.CopyRef]bool{}
+	if g := h.inventory.groups[route.Group]; g != nil {
+		for _, b := range g.batches {
+			for _, held := range b.copies {
+				if held.isObsolete() {
+					wiping[held.label.GetRef()] = true
+				} else if held.state == stateDamaged {
+					// An adoption clears the damage in the record.
+					held.isReported = false
+					h.requestCheck(b, 0)
+				}
+			}
+		}
+	}
+	return wiping, nil
+}
+
+func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
+	heldCount := 0
+	for _, ref := range notice.Copies {
+		if held := h.inventory.findCopy(notice.Group, ref); held != nil {
+			heldCount++
+			h.requestCheck(held.batch, 0)
+		}
+	}
+	if heldCount > 0 {
+		request.Reply(protocol.NewError(protocol.CodeOverloaded, "%d of the copies are not yet wiped", heldCount))
+	} else {
+		request.Reply(&protocol.Done{})
+	}
+}

@@ -1,0 +1,234 @@
+package holder
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// The holder runs minHandoffCount handoffs of any size, and more while they total less than
+	// maxHandoffBytes. That fills the link without delaying the end of every transfer to the last moment.
+	minHandoffCount = 3
+	maxHandoffCount = 16
+	maxHandoffBytes = 8 << 20
+	// An evacuation starts everything at once, so it runs minEvacuationCount handoffs, and more only up to the
+	// bandwidth-delay product at evacuationRate bytes per second. Further ones would only queue ahead of reads.
+	minEvacuationCount = 2
+	evacuationRate     = 50e6
+	// adviceLifetime is how recently a group must have answered for its batches to start.
+	adviceLifetime = 3 * time.Second
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+)
+
+// scheduler starts handoffs, earliest deadline first.
+type scheduler struct {
+	timer *reactor.Timer
+	epoch time.Duration // The epoch that the deadlines were computed for.
+
+	handoffCount int
+	handoffBytes int64
+}
+
+// drawTenure returns the time until a handoff should start: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
+func (h *Holder) drawTenure() time.Duration {
+	return time.Duration(float64(h.scheduler.epoch) * (0.98 - 0.02*h.reactor.Random.Float64()))
+}
+
+// drawFirstTenure returns a tenure that is uniform over the epoch, for copies that arrive in a
+// wave. It follows a fixed phase per peer and group, so that separate stores leave together.
+func (h *Holder) drawFirstTenure(id protocol.GroupID) time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	period := h.scheduler.epoch * 96 / 100
+	phase := time.Duration(float64((uint64(h.reactor.Self)+uint64(id))*goldenRatio) / math.MaxUint64 * float64(period))
+	return period - (h.reactor.GetNow()+phase)%period
+}
+
+func (h *Holder) rescaleDeadlines(epoch time.Duration) {
+	now, ratio := h.reactor.GetNow(), float64(epoch)/float64(h.scheduler.epoch)
+	h.scheduler.epoch = epoch
+	for _, b := range h.inventory.batches {
+		if b.deadline > now {
+			b.deadline = now + time.Duration(float64(b.deadline-now)*ratio)
+		}
+	}
+}
+
+// expediteBatch makes a batch due now.
+func (h *Holder) expediteBatch(b *batch) {
+	if now := h.reactor.GetNow(); b.deadline > now && len(b.copies) > 0 {
+		h.inventory.batches, b.deadline = removeBatch(h.inventory.batches, b), now
+		h.inventory.insertByDeadline(b)
+		h.requestScheduling()
+	}
+}
+
+func (h *Holder) requestScheduling() { h.scheduler.timer.RunWithin(0) }
+
+func (h *Holder) hasFreeSlot() bool {
+	count, minCount, maxBytes := h.scheduler.handoffCount, minHandoffCount, int64(maxHandoffBytes)
+	if h.isEvacuating() {
+		minCount, maxBytes = minEvacuationCount, min(maxBytes, int64(evacuationRate*h.reactor.GetLatency().Seconds()))
+	}
+	return count <= h.reactor.ScaleConcurrency(maxHandoffCount-1) && (count < minCount || h.scheduler.handoffBytes < maxBytes)
+}
+
+// startDueHandoffs starts what is due while slots are free, and sets the timer for the next start.
+func (h *Holder) startDueHandoffs() {
+	now := h.reactor.GetNow()
+	isEvacuating, isPaused := h.isEvacuating(), h.table.GetSettings().RotationPaused
+	if isPaused && !isEvacuating {
+		return
+	}
+	dueCount := len(h.inventory.batches)
+	if !isEvacuating {
+		dueCount = h.countDueBatches(now)
+	}
+	adviceBudget := h.getAdviceBudget()
+	for _, b := range h.inventory.batches[:dueCount] {
+		g := b.group
+		for b.currentCount > 0 && b.retryAt <= now && g.advice != nil && now-g.advisedAt < h.reactor.ScaleTimeout(adviceLifetime) && h.hasFreeSlot() {
+			h.startHandoff(b)
+		}
+		switch {
+		case !h.hasFreeSlot():
+			return // The end of a handoff schedules again.
+		case b.currentCount == 0:
+		case b.retryAt > now:
+			h.scheduler.timer.RunWithin(b.retryAt - now)
+		case g.isBlocked && g.probeAt > now:
+			h.scheduler.timer.RunWithin(g.probeAt - now)
+		case g.isAskingAdvice:
+		case g.isBlocked:
+			h.requestAdvice(g)
+		case adviceBudget > 0:
+			adviceBudget--
+			h.requestAdvice(g)
+		default:
+			h.scheduler.timer.RunWithin(h.reactor.ScaleTimeout(contactSlotTimeout))
+		}
+	}
+}
+
+// countDueBatches returns how many batches, in deadline order, must start now so that each
+// later one can follow in time at the uplink's rate. It sets the timer for the next of them.
+func (h *Holder) countDueBatches(now reactor.Instant) int {
+	maxLead := h.scheduler.epoch / 4
+	dueCount, queuedBytes := 0, int64(0)
+	for index, b := range h.inventory.batches {
+		if b.deadline-maxLead > now {
+			h.scheduler.timer.RunWithin(b.deadline - maxLead - now)
+			break
+		}
+		if b.deadline <= now {
+			dueCount = index + 1
+			continue
+		}
+		if b.currentCount == 0 || b.group.isBlocked {
+			h.scheduler.timer.RunWithin(b.deadline - now)
+			continue
+		}
+		queuedBytes += b.currentSize
+		if startAt := b.deadline - h.uplink.estimateDuration(queuedBytes); startAt > now {
+			h.scheduler.timer.RunWithin(startAt - now)
+			continue
+		}
+		// Starting the first waiting batch is enough for now; its start schedules again.
+		for dueCount < index && h.inventory.batches[dueCount].currentCount == 0 {
+			dueCount++
+		}
+		return dueCount + 1
+	}
+	return dueCount
+}
+
+// getAdviceBudget returns how many more groups may be asked for advice. With a backlog nearly every group is due,
+// and advice beyond the handoffs that can start would expire unused. A silent group counts only for contactSlotTimeout.
+func (h *Holder) getAdviceBudget() int {
+	budget := h.reactor.ScaleConcurrency(maxHandoffCount)
+	for _, g := range h.inventory.groups {
+		if g.isAskingAdvice && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
+			budget--
+		}
+	}
+	return budget
+}
+
+// requestAdvice asks a group for HandoffAdvice. The answer also shows that the group has a
+// leader, so that the batches of a group without a majority never occupy a handoff slot.
+func (h *Holder) requestAdvice(g *group) {
+	g.isAskingAdvice, g.askedAt = true, h.reactor.GetNow()
+	h.contactGroup(g, func(done func()) {
+		routing.Call(h.router, g.id, &protocol.GetHandoffAdvice{}, h.reactor.ScaleTimeout(queryTimeout), func(advice *protocol.HandoffAdvice, err error) {
+			done()
+			h.recordGroupResult(g, err)
+			g.advice, g.advisedAt, g.isAskingAdvice = advice, h.reactor.GetNow(), false
+			h.requestScheduling()
+		})
+	})
+}
+
+// recordGroupResult tracks whether a group is answering.
+func (h *Holder) recordGroupResult(g *group, err error) {
+	if g.isBlocked = err != nil; g.isBlocked {
+		g.advice, g.probeAt = nil, h.reactor.GetNow()+h.getProbeDelay()
+	} else {
+		g.answeredAt = h.reactor.GetNow()
+	}
+}
+
+// getProbeDelay returns the pause before a group that did not answer is asked again.
+// It grows with the number of such groups, which bounds the total rate of probes.
+func (h *Holder) getProbeDelay() time.Duration {
+	const delayPerGroup, minDelay, maxDelay = 20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second
+	return h.reactor.AddJitter(h.reactor.ScaleTimeout(min(max(time.Duration(h.countBlockedGroups())*delayPerGroup, minDelay), maxDelay)))
+}
+
+func (h *Holder) countBlockedGroups() int {
+	count := 0
+	for _, g := range h.inventory.groups {
+		if g.isBlocked {
+			count++
+		}
+	}
+	return count
+}
+
+// selectCopies returns the copies for one handoff: those of head, or an even part of
+// them if they exceed limit, and then whole other batches of the group that still fit.
+func selectCopies(head *batch, limit int, now reactor.Instant) (copies []*heldCopy, size int64) {
+	limit = min(max(limit, 1), protocol.MaxBatchCount)
+	takeCopies := func(b *batch, count int) {
+		for _, held := range b.copies {
+			if held.state == stateCurrent && count > 0 && (len(copies) == 0 || size+held.label.Size <= protocol.MaxBatchSize) {
+				copies, size, count = append(copies, held), size+held.label.Size, count-1
+			}
+		}
+	}
+	// The tolerance keeps batches from being split and merged as the limit fluctuates.
+	if head.currentCount > limit*3/2 {
+		partCount := (head.currentCount + limit - 1) / limit
+		takeCopies(head, (head.currentCount+partCount-1)/partCount)
+		return copies, size
+	}
+	takeCopies(head, head.currentCount)
+	others := slices.SortedStableFunc(slices.Values(head.group.batches), func(left, right *batch) int { return cmp.Compare(left.deadline, right.deadline) })
+	for _, b := range others {
+		if b != head && b.retryAt <= now && len(copies)+b.currentCount <= limit && size+b.currentSize <= protocol.MaxBatchSize {
+			takeCopies(b, b.currentCount)
+		}
+	}
+	return copies, size
+}
+
+// delayRetry backs off a batch whose handoff failed.
+func (h *Holder) delayRetry(b *batch) {
+	b.retryAt = h.reactor.GetNow() + h.reactor.AddJitter(h.reactor.ScaleTimeout(min(minRetryDelay<<min(b.failureCount, 8), maxRetryDelay)))
+	b.failureCount++
+}

@@ -1,0 +1,85 @@
+// Package node assembles the deterministic parts of a peer: gossip, witness and holder.
+// The peer process and the simulator both run it, with different disks, networks and clocks.
+package node
+
+import (
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/holder"
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/core/witness"
+	"custody/internal/protocol"
+)
+
+// leaderTransferTimeout is how long a stopping peer waits for others to take over its groups.
+const leaderTransferTimeout = time.Second
+
+// Config holds the dependencies of a Node and the contents of its disk.
+type Config struct {
+	Reactor *reactor.Reactor
+	Table   *directory.Table
+	// Self is the peer's directory entry. Its Revision must exceed that of every earlier start.
+	Self protocol.PeerRecord
+
+	WitnessLog     witness.Log
+	WitnessRecords [][]byte
+
+	Store    holder.Store
+	Batches  []holder.StoredBatch
+	Streamer holder.Streamer
+	// MaxUploadRate is in bytes per second, or 0 for no limit.
+	MaxUploadRate int64
+}
+
+// Node is one peer. Its methods must run inside the driver of its Reactor.
+type Node struct {
+	Holder  *holder.Holder
+	Witness *witness.Service
+	Gossip  *directory.Gossip
+	Router  *routing.Router
+
+	reactor       *reactor.Reactor
+	table         *directory.Table
+	stopStartedAt reactor.Instant
+}
+
+// New starts a peer. It fails only if the witness records are inconsistent.
+func New(config Config) (*Node, error) {
+	witnessService, err := witness.New(config.Reactor, config.Table, config.WitnessLog, config.WitnessRecords)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
+	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
+	n.Holder = holder.New(holder.Config{
+		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
+		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
+	}, config.Batches)
+	return n, nil
+}
+
+// SetState announces the peer's state. The caller must have made it durable.
+func (n *Node) SetState(state protocol.PeerState) {
+	n.Gossip.UpdateSelf(func(record *protocol.PeerRecord) { record.State = state })
+}
+
+// IsFleeing reports whether the peer is evacuating, on its own report or the administrator's order.
+func (n *Node) IsFleeing() bool { return n.table.IsFleeing(n.reactor.Self) }
+
+// IsEmpty reports whether the disk has no copy and no custody log.
+func (n *Node) IsEmpty() bool { return n.Holder.IsEmpty() && n.Witness.IsEmpty() }
+
+// BeginStop starts a graceful stop, which transfers leaderships and hands off copies. It records nothing durable.
+func (n *Node) BeginStop() {
+	n.stopStartedAt = n.reactor.GetNow()
+	n.Witness.BeginStop()
+	n.Holder.BeginStop()
+}
+
+// IsStopComplete reports whether a stopping peer has nothing to gain by waiting.
+func (n *Node) IsStopComplete() bool {
+	hasWaited := n.reactor.GetNow()-n.stopStartedAt >= leaderTransferTimeout
+	return n.Holder.IsDrained() && (hasWaited || n.Witness.GetStatus().LeaderCount == 0)
+}

@@ -1,0 +1,188 @@
+// Package routing delivers requests to witness groups. It is deterministic and
+// is shared by holders and clients.
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// hedgeDelay is the wait for one witness before the request also goes to the next.
+	hedgeDelay = 1500 * time.Millisecond
+	// minRoundDelay and maxRoundDelay bound the pause after every witness has failed once.
+	minRoundDelay = 100 * time.Millisecond
+	maxRoundDelay = time.Second
+)
+
+// Router finds the leader of each group, and retries requests until a timeout.
+type Router struct {
+	reactor *reactor.Reactor
+	table   *directory.Table
+	groups  map[protocol.GroupID]groupHint
+}
+
+type groupHint struct {
+	leader  protocol.PeerID
+	applied protocol.Position
+}
+
+// New returns a Router that reads routes from table and adds newer ones to it.
+func New(r *reactor.Reactor, table *directory.Table) *Router {
+	return &Router{reactor: r, table: table, groups: map[protocol.GroupID]groupHint{}}
+}
+
+// GetLeader returns the last known leader of a group, or zero.
+func (r *Router) GetLeader(group protocol.GroupID) protocol.PeerID { return r.groups[group].leader }
+
+// SuggestLeader makes the next request to a group go to leader first, if that peer is a witness of the group.
+func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
+	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
+}
+
+// GetApplied returns the highest position that a reply from the group has reported.
+// It is updated before the callback of Call runs.
+func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }
+
+// Call sends a command or query to a group, possibly several times, and later runs
+// callback exactly once. If no witness produced an answer within timeout the
+// error has CodeNoMajority, and a command may still take effect.
+func Call[Reply protocol.Message](
+	r *Router, group protocol.GroupID, body protocol.Message, timeout time.Duration, callback func(Reply, error),
+) {
+	call := &groupCall{
+		router:     r,
+		request:    &protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: body}},
+		deadline:   r.reactor.GetNow() + timeout,
+		roundDelay: minRoundDelay,
+		callback:   func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+	}
+	call.timer = r.reactor.NewTimer(call.sendNext)
+	call.sendNext()
+}
+
+type groupCall struct {
+	router     *Router
+	request    *protocol.GroupRequest
+	deadline   reactor.Instant
+	roundDelay time.Duration
+	timer      *reactor.Timer
+	callback   func(protocol.Message, error) // Nil once the call has finished.
+	tried      []protocol.PeerID             // Witnesses asked in this round.
+	inFlight   []protocol.PeerID
+	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
+	lastError  error
+}
+
+// sendNext asks one more witness, pauses between rounds, or ends the call at its deadline.
+func (c *groupCall) sendNext() {
+	r := c.router.reactor
+	remaining := c.deadline - r.GetNow()
+	if remaining <= 0 {
+		err := protocol.NewError(protocol.CodeNoMajority, "group %d has no reachable witness majority", c.request.Group)
+		if c.lastError != nil {
+			err.Message += ": " + c.lastError.Error()
+		}
+		c.finishCall(nil, err)
+		return
+	}
+	target := c.chooseTarget()
+	if target == 0 {
+		c.tried = c.tried[:0]
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), remaining))
+		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
+		return
+	}
+	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
+	c.timer.Reset(min(r.ScaleTimeout(hedgeDelay)*time.Duration(len(c.inFlight)), remaining))
+	reactor.Call(r, target, c.request, max(remaining, hedgeDelay), func(response *protocol.GroupResponse, err error) {
+		c.handleResponse(target, response, err)
+	})
+}
+
+// chooseTarget prefers the known leader, then any witness that is not suspect.
+func (c *groupCall) chooseTarget() protocol.PeerID {
+	r, group := c.router, c.request.Group
+	members := r.table.GetRoute(group).Members
+	if len(members) == 0 {
+		return 0
+	}
+	var best protocol.PeerID
+	bestRank, start := 0, r.reactor.Random.IntN(len(members))
+	for offset := range members {
+		peer := members[(start+offset)%len(members)].Peer
+		if slices.Contains(c.tried, peer) || slices.Contains(c.inFlight, peer) {
+			continue
+		}
+		rank := 2
+		if r.reactor.IsSuspect(peer) {
+			rank = 1
+		} else if peer == r.groups[group].leader {
+			rank = 3
+		}
+		if rank > bestRank {
+			best, bestRank = peer, rank
+		}
+	}
+	return best
+}
+
+func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.GroupResponse, err error) {
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(peer protocol.PeerID) bool { return peer == target })
+	if c.callback == nil {
+		return
+	}
+	if err == nil {
+		err = c.router.recordResponse(c.request.Group, response)
+	} else if protocol.GetCode(err) == protocol.CodeDenied {
+		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
+		if !slices.Contains(c.denied, target) {
+			c.denied = append(c.denied, target)
+		}
+		if len(c.denied) <= c.router.table.GetRoute(c.request.Group).CountVoters()/2 {
+			err = protocol.NewError(protocol.CodeUnreachable, "%v", err)
+		}
+	}
+	switch r := c.router.reactor; protocol.GetCode(err) {
+	case protocol.CodeOK:
+		c.finishCall(response.Body.Message, nil)
+	case protocol.CodeOverloaded:
+		// Every witness would forward to the same leader, so wait instead of asking the next.
+		c.lastError, c.tried = err, c.tried[:0]
+		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), c.deadline-r.GetNow()))
+	case protocol.CodeUnreachable, protocol.CodeNoMajority, protocol.CodeNotWitness:
+		// Each further witness may cost a handshake, so a slow archive gets a pause first.
+		c.lastError = err
+		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, c.deadline-r.GetNow()))
+	default:
+		c.finishCall(nil, err)
+	}
+}
+
+// recordResponse updates the hints, and returns the error that the response carries.
+func (r *Router) recordResponse(group protocol.GroupID, response *protocol.GroupResponse) error {
+	if response.Route.Group == group {
+		r.table.MergeRoute(response.Route)
+	}
+	hint := r.groups[group]
+	r.groups[group] = groupHint{leader: response.Leader, applied: max(hint.applied, response.Applied)}
+	if failure, isError := response.Body.Message.(*protocol.Error); isError {
+		return failure
+	}
+	if generation := response.Applied.GetGeneration(); generation < r.table.GetRoute(group).Position.GetGeneration() {
+		return protocol.NewError(protocol.CodeNotWitness, "reply is from replaced generation %d", generation)
+	}
+	return nil
+}
+
+func (c *groupCall) finishCall(message protocol.Message, err error) {
+	callback := c.callback
+	c.callback = nil
+	c.timer.Stop()
+	callback(message, err)
+}

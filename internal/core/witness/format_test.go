@@ -1,0 +1,143 @@
+package witness
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"os"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+// fixture is a WitnessRecord with the snapshot of a recovering group, commands and a configuration change,
+// and the LedgerSnapshot that its release reaches from that record.
+type fixture struct {
+	recordPath, ledgerPath string
+	commands               []protocol.Command
+}
+
+var (
+	// The group of openFixture accepts writes from its founding snapshot on.
+	openFixture   = fixture{"testdata/v1/record", "testdata/v1/ledger", listFixtureCommands()}
+	closedFixture = fixture{"testdata/v1/closed_record", "testdata/v1/closed_ledger", []protocol.Command{
+		&protocol.Adopt{Holder: 1, Labels: []protocol.Label{{Object: protocol.ObjectID{1}, Transfer: 7, Version: 6}}, Generation: 1},
+		&protocol.Adopt{Holder: 2, Labels: []protocol.Label{{Object: protocol.ObjectID{2}, Transfer: 9, Version: 8}}, Generation: 1, LacksBytes: true},
+		&protocol.Delete{Token: protocol.WriteToken{Since: protocol.NewPosition(1, foundingIndex)}, Object: protocol.ObjectID{1}},
+		&protocol.RecordProgress{Generation: 1, AskedPeers: []protocol.PeerID{2, 1}},
+	}}
+)
+
+var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
+
+// listFixtureCommands returns the commands of the entries that follow the founding snapshot of generation 1.
+func listFixtureCommands() []protocol.Command {
+	getTransfer := func(commandIndex uint64) protocol.TransferID {
+		return protocol.TransferID(protocol.NewPosition(1, foundingIndex+1+commandIndex))
+	}
+	newToken := func(id byte) protocol.WriteToken {
+		return protocol.WriteToken{Request: protocol.RequestID{id}, Since: protocol.NewPosition(1, foundingIndex)}
+	}
+	newStore := func(id byte) *protocol.PrepareStore {
+		item := protocol.StoreItem{Object: protocol.ObjectID{id}, Name: []byte("name"), Size: 5, Digest: protocol.Digest{id}, Key: protocol.RequestID{id}}
+		return &protocol.PrepareStore{Token: newToken(id), Items: []protocol.StoreItem{item}, Receiver: 1}
+	}
+	newCommit := func(commandIndex uint64, id byte) *protocol.Commit {
+		return &protocol.Commit{Transfer: getTransfer(commandIndex), Objects: []protocol.VerifiedObject{{Object: protocol.ObjectID{id}, Digest: protocol.Digest{id}}}}
+	}
+	adopted := protocol.Label{Object: protocol.ObjectID{9}, Transfer: 7, Version: 6, Size: 3}
+	return []protocol.Command{
+		newStore(1), newCommit(0, 1), newStore(2), newCommit(2, 2), newStore(3), &protocol.Commit{Transfer: getTransfer(4), IsVerified: true},
+		newStore(4), &protocol.Abort{Transfer: getTransfer(6)}, newStore(5),
+		&protocol.PrepareHandoff{Receiver: 2, Copies: []protocol.CopyRef{{Object: protocol.ObjectID{1}, Transfer: getTransfer(0)}}},
+		&protocol.Delete{Token: newToken(6), Object: protocol.ObjectID{2}},
+		&protocol.Delete{Token: newToken(7), Object: protocol.ObjectID{3}},
+		&protocol.ConfirmWipes{Copies: []protocol.CopyRef{{Object: protocol.ObjectID{2}, Transfer: getTransfer(2), Version: protocol.Version(getTransfer(2))}}},
+		&protocol.Adopt{Holder: 1, Labels: []protocol.Label{adopted}},
+		&protocol.Describe{Object: adopted.Object, Version: adopted.Version, Name: []byte("adopted"), Attributes: []byte("attributes")},
+		&protocol.ReportDamage{Damage: protocol.CodeCorrupt, Copies: []protocol.CopyRef{adopted.GetRef()}},
+		&protocol.FinishRecovery{},
+	}
+}
+
+func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
+	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
+	initial := ledger.New(protocol.Route{})
+	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, foundingIndex), Members: members[:1]}, nil)
+	write := newFoundingState(members[0].Replica, initial).newCompleteWrite()
+	appendEntry := func(entryType raftpb.EntryType, data []byte) {
+		write.Commit++
+		write.Entries = append(write.Entries, protocol.RaftEntry{Term: 1, Index: write.Commit, Type: int32(entryType), Data: data})
+	}
+	for index, command := range commands {
+		appendEntry(raftpb.EntryNormal, protocol.Encode(&protocol.LogEntry{
+			Caller: protocol.Caller{ID: 1}, Time: protocol.Timestamp(1000 + index), Command: protocol.Operation{Message: command},
+		}))
+	}
+	change, err := proto.Marshal(&raftpb.ConfChange{
+		Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(members[1].Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
+	})
+	testassert.RequireNoError(t, err)
+	appendEntry(raftpb.EntryConfChange, change)
+	return encodeRecord(write)
+}
+
+// replayRecord expects the record to replay to the snapshot, and returns that ledger.
+func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
+	_, err := os.Stat(f.recordPath)
+	isAdded := *addsFixtures && errors.Is(err, os.ErrNotExist)
+	if isAdded {
+		testassert.RequireNoError(t, os.WriteFile(f.recordPath, createFixtureRecord(t, f.commands), 0o644))
+	}
+	record, err := os.ReadFile(f.recordPath)
+	testassert.RequireNoError(t, err)
+	states, err := restoreStates([][]byte{record})
+	testassert.RequireNoError(t, err)
+	replayed := states[0].ledger
+	if isAdded {
+		testassert.RequireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
+	}
+	snapshot, err := os.ReadFile(f.ledgerPath)
+	testassert.RequireNoError(t, err)
+	expected, err := ledger.DecodeSnapshot(snapshot)
+	testassert.RequireNoError(t, err)
+	if !bytes.Equal(replayed.EncodeSnapshot(), expected.EncodeSnapshot()) {
+		t.Errorf("%s no longer replays to %s, so replicas of different releases would diverge", f.recordPath, f.ledgerPath)
+	}
+	return expected
+}
+
+func TestRecordOfClosedGroupReplaysToItsSnapshot(t *testing.T) {
+	expected := closedFixture.replayRecord(t)
+	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
+	if _, refusal := expected.GetRecord(protocol.ObjectID{1}); status.ObjectCount != 2 || status.DamagedCount != 1 || refusal == nil {
+		t.Errorf("the snapshot has the status %+v and the refusal %v, expected a closed group with 2 objects, 1 damaged", status, refusal)
+	}
+}
+
+func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
+	expected := openFixture.replayRecord(t)
+	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
+	if status.ObjectCount != 2 || status.DamagedCount != 1 || status.PendingTransferCount != 2 || status.UnconfirmedWipeCount != 1 ||
+		status.Recovering || len(expected.GetRoute().Members) != 2 {
+		t.Errorf("the snapshot has the status %+v and the route %+v, expected 2 objects, 1 damaged, 2 transfers, 1 wipe and 2 members", status, expected.GetRoute())
+	}
+}
+
+func TestFixtureHasEveryCommand(t *testing.T) {
+	isCovered := map[string]bool{}
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands) {
+		isCovered[protocol.GetMessageName(command)] = true
+	}
+	for _, message := range protocol.CreateEmptyMessages() {
+		if _, isCommand := message.(protocol.Command); isCommand && !isCovered[protocol.GetMessageName(message)] {
+			t.Errorf("no fixture has the command %T", message)
+		}
+	}
+}

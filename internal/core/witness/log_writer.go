@@ -1,0 +1,133 @@
+package witness
+
+import (
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// A checkpoint replaces the log once the appended bytes exceed both minCheckpointInterval
+	// and checkpointRatio times the last checkpoint, which bounds write amplification.
+	minCheckpointInterval = 4 << 20
+	checkpointRatio       = 2
+	// deletionDelay lets one checkpoint remove several deleted replicas.
+	deletionDelay   = 2 * time.Second
+	writeRetryDelay = time.Second
+	// stallTimeout is how long a write may take before the replicas stop answering, so that others lead and replace them.
+	stallTimeout = 10 * time.Second
+)
+
+// Log is the durable witness log of a peer. One operation runs at a time.
+// done runs as its own reactor event, after the fsync. A failed operation may be repeated.
+type Log interface {
+	// Append adds one record.
+	Append(record []byte, done func(error))
+	// Rewrite atomically replaces all records.
+	Rewrite(records [][]byte, done func(error))
+}
+
+// logWriter groups the writes of all replicas into one record per fsync.
+type logWriter struct {
+	reactor          *reactor.Reactor
+	log              Log
+	encodeCheckpoint func() [][]byte
+
+	queued    []protocol.ReplicaWrite
+	callbacks []func() // Run in order once the queued writes, and all earlier ones, are durable.
+
+	isWriting bool
+	hasFailed bool
+	startedAt reactor.Instant
+
+	size            int // Bytes in the log, including the running operation.
+	checkpointSize  int // The size at which the next checkpoint is due.
+	needsCheckpoint bool
+	checkpointTimer *reactor.Timer
+}
+
+func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, encodeCheckpoint func() [][]byte) *logWriter {
+	w := &logWriter{reactor: r, log: log, encodeCheckpoint: encodeCheckpoint, size: sumLengths(records)}
+	w.checkpointSize = minCheckpointInterval
+	w.checkpointTimer = r.NewTimer(func() {
+		w.needsCheckpoint = true
+		w.startWrite()
+	})
+	return w
+}
+
+func (w *logWriter) isEmpty() bool { return w.size == 0 && !w.isWriting }
+
+func (w *logWriter) isStalled() bool {
+	return w.isWriting && (w.hasFailed || w.reactor.GetNow()-w.startedAt > stallTimeout)
+}
+
+// enqueueWrite queues a write that the replica's state in memory already reflects.
+func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, done func()) {
+	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
+}
+
+// postponeCheckpoint accounts for the first snapshot of a replica, which a checkpoint would only write again.
+func (w *logWriter) postponeCheckpoint(snapshotSize int) {
+	w.checkpointSize += (1 + checkpointRatio) * snapshotSize
+}
+
+func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
+	if isUrgent {
+		w.checkpointTimer.RunWithin(0)
+	} else {
+		w.checkpointTimer.RunWithin(deletionDelay)
+	}
+}
+
+// startWrite starts the next operation, unless one is running or nothing is queued.
+func (w *logWriter) startWrite() {
+	if w.isWriting || len(w.queued) == 0 && !w.needsCheckpoint {
+		return
+	}
+	var operation func(done func(error))
+	if w.needsCheckpoint || w.size > w.checkpointSize {
+		// The checkpoint is encoded from memory, so it includes the queued writes.
+		records := w.encodeCheckpoint()
+		w.size, w.needsCheckpoint = sumLengths(records), false
+		// The random factor keeps the members of a group from writing checkpoints together.
+		interval := float64(max(minCheckpointInterval, checkpointRatio*w.size)) * (1 + w.reactor.Random.Float64()/2)
+		w.checkpointSize = w.size + int(interval)
+		operation = func(done func(error)) { w.log.Rewrite(records, done) }
+	} else {
+		record := encodeRecord(w.queued...)
+		w.size += len(record)
+		operation = func(done func(error)) { w.log.Append(record, done) }
+	}
+	callbacks := w.callbacks
+	w.queued, w.callbacks = nil, nil
+	w.isWriting, w.startedAt = true, w.reactor.GetNow()
+	w.runOperation(operation, callbacks)
+}
+
+func (w *logWriter) runOperation(operation func(done func(error)), callbacks []func()) {
+	operation(func(err error) {
+		if err != nil {
+			if !w.hasFailed {
+				w.reactor.Logger.Error("witness log write failed; replicas are silent until it succeeds", "error", err)
+			}
+			w.hasFailed = true
+			w.reactor.RunAfter(writeRetryDelay, func() { w.runOperation(operation, callbacks) })
+			return
+		}
+		w.isWriting, w.hasFailed = false, false
+		for _, callback := range callbacks {
+			callback()
+		}
+		w.reactor.Defer(w.startWrite)
+	})
+}
+
+func sumLengths(records [][]byte) int {
+	total := 0
+	for _, record := range records {
+		total += len(record)
+	}
+	return total
+}

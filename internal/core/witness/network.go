@@ -1,0 +1,179 @@
+package witness
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// outgoingBatch collects the packets of one event for one peer.
+type outgoingBatch struct {
+	peer  protocol.PeerID
+	batch *protocol.RaftBatch
+	size  int
+}
+
+func (s *Service) enqueuePacket(peer protocol.PeerID, packet protocol.RaftPacket) {
+	size := packet.Msgsize()
+	for index := len(s.outbox) - 1; index >= 0; index-- {
+		if outgoing := &s.outbox[index]; outgoing.peer == peer {
+			if outgoing.size+size > protocol.MaxMessageSize/2 {
+				break
+			}
+			outgoing.batch.Packets, outgoing.size = append(outgoing.batch.Packets, packet), outgoing.size+size
+			return
+		}
+	}
+	s.outbox = append(s.outbox, outgoingBatch{peer, &protocol.RaftBatch{Packets: []protocol.RaftPacket{packet}}, size})
+}
+
+func (s *Service) flushOutbox() {
+	for _, outgoing := range s.outbox {
+		s.reactor.Notify(outgoing.peer, outgoing.batch)
+	}
+	clear(s.outbox)
+	s.outbox = s.outbox[:0]
+}
+
+// findPeer returns the peer that runs a replica of the group, or zero.
+func (r *replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
+	if member, found := r.getRoute().FindReplica(id); found {
+		return member.Peer
+	}
+	if r.lastSender.Replica == id {
+		return r.lastSender.Peer
+	}
+	member, _ := r.service.table.GetRoute(r.group).FindReplica(id)
+	return member.Peer
+}
+
+// acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. A leader that
+// is newer than the replica's configuration is accepted once gossip or a poll has delivered its route.
+func (r *replica) acceptsPeer(peer protocol.PeerID) bool {
+	_, isMember := r.getRoute().FindPeer(peer)
+	if !isMember {
+		_, isMember = r.service.table.GetRoute(r.group).FindPeer(peer)
+	}
+	return isMember || r.ledger == nil
+}
+
+func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {
+	return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", peer, group)
+}
+
+func (r *replica) sendMessage(message *raftpb.Message) {
+	peer := r.findPeer(protocol.ReplicaID(message.GetTo()))
+	if peer == 0 || isVoteRequest(message) && r.getTail().isBehind(r.floor) {
+		return
+	}
+	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.withholdHeartbeat(message) {
+		return
+	}
+	if isVoteRequest(message) {
+		r.scheduleElectionRetry()
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		if r.leadership != nil {
+			r.leadership.sendSnapshot(peer, message)
+		}
+		return
+	}
+	encoded, err := proto.Marshal(message)
+	assertNoError(err)
+	r.service.enqueuePacket(peer, protocol.RaftPacket{Group: r.group, Watermarks: r.getWatermarks(), Message: encoded})
+}
+
+func (s *Service) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatch) {
+	for _, packet := range batch.Packets {
+		message := &raftpb.Message{}
+		if proto.Unmarshal(packet.Message, message) != nil || message.GetType() == raftpb.MsgSnap {
+			continue
+		}
+		target := protocol.ReplicaID(message.GetTo())
+		seat := s.replicas[packet.Group]
+		if seat != nil && seat.id == target {
+			if !seat.acceptsPeer(request.Caller.ID) {
+				continue
+			}
+			seat.mergeWatermarks(packet.Watermarks)
+			if !seat.isRetired {
+				seat.stepMessage(request.Caller.ID, message)
+				continue
+			}
+		}
+		s.reactor.Notify(request.Caller.ID, &protocol.ReplicaGone{Group: packet.Group, Replica: target})
+	}
+}
+
+// stepMessage passes a message from another witness to Raft, unless a rule of the restart check forbids it.
+func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
+	sender := protocol.ReplicaID(message.GetFrom())
+	if member, isKnown := r.getRoute().FindReplica(sender); isKnown && member.Peer != peer ||
+		!r.isActive() || !isWellFormed(message) || sender == r.id {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := logTail{term: message.GetLogTerm(), index: message.GetIndex()}
+		if r.ledger == nil || r.getTail().isBehind(r.floor) && candidate.isBehind(r.floor) {
+			return
+		}
+		if !candidate.isBehind(r.getTail()) {
+			r.scheduleElectionRetry()
+		}
+	case raftpb.MsgTimeoutNow:
+		if r.service.isStopping || r.getTail().isBehind(r.floor) {
+			return
+		}
+	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
+		if message.GetTerm() < r.term {
+			break
+		}
+		// A heartbeat's commit index never exceeds what this replica acknowledged.
+		if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.getTail().index {
+			r.retireReplica("the leader has an acknowledgement beyond the local log")
+			return
+		}
+		r.recordLeaderMessage(sender)
+	}
+	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
+	if r.leadership != nil {
+		r.leadership.recordContact(message)
+		r.leadership.rankFollower(message)
+	}
+	// Step fails only for a response from a replica that is no longer a member.
+	_ = r.node.Step(message)
+	r.service.markDirty(r)
+}
+
+func isVoteRequest(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+}
+
+// isWellFormed rejects the messages that no witness sends and that Raft would panic on or treat as local.
+func isWellFormed(message *raftpb.Message) bool {
+	if message.GetTerm() == 0 || message.GetFrom() == raft.None || raft.IsLocalMsgTarget(message.GetFrom()) {
+		return false
+	}
+	for index, entry := range message.GetEntries() {
+		if entry.GetIndex() != message.GetIndex()+uint64(index)+1 {
+			return false
+		}
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeatResp:
+		const readPositionSize = 8
+		return len(message.GetContext()) == 0 || len(message.GetContext()) == readPositionSize
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		return true
+	default:
+		return false
+	}
+}

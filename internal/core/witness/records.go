@@ -1,0 +1,105 @@
+package witness
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+)
+
+// newWrite returns a write of the replica's hard state and the given entries.
+func (s *replicaState) newWrite(entries []*raftpb.Entry) protocol.ReplicaWrite {
+	write := protocol.ReplicaWrite{
+		Group: s.group, Replica: s.id, Sequence: s.sequence, IsRetired: s.isRetired,
+		Term: s.term, Vote: s.vote, Commit: s.commit, Watermarks: slices.Clone(s.watermarks),
+	}
+	for _, entry := range entries {
+		write.Entries = append(write.Entries, protocol.RaftEntry{
+			Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.GetData(),
+		})
+	}
+	return write
+}
+
+// newCompleteWrite returns a write from which restoreWrite rebuilds the whole replica.
+func (s *replicaState) newCompleteWrite() protocol.ReplicaWrite {
+	applied := s.getAppliedIndex()
+	write := s.newWrite(s.getEntries(applied+1, s.getTail().index))
+	write.Snapshot, write.SnapshotTerm = s.ledger.EncodeSnapshot(), s.getTerm(applied)
+	return write
+}
+
+func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
+	return protocol.Encode(&protocol.WitnessRecord{Writes: writes})
+}
+
+// encodeCheckpoint returns the records that replace the whole witness log.
+func (s *Service) encodeCheckpoint() [][]byte {
+	var records [][]byte
+	for _, seat := range s.ordered {
+		if seat.ledger != nil {
+			records = append(records, encodeRecord(seat.newCompleteWrite()))
+		}
+	}
+	return records
+}
+
+// restoreStates replays the records of a witness log, and applies the committed entries.
+func restoreStates(records [][]byte) ([]*replicaState, error) {
+	byGroup := map[protocol.GroupID]*replicaState{}
+	for index, encoded := range records {
+		var record protocol.WitnessRecord
+		if err := protocol.Decode(encoded, &record); err != nil {
+			return nil, fmt.Errorf("witness log record %d: %w", index, err)
+		}
+		for _, write := range record.Writes {
+			state := byGroup[write.Group]
+			if state == nil || state.id != write.Replica {
+				state = newReplicaState(write.Group, write.Replica)
+				byGroup[write.Group] = state
+			}
+			if err := state.restoreWrite(write); err != nil {
+				return nil, fmt.Errorf("witness log record %d, group %d: %w", index, write.Group, err)
+			}
+		}
+	}
+	var states []*replicaState
+	for _, group := range slices.Sorted(maps.Keys(byGroup)) {
+		states = append(states, byGroup[group])
+	}
+	return states, nil
+}
+
+func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
+	if len(write.Snapshot) > 0 {
+		restored, err := ledger.DecodeSnapshot(write.Snapshot)
+		if err != nil {
+			return err
+		}
+		if restored.GetApplied().GetIndex() == 0 {
+			return fmt.Errorf("snapshot of replica %d has index 0", s.id)
+		}
+		s.installLedger(restored, write.SnapshotTerm)
+	}
+	if s.ledger == nil || s.id == 0 {
+		return fmt.Errorf("replica %d has no valid snapshot", s.id)
+	}
+	for _, entry := range write.Entries {
+		if last := s.getTail().index; entry.Index <= s.getAppliedIndex() || entry.Index > last+1 {
+			return fmt.Errorf("entry %d does not follow applied index %d and last index %d", entry.Index, s.getAppliedIndex(), last)
+		}
+		assertNoError(s.Append([]*raftpb.Entry{{
+			Term: new(entry.Term), Index: new(entry.Index), Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data,
+		}}))
+	}
+	s.term, s.vote, s.commit = write.Term, write.Vote, max(write.Commit, s.getAppliedIndex())
+	s.sequence, s.isRetired, s.watermarks = write.Sequence, write.IsRetired, write.Watermarks
+	if last := s.getTail().index; s.commit > last {
+		return fmt.Errorf("commit index %d exceeds last index %d", s.commit, last)
+	}
+	return s.applyThrough(s.commit)
+}

@@ -1,0 +1,167 @@
+package witness
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+)
+
+// replicaState is the part of a replica that the witness log makes durable. It implements raft.Storage.
+type replicaState struct {
+	*raft.MemoryStorage
+
+	group  protocol.GroupID
+	id     protocol.ReplicaID
+	ledger *ledger.Ledger // Nil until a new replica receives its first snapshot.
+
+	term       uint64
+	vote       protocol.ReplicaID
+	commit     uint64
+	sequence   uint64 // Number of writes submitted to the log.
+	isRetired  bool
+	watermarks watermarkSet // Of the other members.
+}
+
+func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaState {
+	return &replicaState{MemoryStorage: raft.NewMemoryStorage(), group: group, id: id}
+}
+
+// newFoundingState returns the state of a replica that starts from a ledger instead of joining a leader.
+func newFoundingState(id protocol.ReplicaID, initial *ledger.Ledger) *replicaState {
+	const foundingTerm = 1
+	state := newReplicaState(initial.GetRoute().Group, id)
+	state.installLedger(initial, foundingTerm)
+	state.term = foundingTerm
+	return state
+}
+
+// InitialState implements raft.Storage.
+func (s *replicaState) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, s.getConfState(), nil
+}
+
+// Snapshot implements raft.Storage. It returns only the metadata of the applied state; sendSnapshot adds the data.
+func (s *replicaState) Snapshot() (*raftpb.Snapshot, error) {
+	index := s.getAppliedIndex()
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(s.getTerm(index)), ConfState: s.getConfState()},
+	}, nil
+}
+
+func (s *replicaState) getRoute() protocol.Route {
+	if s.ledger == nil {
+		return protocol.Route{Group: s.group}
+	}
+	return s.ledger.GetRoute()
+}
+
+func (s *replicaState) getConfState() *raftpb.ConfState {
+	configuration := &raftpb.ConfState{}
+	for _, member := range s.getRoute().Members {
+		if member.IsLearner {
+			configuration.Learners = append(configuration.Learners, uint64(member.Replica))
+		} else {
+			configuration.Voters = append(configuration.Voters, uint64(member.Replica))
+		}
+	}
+	return configuration
+}
+
+func (s *replicaState) getAppliedIndex() uint64 {
+	if s.ledger == nil {
+		return 0
+	}
+	return s.ledger.GetApplied().GetIndex()
+}
+
+// logTail identifies the last entry of a log. Raft orders logs by term, then index.
+type logTail struct{ term, index uint64 }
+
+func (t logTail) isBehind(other logTail) bool {
+	return t.term < other.term || t.term == other.term && t.index < other.index
+}
+
+func (s *replicaState) getTail() logTail {
+	index, err := s.LastIndex()
+	assertNoError(err)
+	return logTail{term: s.getTerm(index), index: index}
+}
+
+func (s *replicaState) getTerm(index uint64) uint64 {
+	term, err := s.Term(index)
+	assertNoError(err)
+	return term
+}
+
+// getEntries returns the entries from first to last, inclusive.
+func (s *replicaState) getEntries(first, last uint64) []*raftpb.Entry {
+	if first > last {
+		return nil
+	}
+	entries, err := s.Entries(first, last+1, math.MaxUint64)
+	assertNoError(err)
+	return entries
+}
+
+// installLedger replaces the ledger and discards all entries.
+func (s *replicaState) installLedger(installed *ledger.Ledger, term uint64) {
+	index := installed.GetApplied().GetIndex()
+	s.ledger, s.commit, s.MemoryStorage = installed, max(s.commit, index), raft.NewMemoryStorage()
+	assertNoError(s.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term)}}))
+}
+
+// appliedEntry is what applyEntry found in an entry.
+type appliedEntry struct {
+	proposal uint64
+	reply    protocol.Message   // Set for a command.
+	change   *raftpb.ConfChange // Set for a configuration change.
+}
+
+// applyEntry applies the entry that follows the ledger's applied index.
+func (s *replicaState) applyEntry(entry *raftpb.Entry) (appliedEntry, error) {
+	switch {
+	case entry.GetType() == raftpb.EntryConfChange:
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+			return appliedEntry{}, err
+		}
+		var route protocol.Route
+		if err := protocol.Decode(change.GetContext(), &route); err != nil {
+			return appliedEntry{}, err
+		}
+		s.ledger.SetMembers(entry.GetIndex(), route.Members)
+		return appliedEntry{change: change}, nil
+	case len(entry.GetData()) == 0:
+		s.ledger.Skip(entry.GetIndex())
+		return appliedEntry{}, nil
+	default:
+		var decoded protocol.LogEntry
+		if err := protocol.Decode(entry.GetData(), &decoded); err != nil {
+			return appliedEntry{}, err
+		}
+		return appliedEntry{proposal: decoded.Proposal, reply: s.ledger.Apply(entry.GetIndex(), &decoded)}, nil
+	}
+}
+
+// applyThrough applies the stored entries up to an index, outside Raft.
+func (s *replicaState) applyThrough(index uint64) error {
+	for _, entry := range s.getEntries(s.getAppliedIndex()+1, index) {
+		if _, err := s.applyEntry(entry); err != nil {
+			return fmt.Errorf("entry %d of group %d: %w", entry.GetIndex(), s.group, err)
+		}
+	}
+	return nil
+}
+
+// assertNoError stops the process if an operation failed whose preconditions this package guarantees.
+func assertNoError(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("witness invariant violated: %v", err))
+	}
+}

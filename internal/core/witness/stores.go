@@ -1,0 +1,137 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/placement"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// A store compares the load of one more candidate for every objectsPerChoice objects that its
+	// receiver will get, up to maxChoiceCount. Each costs a message and perhaps a handshake.
+	objectsPerChoice = 32
+	maxChoiceCount   = 4
+	// A candidate refuses its assignment if its load has grown by more than maxLoadGrowth objects since
+	// its report, as when concurrent searches all find the same lowest load. The last search has no such limit.
+	maxLoadGrowth  = 64
+	maxSearchCount = 4
+	// searchTimeLimit and assignmentTimeout together leave time for the entry within forwardTimeout.
+	searchTimeLimit   = 3500 * time.Millisecond
+	assignmentTimeout = time.Second
+	// acceptanceLifetime is short, because a store to a collector that a split has cut off waits for the timeout of its Commit.
+	acceptanceLifetime = 250 * time.Millisecond
+)
+
+// prepareStore proposes a store once a candidate has accepted an offer. That shows that the receiver can reach
+// this leader with its Commit, which a client that reaches both sides of a split could not tell.
+func (l *leadership) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, reply replyFunc) {
+	if l.searchCount == maxPrepareProposalCount {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", l.group, l.searchCount))
+		return
+	}
+	l.searchCount++
+	l.findReceiver(request, 1, func(receiver protocol.PeerID) {
+		l.searchCount--
+		if receiver == 0 {
+			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", l.group))
+			return
+		}
+		placed := *request
+		placed.Receiver = receiver
+		l.proposeCommand(caller, &placed, maxPrepareProposalCount, reply)
+	})
+}
+
+// findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
+func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber int, done func(protocol.PeerID)) {
+	search, collector := l.planSearch(request)
+	if len(search.Candidates) == 0 {
+		done(0)
+		return
+	}
+	if collector != 0 {
+		// Concurrent stores must not all claim the same room.
+		l.recordBatch(collector, len(request.Items))
+		if l.reactor.GetNow() < l.collector.trustedUntil {
+			done(collector)
+			return
+		}
+	}
+	selectReceiver := func(receiver protocol.PeerID) {
+		if receiver != collector && l.isCurrent() {
+			l.recordBatch(receiver, len(request.Items))
+		}
+		if receiver == l.collector.peer {
+			l.collector.trustedUntil = l.reactor.GetNow() + acceptanceLifetime
+		}
+		done(receiver)
+	}
+	placement.FindReceiver(l.reactor, search, func(receiver placement.Receiver) {
+		if receiver.ID == 0 {
+			// The entry also resolves the earlier attempts of the request, and the stream tells the client why a peer refuses.
+			done(search.Candidates[0])
+			return
+		}
+		if search.ChoiceCount == 1 || receiver.Load == placement.UnknownLoad {
+			selectReceiver(receiver.ID)
+			return
+		}
+		assignment := search.Offer
+		assignment.IsAssigned = true
+		if searchNumber < maxSearchCount {
+			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.StoreCount
+		}
+		reactor.Call(l.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
+			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
+			if isRefused && searchNumber < maxSearchCount && l.isCurrent() {
+				l.findReceiver(request, searchNumber+1, done)
+			} else {
+				selectReceiver(receiver.ID)
+			}
+		})
+	})
+}
+
+// planSearch also returns the collector if it is the first candidate, and otherwise zero.
+func (l *leadership) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
+	search.Offer = protocol.Offer{Group: l.group, Purpose: protocol.PurposeStore, StoreCount: len(request.Items)}
+	var holders []protocol.PeerID
+	for index := range request.Items {
+		item := &request.Items[index]
+		search.Offer.ByteCount += item.Size
+		if location, err := l.locateObject(item.Object); err == nil && !slices.Contains(holders, location.Holder) {
+			holders = append(holders, location.Holder)
+		}
+	}
+	getPenalty := func(peer protocol.PeerID) int {
+		// A receiver that failed earlier is retried before one that failed later.
+		if index := slices.Index(request.Avoid, peer); index >= 0 {
+			return 2 + index
+		}
+		if slices.Contains(holders, peer) {
+			return 1
+		}
+		return 0
+	}
+	advice := l.getAdvice()
+	if len(request.Items) <= advice.CollectorRoom && getPenalty(advice.Collector) == 0 && !l.reactor.IsSuspect(advice.Collector) {
+		collector = advice.Collector
+	}
+	search.Candidates = placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), placement.CandidateCount,
+		func(peer protocol.PeerID) bool { return peer != collector },
+		func(record protocol.PeerRecord) int { return getPenalty(record.ID) })
+	search.ChoiceCount, search.TimeLimit = 1, searchTimeLimit
+	if collector != 0 {
+		search.Candidates = slices.Insert(search.Candidates, 0, collector)
+		return search, collector
+	}
+	// Load decides only among the candidates that are preferred alike.
+	choiceLimit := min(1+max(len(request.Items), advice.BatchLimit)/objectsPerChoice, maxChoiceCount, len(search.Candidates))
+	for search.ChoiceCount < choiceLimit && getPenalty(search.Candidates[search.ChoiceCount]) == getPenalty(search.Candidates[0]) {
+		search.ChoiceCount++
+	}
+	return search, 0
+}

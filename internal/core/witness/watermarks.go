@@ -1,0 +1,103 @@
+package witness
+
+import (
+	"math"
+	"slices"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	maxWatermarkCount = 16
+	// A leader reports to reportedMonitorCount peers outside the group. A restarted replica
+	// asks more of them, in case its directory differs from the leader's.
+	reportedMonitorCount = 3
+	polledMonitorCount   = 5
+	// rolledBackSequence records proof of a rollback. No replica catches up with it.
+	rolledBackSequence = math.MaxUint64
+)
+
+// joinWatermarks returns the higher of two watermarks of one replica. On an intact disk each boot begins
+// where the previous one ended, so two boots whose ranges of writes overlap prove a rollback.
+func joinWatermarks(known, mark protocol.Watermark) protocol.Watermark {
+	switch {
+	case known.Boot != mark.Boot && min(known.Boot, mark.Boot) != 0 && known.BootSequence < mark.Sequence && mark.BootSequence < known.Sequence:
+		return protocol.Watermark{Replica: known.Replica, Sequence: rolledBackSequence}
+	case mark.Sequence > known.Sequence, mark.Sequence == known.Sequence && known.Boot == 0:
+		return mark
+	default:
+		return known
+	}
+}
+
+// watermarkSet has the highest known watermark of each replica, least recently added first.
+type watermarkSet []protocol.Watermark
+
+func (s *watermarkSet) mergeMarks(marks []protocol.Watermark) {
+	for _, mark := range marks {
+		if index := slices.IndexFunc(*s, func(known protocol.Watermark) bool { return known.Replica == mark.Replica }); index >= 0 {
+			(*s)[index] = joinWatermarks((*s)[index], mark)
+		} else {
+			*s = append(*s, mark)
+		}
+	}
+	if excess := len(*s) - maxWatermarkCount; excess > 0 {
+		*s = slices.Delete(*s, 0, excess)
+	}
+}
+
+func (r *replica) getOwnWatermark() protocol.Watermark {
+	return protocol.Watermark{Replica: r.id, Sequence: r.durableSequence, Boot: r.boot, BootSequence: r.bootSequence}
+}
+
+// getWatermarks returns the replica's own watermark and those that it knows of the other members.
+// Every vote and acknowledgement carries them, so whoever counts one also has evidence of the write behind it.
+func (r *replica) getWatermarks() []protocol.Watermark {
+	route := r.getRoute()
+	marks := append(make([]protocol.Watermark, 0, 1+len(route.Members)), r.getOwnWatermark())
+	for _, mark := range r.watermarks {
+		if _, isMember := route.FindReplica(mark.Replica); isMember && mark.Replica != r.id {
+			marks = append(marks, mark)
+		}
+	}
+	return marks
+}
+
+// mergeWatermarks records what another peer knows, and retires the replica if that proves a rollback.
+func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
+	for _, mark := range marks {
+		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
+			r.retireReplica("another peer remembers a write that the local log lacks")
+		}
+	}
+	r.watermarks.mergeMarks(marks)
+}
+
+func (s *Service) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
+	switch seat := s.replicas[message.Group]; {
+	case seat != nil && seat.acceptsPeer(request.Caller.ID):
+		seat.mergeWatermarks(message.Watermarks)
+	case seat == nil && s.isValidGroup(message.Group):
+		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
+		known := s.monitored[message.Group]
+		known.mergeMarks(message.Watermarks)
+		s.monitored[message.Group] = known
+	}
+}
+
+// reportWatermarks copies the watermarks to the group's monitors while some voter is not receiving them.
+// Without that, a rollback could go unnoticed whenever the few witnesses that saw a write are unreachable.
+func (l *leadership) reportWatermarks() {
+	isDegraded := slices.ContainsFunc(l.getRoute().Members, func(member protocol.Member) bool {
+		return !member.IsLearner && l.getSilence(member) > 2*tickInterval
+	})
+	marks := l.getWatermarks()
+	if !isDegraded || slices.Equal(marks, l.reportedWatermarks) {
+		return
+	}
+	l.reportedWatermarks = marks
+	for _, monitor := range l.service.table.GetMonitors(l.group, reportedMonitorCount) {
+		l.reactor.Notify(monitor, &protocol.RecordWatermarks{Group: l.group, Watermarks: marks})
+	}
+}

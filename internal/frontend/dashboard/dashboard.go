@@ -1,0 +1,136 @@
+// Package dashboard serves the operator page. The page and its assets are embedded.
+//
+// One poller surveys the archive while a browser is watching. All browsers read its latest
+// snapshot, as totals and as pages of tables, so no response grows with the number of peers.
+package dashboard
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"net/http"
+	"strconv"
+
+	"custody/client"
+	"custody/internal/core/directory"
+	"custody/internal/frontend/webserver"
+	"custody/internal/operator/admin"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// Surveyor is the part of admin.Admin that the dashboard uses.
+type Surveyor interface {
+	GetArchive() directory.Archive
+	SurveyArchive(ctx context.Context) (*admin.Survey, error)
+}
+
+// Catalog is the part of client.Client that the dashboard uses.
+type Catalog interface {
+	Stat(ctx context.Context, name string) (client.Record, error)
+	History(ctx context.Context, name string) ([]client.Tenure, error)
+	List(ctx context.Context, options client.ListOptions) iter.Seq2[client.Record, error]
+}
+
+// Config holds the dependencies of a dashboard.
+type Config struct {
+	Surveyor Surveyor
+	Catalog  Catalog
+	// Token must accompany each request for data. It may be empty only on a loopback address.
+	Token  string
+	Logger *slog.Logger
+}
+
+// Serve answers requests until ctx ends, and then returns nil. It closes listener.
+func Serve(ctx context.Context, listener *webserver.Listener, config Config) error {
+	if err := ValidateToken(config.Token, listener.IsLoopback()); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	handler, err := newHandler(ctx, config)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return listener.Serve(ctx, handler, config.Logger)
+}
+
+// newHandler returns the page and its API. The poller stops when ctx ends.
+func newHandler(ctx context.Context, config Config) (http.Handler, error) {
+	files, err := fs.Sub(assets, "assets")
+	if err != nil {
+		return nil, err
+	}
+	surveys := &poller{lifetime: ctx, surveyor: config.Surveyor}
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	mux.Handle("GET /api/", requireToken(config.Token, newAPI(surveys, config.Catalog)))
+	return protectPage(mux, config.Token == ""), nil
+}
+
+func newAPI(surveys *poller, catalog Catalog) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/api/overview", serveView(surveys, func(_ *http.Request, s *snapshot) (overview, error) { return s.overview, nil }))
+	mux.Handle("/api/evacuations", serveTable(surveys, func(s *snapshot) []evacuationRow { return s.evacuations }))
+	mux.Handle("/api/stranded", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.strandedHolders }))
+	mux.Handle("/api/groups", serveTable(surveys, func(s *snapshot) []groupRow { return s.impairedGroups }))
+	mux.Handle("/api/peers", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.peers }))
+	mux.Handle("/api/transfers", serveTable(surveys, func(s *snapshot) []transferRow { return s.transfers }))
+	mux.Handle("/api/history", serveView(surveys, func(request *http.Request, s *snapshot) (objectHistory, error) {
+		return getHistory(request.Context(), catalog, request.FormValue("name"), &s.overview)
+	}))
+	return mux
+}
+
+// serveView answers with the JSON form of a view of the latest snapshot, or with an error as plain text.
+func serveView[View any](surveys *poller, getView func(*http.Request, *snapshot) (View, error)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		var view View
+		latest, err := surveys.getSnapshot(request.Context())
+		if err == nil {
+			view, err = getView(request, latest)
+		}
+		if err != nil {
+			http.Error(response, err.Error(), getErrorStatus(err))
+			return
+		}
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(view) // A failure means that the browser has disconnected.
+	}
+}
+
+func getErrorStatus(err error) int {
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, errNoObjects):
+		return http.StatusNotFound
+	case errors.Is(err, client.ErrInvalid):
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+const pageRowCount = 6
+
+// page is one page of a table.
+type page[Row any] struct {
+	Rows      []Row `json:"rows"`
+	PageIndex int   `json:"page_index"`
+	PageCount int   `json:"page_count"`
+}
+
+// serveTable answers with the existing page that is nearest to the parameter "page", because tables shrink.
+func serveTable[Row any](surveys *poller, getRows func(*snapshot) []Row) http.HandlerFunc {
+	return serveView(surveys, func(request *http.Request, latest *snapshot) (page[Row], error) {
+		rows := getRows(latest)
+		pageCount := (len(rows) + pageRowCount - 1) / pageRowCount
+		pageIndex, _ := strconv.Atoi(request.FormValue("page")) // An absent or malformed index selects the first page.
+		pageIndex = max(0, min(pageIndex, pageCount-1))
+		rows = rows[pageIndex*pageRowCount:]
+		return page[Row]{Rows: append([]Row{}, rows[:min(pageRowCount, len(rows))]...), PageIndex: pageIndex, PageCount: pageCount}, nil
+	})
+}

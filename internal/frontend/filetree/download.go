@@ -1,0 +1,105 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"custody/client"
+	"custody/internal/base/fsutil"
+)
+
+const (
+	// Documents are confidential, so only their owner may read the files.
+	fileMode      = 0o600
+	directoryMode = 0o700
+	// maxReadAttemptCount bounds the restarts of a download whose version is overwritten.
+	maxReadAttemptCount = 5
+)
+
+// DownloadOptions are the parameters of a download of one document.
+type DownloadOptions struct {
+	Name    string
+	ViaPeer client.PeerID
+	// OnProgress, if not nil, receives the number of bytes read and the size of the document.
+	OnProgress func(byteCount, size int64)
+}
+
+// DownloadFile durably replaces a file with a document. After a failure the file is unchanged.
+// A path that names a device or a pipe is written directly.
+func DownloadFile(ctx context.Context, archive *client.Client, options DownloadOptions, path string) (client.Info, error) {
+	status, err := os.Stat(path)
+	switch {
+	case err != nil:
+	case status.IsDir():
+		return client.Info{}, fmt.Errorf("%s is a directory, expected a file name", path)
+	case !status.Mode().IsRegular():
+		return downloadToDevice(ctx, archive, options, path)
+	default:
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return client.Info{}, err
+		}
+	}
+	return readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer}, func(reader *client.Reader) error {
+		return fsutil.ReplaceFile(path, fileMode, func(file io.Writer) error { return options.copyDocument(file, reader) })
+	})
+}
+
+func downloadToDevice(ctx context.Context, archive *client.Client, options DownloadOptions, path string) (client.Info, error) {
+	device, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return client.Info{}, err
+	}
+	info, err := DownloadStream(ctx, archive, options, device)
+	return info, errors.Join(err, device.Close())
+}
+
+// DownloadStream writes a document to destination. After a failure destination has a prefix of one version.
+func DownloadStream(ctx context.Context, archive *client.Client, options DownloadOptions, destination io.Writer) (client.Info, error) {
+	reader, err := archive.Get(ctx, options.Name, client.GetOptions{ViaPeer: options.ViaPeer})
+	if err != nil {
+		return client.Info{}, err
+	}
+	defer reader.Close()
+	return reader.Info, options.copyDocument(destination, reader)
+}
+
+func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {
+	if o.OnProgress != nil {
+		destination = &progressWriter{destination: destination, size: reader.Size, report: o.OnProgress}
+	}
+	_, err := reader.WriteTo(destination)
+	return err
+}
+
+// readVersion passes a document to consume, and starts again if that version is overwritten before consume has finished.
+func readVersion(
+	ctx context.Context, archive *client.Client, name string, options client.GetOptions, consume func(*client.Reader) error,
+) (client.Info, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		reader, err := archive.Get(ctx, name, options)
+		if err != nil {
+			return client.Info{}, err
+		}
+		err = errors.Join(consume(reader), reader.Close())
+		if client.GetCode(err) != client.CodeSuperseded || attemptCount == maxReadAttemptCount {
+			return reader.Info, err
+		}
+	}
+}
+
+type progressWriter struct {
+	destination     io.Writer
+	byteCount, size int64
+	report          func(byteCount, size int64)
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	count, err := w.destination.Write(data)
+	w.byteCount += int64(count)
+	w.report(w.byteCount, w.size)
+	return count, err
+}

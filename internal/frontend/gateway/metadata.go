@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/rclone/gofakes3"
+
+	"custody/client"
+	"custody/internal/frontend/gateway/payload"
+)
+
+const (
+	userMetadataPrefix = "X-Amz-Meta-"
+	// systemMetadataPrefix marks a key of client.Attributes.Metadata as a standard header,
+	// such as ":Cache-Control". No user's key starts with it, because a header name has no colon.
+	systemMetadataPrefix = ":"
+	defaultContentType   = "binary/octet-stream"
+)
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+// newPutOptions converts the canonical headers that gofakes3 selects for storage.
+func newPutOptions(headers map[string]string) client.PutOptions {
+	options := client.PutOptions{Metadata: map[string]string{}}
+	for name, value := range headers {
+		switch key, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix); {
+		case isUserMetadata:
+			options.Metadata[strings.ToLower(key)] = value
+		case name == "Content-Type":
+			options.ContentType = value
+		case name != "Last-Modified" && name != "X-Amz-Storage-Class":
+			options.Metadata[systemMetadataPrefix+name] = value
+		}
+	}
+	return options
+}
+
+// recordChecksum returns a client.PutOptions.Finalize that stores the checksum which body has verified.
+func recordChecksum(body *payload.Reader) func(*client.Attributes) error {
+	return func(attributes *client.Attributes) error {
+		if name, value := body.GetChecksum(); name != "" {
+			attributes.Checksums = map[string]string{strings.ToLower(strings.TrimPrefix(name, payload.ChecksumPrefix)): value}
+		}
+		return nil
+	}
+}
+
+// describeObject returns an object without contents. Its Hash is the text of the ETag, as encodeETagConditions expects.
+func describeObject(key string, info *client.Info) *gofakes3.Object {
+	headers := map[string]string{
+		"Content-Type":  cmp.Or(info.ContentType, defaultContentType),
+		"Last-Modified": info.ModifiedAt.UTC().Format(http.TimeFormat),
+	}
+	for metadataKey, value := range info.Metadata {
+		name, isSystemMetadata := strings.CutPrefix(metadataKey, systemMetadataPrefix)
+		if !isSystemMetadata {
+			name = userMetadataPrefix + metadataKey
+		}
+		headers[name] = value
+	}
+	for algorithm, value := range info.Checksums {
+		headers[payload.ChecksumPrefix+algorithm] = value
+	}
+	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Hash: []byte(info.GetETag()), Contents: http.NoBody}
+}

@@ -1,0 +1,167 @@
+package staging
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/sio"
+
+	"custody/internal/base/fsutil"
+)
+
+// UploadID is the random identifier of an upload.
+type UploadID string
+
+// Upload is one multipart upload in progress.
+type Upload struct {
+	ID     UploadID
+	Target Target
+	// CompletionMutex lets the caller run the attempts to complete the upload one at a time.
+	CompletionMutex sync.Mutex
+
+	area     *Area
+	file     *fsutil.TemporaryFile
+	expiry   *time.Timer
+	fileSize int64
+	parts    map[int]Part // By part number; nil once the upload is removed.
+}
+
+// Part is an immutable staged part.
+type Part struct {
+	Number   int
+	Size     int64 // Plaintext bytes.
+	MD5      [md5.Size]byte
+	StagedAt time.Time
+
+	key           [32]byte
+	fileOffset    int64
+	encryptedSize int64
+}
+
+// WritePart reads body to io.EOF and stages it as the part with the given number, replacing
+// an earlier one. It stages nothing if body fails or does not have exactly size bytes.
+func (u *Upload) WritePart(number int, size int64, body io.Reader) (Part, error) {
+	part, err := u.reservePart(number, size)
+	if err != nil {
+		return Part{}, err
+	}
+	digest := md5.New()
+	if err := u.encryptPart(part, io.TeeReader(body, digest)); err != nil {
+		return Part{}, err
+	}
+	part.MD5, part.StagedAt = [md5.Size]byte(digest.Sum(nil)), time.Now()
+
+	u.area.mutex.Lock()
+	defer u.area.mutex.Unlock()
+	if err := u.checkCapacity(number, size); err != nil {
+		return Part{}, err
+	}
+	u.parts[number] = part
+	return part, nil
+}
+
+// reservePart allocates a key and an extent at the end of the file.
+func (u *Upload) reservePart(number int, size int64) (Part, error) {
+	area := u.area
+	area.mutex.Lock()
+	defer area.mutex.Unlock()
+	if err := u.checkCapacity(number, size); err != nil {
+		return Part{}, err
+	}
+	encryptedSize, err := sio.EncryptedSize(uint64(size))
+	if err != nil {
+		return Part{}, fmt.Errorf("stage a part of %d bytes: %w", size, err)
+	}
+	part := Part{Number: number, Size: size, fileOffset: u.fileSize, encryptedSize: int64(encryptedSize)}
+	if area.totalSize+part.encryptedSize > area.config.MaxTotalSize {
+		return Part{}, fmt.Errorf("%w: %d of %d bytes are in use; complete or abort an upload", ErrFull, area.totalSize, area.config.MaxTotalSize)
+	}
+	rand.Read(part.key[:])
+	u.fileSize += part.encryptedSize
+	area.totalSize += part.encryptedSize
+	return part, nil
+}
+
+// checkCapacity requires the area's mutex.
+func (u *Upload) checkCapacity(number int, size int64) error {
+	if u.parts == nil {
+		return ErrUnknownUpload
+	}
+	availableSize := u.area.config.MaxUploadSize
+	for _, part := range u.parts {
+		if part.Number != number {
+			availableSize -= part.Size
+		}
+	}
+	if size > availableSize {
+		return fmt.Errorf("%w: part %d has %d bytes, and %d of %d remain", ErrTooLarge, number, size, availableSize, u.area.config.MaxUploadSize)
+	}
+	return nil
+}
+
+// encryptPart never writes beyond the part's extent.
+func (u *Upload) encryptPart(part Part, body io.Reader) error {
+	encrypter, err := sio.EncryptWriter(io.NewOffsetWriter(u.file, part.fileOffset), sio.Config{Key: part.key[:]})
+	if err != nil {
+		return err
+	}
+	copiedSize, err := io.Copy(encrypter, io.LimitReader(body, part.Size))
+	if err != nil {
+		return err
+	}
+	excessSize, err := io.Copy(io.Discard, io.LimitReader(body, 1))
+	if err != nil {
+		return err
+	}
+	if copiedSize != part.Size || excessSize > 0 {
+		return fmt.Errorf("part %d does not have its declared %d bytes", part.Number, part.Size)
+	}
+	return encrypter.Close()
+}
+
+// ListParts returns the staged parts in ascending order of number.
+func (u *Upload) ListParts() []Part {
+	u.area.mutex.Lock()
+	defer u.area.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(u.parts), func(a, b Part) int { return cmp.Compare(a.Number, b.Number) })
+}
+
+// OpenParts returns the concatenated plaintext of parts, which ListParts returned.
+func (u *Upload) OpenParts(parts []Part) io.Reader {
+	return &partReader{file: u.file, parts: parts}
+}
+
+// partReader decrypts one part at a time, so its memory does not grow with the number of parts.
+type partReader struct {
+	file    io.ReaderAt
+	parts   []Part
+	current io.Reader
+}
+
+func (r *partReader) Read(buffer []byte) (int, error) {
+	for len(r.parts) > 0 {
+		if r.current == nil {
+			part := r.parts[0]
+			decrypter, err := sio.DecryptReader(io.NewSectionReader(r.file, part.fileOffset, part.encryptedSize), sio.Config{Key: part.key[:]})
+			if err != nil {
+				return 0, err
+			}
+			r.current = decrypter
+		}
+		count, err := r.current.Read(buffer)
+		if err == io.EOF {
+			r.parts, r.current, err = r.parts[1:], nil, nil
+		}
+		if count > 0 || err != nil || len(buffer) == 0 {
+			return count, err
+		}
+	}
+	return 0, io.EOF
+}

@@ -1,0 +1,110 @@
+// Package eventloop drives a reactor.Reactor with the real clock and network.
+//
+// There is no loop goroutine: an event runs on the goroutine that produced it,
+// under a mutex, so a message needs no hand-off between goroutines.
+package eventloop
+
+import (
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const noDeadline reactor.Instant = math.MaxInt64
+
+// Network is a reactor.Network that transmits in batches.
+type Network interface {
+	reactor.Network
+	// Flush transmits what Send has queued. It runs after each event, outside the loop's mutex.
+	Flush()
+}
+
+// Loop serializes the events of one Reactor.
+type Loop struct {
+	// Reactor, and all state that its callbacks use, may be accessed only inside Run.
+	Reactor *reactor.Reactor
+	network Network
+
+	mutex     sync.Mutex
+	timer     *time.Timer
+	wakeAt    reactor.Instant // The deadline of timer.
+	isStopped bool
+	stopped   chan struct{}
+}
+
+// New returns a running Loop with a new Reactor.
+func New(self protocol.PeerID, network Network, logger *slog.Logger) *Loop {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	l := &Loop{network: network, wakeAt: noDeadline, stopped: make(chan struct{})}
+	l.Reactor = reactor.New(reactor.Config{
+		Self:    self,
+		Clock:   systemClock{origin: time.Now()},
+		Network: network,
+		Random:  rand.New(rand.NewChaCha8(seed)),
+		Logger:  logger,
+	})
+	return l
+}
+
+// Run runs event, and then the reactor's deferred callbacks and expired timers, on the caller's goroutine.
+// After Stop it runs nothing and returns false. An event must not block, nor call Run or Stop.
+func (l *Loop) Run(event func()) bool {
+	if !l.runExclusively(event) {
+		return false
+	}
+	l.network.Flush()
+	return true
+}
+
+func (l *Loop) runExclusively(event func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
+		return false
+	}
+	event()
+	// A later deadline keeps the runtime timer: one early wake-up costs less than a reset for each call.
+	if deadline, exists := l.Reactor.Flush(); exists && deadline < l.wakeAt {
+		l.armTimer(deadline)
+	}
+	return true
+}
+
+func (l *Loop) armTimer(deadline reactor.Instant) {
+	l.wakeAt = deadline
+	if delay := deadline - l.Reactor.GetNow(); l.timer == nil {
+		l.timer = time.AfterFunc(delay, func() { l.Run(func() { l.wakeAt = noDeadline }) })
+	} else {
+		l.timer.Reset(delay)
+	}
+}
+
+// Stop waits for the running event and prevents further ones. Pending callbacks never run.
+func (l *Loop) Stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
+		return
+	}
+	l.isStopped = true
+	close(l.stopped)
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+}
+
+// GetStopSignal returns a channel that Stop closes.
+func (l *Loop) GetStopSignal() <-chan struct{} { return l.stopped }
+
+type systemClock struct{ origin time.Time }
+
+func (c systemClock) GetMonotonicTime() reactor.Instant { return time.Since(c.origin) }
+
+func (systemClock) GetWallTime() protocol.Timestamp { return protocol.NewTimestamp(time.Now()) }

@@ -1,0 +1,154 @@
+// Package transport connects the peers and clients of an archive over mutual TLS.
+//
+// One port serves two ALPN protocols. A control connection carries
+// protocol.Envelopes in both directions and implements reactor.Network. A data
+// connection carries one Stream at a time, so bulk data never delays a control message.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/access/identity"
+	"custody/internal/protocol"
+)
+
+// The ALPN protocol names, which include the version of the wire format.
+const (
+	controlProtocol = "custody-control/1"
+	dataProtocol    = "custody-data/1"
+)
+
+// Options holds the limits of an Endpoint. A zero field selects the default.
+type Options struct {
+	// MaxOutboundCount is the number of dialled connections above which the least
+	// recently used one is closed. A running Stream is never closed for it. Default 200.
+	MaxOutboundCount  int
+	MaxInboundCount   int           // Accepted connections. Default 4,096.
+	MaxHandshakeCount int           // Concurrent inbound handshakes. Default 512.
+	IdleTimeout       time.Duration // Default 60 s.
+	MinIdlePeriod     time.Duration // The time without traffic from which SetConnectionLimit may close a connection. Default 1 s.
+	DialTimeout       time.Duration // Includes the handshake. Default 10 s.
+	StallTimeout      time.Duration // The initial value of Stream.SetStallTimeout. Default 30 s.
+	// UploadLimiter, if not nil, paces the bytes of all Streams. Its limit may change at any time.
+	UploadLimiter *rate.Limiter
+}
+
+func (o Options) applyDefaults() Options {
+	o.MaxOutboundCount = cmp.Or(o.MaxOutboundCount, 200)
+	o.MaxInboundCount = cmp.Or(o.MaxInboundCount, 4096)
+	o.MaxHandshakeCount = cmp.Or(o.MaxHandshakeCount, 512)
+	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
+	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
+	o.DialTimeout = cmp.Or(o.DialTimeout, 10*time.Second)
+	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
+	return o
+}
+
+// Remote is the other side of a connection.
+type Remote struct {
+	protocol.Caller
+	Address netip.AddrPort // As the local socket sees it.
+}
+
+// Config holds the dependencies of an Endpoint. The callbacks run concurrently, while no
+// lock of the Endpoint is held, and never inside Send, Flush, CloseRevoked or Close.
+type Config struct {
+	Options
+	Identity *identity.Identity
+	Logger   *slog.Logger
+	// ResolveAddress returns a peer's host:port, or the empty string if it is unknown.
+	ResolveAddress func(protocol.PeerID) string
+	IsRevoked      func(protocol.PeerID) bool
+	// Deliver processes envelopes that arrived together, and must not retain the slice.
+	// sendReply behaves like Endpoint.Send, but uses the connection of the envelopes.
+	Deliver func(remote Remote, envelopes []protocol.Envelope, sendReply func(protocol.Envelope))
+	// ReportDisconnect runs after a dial failed or a control connection to a peer broke.
+	ReportDisconnect func(peer protocol.PeerID, cause error)
+}
+
+// Endpoint owns the connections of one process. It is safe for concurrent use.
+type Endpoint struct {
+	config     Config
+	lifetime   context.Context // Ends at Close.
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	traffic    trafficCounters
+	// Separate semaphores let this peer dial during a burst of inbound handshakes.
+	inboundSlots, outboundSlots slotSemaphore
+
+	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
+	listener              net.Listener
+	connections           map[*connection]struct{}
+	links                 map[protocol.PeerID]*link
+	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.
+	flushQueue            []*controlConnection
+	sweepTimer            *time.Timer // Nil while there is nothing to expire.
+	connectionLimit       int         // Zero for none.
+	limitTimer            *time.Timer // Not nil while connections in use exceed connectionLimit.
+	handshakeCount        int
+	retiringCount         int // Control connections that are closing gracefully.
+	retiringOutboundCount int // Those of them that are outbound.
+	statistics            Statistics
+}
+
+// New returns an Endpoint that can dial. It accepts connections only after Serve.
+func New(config Config) *Endpoint {
+	config.Options = config.applyDefaults()
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Endpoint{
+		config:        config,
+		lifetime:      lifetime,
+		cancel:        cancel,
+		inboundSlots:  newSlotSemaphore(),
+		outboundSlots: newSlotSemaphore(),
+		connections:   map[*connection]struct{}{},
+		links:         map[protocol.PeerID]*link{},
+		idlePools:     map[protocol.PeerID][]*connection{},
+	}
+}
+
+// CloseRevoked closes every connection whose remote ID satisfies isRevoked, which must not call the Endpoint.
+func (e *Endpoint) CloseRevoked(isRevoked func(protocol.PeerID) bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for c := range e.connections {
+		if isRevoked(c.remote.ID) {
+			c.closeLocked(newRevokedError(c.remote.ID))
+		}
+	}
+}
+
+// Close closes the listener and every connection, and waits for the running callbacks and stream handlers.
+func (e *Endpoint) Close() {
+	e.mutex.Lock()
+	e.cancel()
+	if e.listener != nil {
+		e.listener.Close()
+	}
+	for _, timer := range []*time.Timer{e.sweepTimer, e.limitTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
+	}
+	for c := range e.connections {
+		c.closeLocked(errClosed)
+	}
+	e.mutex.Unlock()
+	e.goroutines.Wait()
+}
+
+// startLocked runs task on a goroutine that Close waits for. After Close it does nothing.
+func (e *Endpoint) startLocked(task func()) {
+	if e.lifetime.Err() == nil {
+		e.goroutines.Go(task)
+	}
+}

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func expectOfferReply(t *testing.T, sender *testEndpoint, receiver protocol.PeerID) {
+	t.Helper()
+	sender.sendMessage(receiver, 7, &protocol.Offer{ObjectCount: 3})
+	reply := receiveValue(t, sender.arrivals)
+	if echo, isOffer := reply.Body.Message.(*protocol.Offer); !reply.IsReply || reply.Call != 7 || !isOffer || echo.ObjectCount != 3 {
+		t.Fatalf("reply is %+v, expected the echo of call 7", reply)
+	}
+}
+
+func TestOfferAndStreamShareOneHandshake(t *testing.T) {
+	archive := newTestArchive(t)
+	sender := archive.startPeer(1, Options{})
+	archive.createEndpoint(2, protocol.RolePeer, Options{}).startServing(func(stream *Stream, _ protocol.Message) {
+		_ = stream.WriteMessage(&protocol.Outcome{})
+		stream.Release()
+	})
+	for range 2 {
+		expectOfferReply(t, sender, 2)
+		stream := testassert.RequireValue(sender.OpenStream(t.Context(), 2))
+		testassert.RequireNoError(t, stream.WriteMessage(&protocol.StreamHeader{}))
+		testassert.RequireValue(protocol.CastReply[*protocol.Outcome](stream.ReadMessage()))
+		stream.Release()
+	}
+	if count := sender.GetStatistics().DialCount; count != 1 {
+		t.Errorf("dial count is %d, expected 1", count)
+	}
+}
+
+func TestOfferIgnoresTheUploadLimit(t *testing.T) {
+	archive, exhausted := newTestArchive(t), Options{UploadLimiter: rate.NewLimiter(0, 0)}
+	archive.startPeer(2, exhausted)
+	expectOfferReply(t, archive.startPeer(1, exhausted), 2)
+}
+
+func TestOfferToAStoppedPeerReportsADisconnect(t *testing.T) {
+	archive := newTestArchive(t)
+	sender := archive.startPeer(1, Options{})
+	archive.startPeer(2, Options{}).Close()
+	sender.sendMessage(2, 7, &protocol.Offer{})
+	testassert.RequireCode(t, receiveValue(t, sender.disconnects), protocol.CodeUnreachable)
+}
+
+// Version 1 of the data protocol allows a peer to refuse an offer as invalid.
+func TestOfferFallsBackToAControlConnection(t *testing.T) {
+	archive := newTestArchive(t)
+	sender, receiver := archive.startPeer(1, Options{}), archive.createEndpoint(2, protocol.RolePeer, Options{})
+	listener := testassert.RequireValue(Listen("127.0.0.1:0"))
+	defer listener.Close()
+	archive.addresses.Store(receiver.id, listener.Addr().String())
+	go func() {
+		config := receiver.config.Identity.NewServerConfig(func(protocol.Caller) error { return nil }, dataProtocol)
+		data := tls.Server(testassert.RequireValue(listener.Accept()), config)
+		defer data.Close()
+		testassert.RequireValue(readFrame(data, &protocol.Payload{}))
+		refusal := protocol.NewError(protocol.CodeInvalid, "Offer is not a data request")
+		testassert.RequireValue(data.Write(testassert.RequireValue(appendMessage(nil, protocol.Payload{Message: refusal}))))
+		receiver.Serve(listener, echoStream)
+	}()
+	expectOfferReply(t, sender, 2)
+}

@@ -1,0 +1,113 @@
+// Package admin implements the operator's functions: surveys, audits, signed orders, certificates and group recovery.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"custody/internal/access/identity"
+	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
+	"custody/internal/core/directory"
+	"custody/internal/network/session"
+	"custody/internal/network/transport"
+	"custody/internal/protocol"
+)
+
+const (
+	// DefaultReplyTimeout covers a first packet that takes seconds, and the election of a new leader.
+	DefaultReplyTimeout = 6 * time.Second
+	// maxConnectionCount lets an audit of 12,000 peers make one handshake with each.
+	maxConnectionCount = 16384
+
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = time.Second
+)
+
+// Options configures an Admin. The zero value selects the defaults.
+type Options struct {
+	// ReplyTimeout is the silence after which a peer counts as unreachable, and a group as having no majority.
+	ReplyTimeout time.Duration
+	// CacheDirectory is passed to the session.
+	CacheDirectory string
+}
+
+// Admin is a connection to an archive. Surveys and events need only a reader's profile. It is safe for concurrent use.
+type Admin struct {
+	profile      *profile.Profile
+	session      *session.Session
+	keys         *sealing.Keys
+	replyTimeout time.Duration
+	// The retriers are nil, except in the copy of the Admin that an audit uses.
+	peerRetrier  *retrier[protocol.PeerID]
+	groupRetrier *retrier[protocol.GroupID]
+}
+
+// Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
+func Open(ctx context.Context, operator *profile.Profile, options Options) (*Admin, error) {
+	keys, err := sealing.NewKeys(operator.SealingKey)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
+		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount)},
+		CacheDirectory: options.CacheDirectory,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{profile: operator, session: opened, keys: keys, replyTimeout: cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)}, nil
+}
+
+// Close closes every connection.
+func (a *Admin) Close() { a.session.Close() }
+
+// GetSession returns the underlying session, which a client may share.
+func (a *Admin) GetSession() *session.Session { return a.session }
+
+// GetArchive returns the archive's fixed parameters.
+func (a *Admin) GetArchive() directory.Archive { return a.session.GetArchive() }
+
+// RefreshDirectory pulls the peers, routes and orders that the local directory lacks.
+func (a *Admin) RefreshDirectory(ctx context.Context) error { return a.session.Refresh(ctx) }
+
+// copyWithTimeoutFactor returns an Admin on the same session whose reply timeout is factor times as long.
+func (a *Admin) copyWithTimeoutFactor(factor int) *Admin {
+	extended := new(*a)
+	extended.replyTimeout *= time.Duration(factor)
+	return extended
+}
+
+// checkAdministrator fails early for an operation in which each peer's denial would otherwise look like its silence.
+func (a *Admin) checkAdministrator() error {
+	if role := a.session.GetSelf().Role; role != protocol.RoleAdministrator {
+		return protocol.NewError(protocol.CodeDenied, "the profile has role %s, expected administrator", role)
+	}
+	return nil
+}
+
+func (a *Admin) checkGroupID(group protocol.GroupID) error {
+	if groupCount := a.GetArchive().GroupCount; int64(group) >= int64(groupCount) {
+		return protocol.NewError(protocol.CodeInvalid, "group is %d, expected 0 to %d", group, groupCount-1)
+	}
+	return nil
+}
+
+func (a *Admin) getCertificateExpiry() time.Time {
+	description, _ := identity.DescribeCertificate(a.profile.Credentials.Certificate) // Open has parsed it.
+	return description.Expiry
+}
+
+func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Value) {
+	a.session.AccessTable(func(table *directory.Table) { value = read(table) })
+	return value
+}
+
+func (a *Admin) getRoute(group protocol.GroupID) protocol.Route {
+	return readTable(a, func(table *directory.Table) protocol.Route { return table.GetRoute(group) })
+}
+
+func (a *Admin) mergeRoute(route protocol.Route) {
+	a.session.AccessTable(func(table *directory.Table) { table.MergeRoute(route) })
+}

@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/network/session"
+	"custody/internal/protocol"
+)
+
+const (
+	// DefaultRecheckPeriod exceeds the time in which a holder that reaches its witnesses wipes an obsolete copy.
+	DefaultRecheckPeriod = 15 * time.Second
+	// auditTimeoutFactor times the reply timeout is how long an audit pings a peer or group after a failure.
+	// It is also the timeout of each request, because the audit's own requests queue behind each other.
+	auditTimeoutFactor = 5
+	// maxFindingCount bounds the findings of each kind that a report lists. The counts include all.
+	maxFindingCount = 1000
+)
+
+// AuditOptions configures AuditArchive. The zero value audits everything.
+type AuditOptions struct {
+	Shard Shard
+	// RecheckPeriod is how long an obsolete copy may remain before it is a duplicate. Zero means DefaultRecheckPeriod.
+	RecheckPeriod time.Duration
+}
+
+// AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
+// is current or pending. It is exact during rotation, and its memory does not grow with the number of objects.
+// A peer or group that fails is asked again for five reply timeouts, or for half of the time until the deadline
+// of ctx if that is less. Those that still do not reply are part of the report, not an error.
+func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditReport, error) {
+	if err := a.checkAdministrator(); err != nil {
+		return nil, err
+	}
+	if err := a.RefreshDirectory(ctx); err != nil {
+		return nil, err
+	}
+	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
+	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
+	var peers []protocol.PeerID
+	for _, peer := range a.ListKnownPeers() {
+		if peer.State.IsRetired() {
+			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
+		} else if options.Shard.ContainsNumber(uint64(peer.ID)) {
+			peers = append(peers, peer.ID)
+		}
+	}
+	// Only the shard's peers are probed, because N shards that each dial every peer overload the archive.
+	if err := concurrency.RunTasks(ctx,
+		func(ctx context.Context) error { return run.admin.peerRetrier.probeTargets(ctx, peers, a.replyTimeout) },
+		func(ctx context.Context) error {
+			return run.admin.groupRetrier.probeTargets(ctx, groups, a.replyTimeout)
+		}); err != nil {
+		return nil, err
+	}
+	err := concurrency.RunTasks(ctx,
+		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
+		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
+	if err == nil {
+		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return run.finishReport(), nil
+}
+
+// audit is the state of one AuditArchive call.
+type audit struct {
+	admin   *Admin
+	options AuditOptions
+
+	incompleteGroups concurrentSet[protocol.GroupID]
+	unlistedPeers    concurrentSet[protocol.PeerID]
+
+	mutex  sync.Mutex
+	report AuditReport
+	counts map[FindingKind]int64
+}
+
+// copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
+func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
+	retrying := a.copyWithTimeoutFactor(auditTimeoutFactor)
+	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
+		period: retrying.replyTimeout, maxPingCount: limitToCores(peerConcurrency),
+		isTransient: func(err error) bool { return err != nil },
+		sendPing: func(ctx context.Context, peer protocol.PeerID) error {
+			_, err := session.Call[*protocol.Done](ctx, a.session, peer, &protocol.Ping{})
+			return err
+		},
+	})
+	retrying.groupRetrier = newRetrier(lifetime, retryPolicy[protocol.GroupID]{
+		period: retrying.replyTimeout, maxPingCount: limitToCores(groupConcurrency),
+		isTransient: func(err error) bool { return protocol.GetCode(err) == protocol.CodeNoMajority },
+		sendPing: func(ctx context.Context, group protocol.GroupID) error {
+			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, protocol.NewMajorityProbe())
+			return err
+		},
+	})
+	return retrying
+}
+
+func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, ref := range copies {
+		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
+			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer})
+		}
+	}
+}
+
+func (r *audit) addChecked(recordCount, copyCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.CheckedCount += int64(recordCount)
+	r.report.CheckedCopyCount += int64(copyCount)
+}
+
+func (r *audit) addFindingName(ctx context.Context, index int, finding Finding) error {
+	if record, err := callGroup[*protocol.Record](ctx, r.admin, finding.Group, &protocol.GetRecord{Object: finding.Object}); err == nil {
+		r.report.Findings[index].Name, _ = r.admin.keys.OpenName(record.Name) // The object ID identifies a finding without a name.
+	}
+	return nil
+}
+
+func (r *audit) finishReport() *AuditReport {
+	report := &r.report
+	report.MissingCount, report.CorruptCount = r.counts[FindingMissing], r.counts[FindingCorrupt]
+	report.DuplicateCount, report.OverdueCount = r.counts[FindingDuplicate], r.counts[FindingOverdue]
+	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
+	report.UnreachablePeers, report.IncompleteGroups = r.unlistedPeers.listSorted(), r.incompleteGroups.listSorted()
+	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)
+	slices.SortFunc(report.Findings, func(left, right Finding) int {
+		return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Name, right.Name))
+	})
+	return report
+}
+
+// findAbsentCopies returns those of the copies that are not on a peer's disk. isAnswered is false if the peer does not reply.
+func (r *audit) findAbsentCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (absent []protocol.CopyRef, isAnswered bool) {
+	for chunk := range slices.Chunk(copies, protocol.MaxCopyRefCount) {
+		reply, err := callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
+		if err != nil {
+			return nil, false
+		}
+		absent = append(absent, reply.Copies...)
+	}
+	return absent, true
+}

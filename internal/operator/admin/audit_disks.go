@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+)
+
+const (
+	// auditedDiskConcurrency times protocol.MaxCopyRefCount bounds the labels in memory.
+	auditedDiskConcurrency = 256
+	// verdictConcurrency bounds the groups that are asked at once about one page of one disk.
+	verdictConcurrency = 16
+)
+
+// checkDisks asks the witnesses about every copy on the peers' disks.
+func (r *audit) checkDisks(ctx context.Context, peers []protocol.PeerID) error {
+	return concurrency.VisitItems(ctx, peers, auditedDiskConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
+		return r.checkDisk(ctx, peer)
+	})
+}
+
+func (r *audit) checkDisk(ctx context.Context, peer protocol.PeerID) error {
+	for copies, err := range r.admin.listCopies(ctx, peer, protocol.ListCopies{}) {
+		if err != nil {
+			r.unlistedPeers.addElement(peer)
+			return nil
+		}
+		r.addChecked(0, len(copies))
+		if err := r.checkDiskPage(ctx, peer, copies); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDiskPage reports the copies that stay on the disk for the recheck period without being current or pending.
+func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies []protocol.ListedCopy) error {
+	groupCount := r.admin.GetArchive().GroupCount
+	remaining := make([]protocol.CopyRef, len(copies))
+	for index, listed := range copies {
+		remaining[index] = listed.Label.GetRef()
+	}
+	// Only the pauses count towards the period: a call may wait out an outage, during which the peer cannot wipe.
+	remainingPeriod, pausedAt := r.options.RecheckPeriod, time.Now()
+	return pollUntil(ctx, func() (bool, error) {
+		remainingPeriod -= time.Since(pausedAt)
+		isFinal := remainingPeriod < 0
+		suspects, err := r.findSuspects(ctx, peer, remaining)
+		if err != nil {
+			return false, err
+		}
+		absent, isAnswered := r.findAbsentCopies(ctx, peer, slices.Collect(maps.Keys(suspects)))
+		if !isAnswered {
+			r.unlistedPeers.addElement(peer)
+			return true, nil
+		}
+		for _, ref := range absent {
+			delete(suspects, ref)
+		}
+		remaining = slices.Collect(maps.Keys(suspects))
+		if isFinal {
+			for ref, kind := range suspects {
+				r.addFindings(kind, ref.Object.GetGroup(groupCount), peer, ref)
+			}
+		}
+		pausedAt = time.Now()
+		return isFinal || len(remaining) == 0, nil
+	})
+}
+
+// findSuspects returns the copies on a peer that are not known to be current or pending, with the finding that each would be.
+// It omits the copies of groups without a majority, which the audit of their records reports as a whole.
+func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (map[protocol.CopyRef]FindingKind, error) {
+	groupCount := r.admin.GetArchive().GroupCount
+	copiesByGroup := map[protocol.GroupID][]protocol.CopyRef{}
+	for _, ref := range copies {
+		group := ref.Object.GetGroup(groupCount)
+		copiesByGroup[group] = append(copiesByGroup[group], ref)
+	}
+	groups := slices.Collect(maps.Keys(copiesByGroup))
+	verdicts := make([][]protocol.Verdict, len(groups))
+	err := concurrency.VisitItems(ctx, groups, verdictConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
+		verdicts[index], err = r.getVerdicts(ctx, group, peer, copiesByGroup[group])
+		return r.recordMajorityLoss(group, err)
+	})
+	suspects := map[protocol.CopyRef]FindingKind{}
+	for groupIndex, group := range groups {
+		for index, verdict := range verdicts[groupIndex] {
+			switch verdict {
+			case protocol.VerdictObsolete:
+				suspects[copiesByGroup[group][index]] = FindingDuplicate
+			case protocol.VerdictUnknown:
+				suspects[copiesByGroup[group][index]] = FindingUndecided
+			}
+		}
+	}
+	return suspects, err
+}
+
+// getVerdicts returns the group's verdicts on copies that a peer has. A verdict ignores where a copy is, so a clone of
+// another peer's current copy would pass. A transfer has one receiver, so one record per transfer exposes such clones.
+func (r *audit) getVerdicts(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.Verdict, error) {
+	reply, err := callGroup[*protocol.Verdicts](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Verdicts) != len(copies) {
+		return nil, protocol.NewError(protocol.CodeInternal, "group %d gave %d verdicts on %d copies", group, len(reply.Verdicts), len(copies))
+	}
+	isClone := map[protocol.TransferID]bool{}
+	for index, ref := range copies {
+		if verdict := reply.Verdicts[index]; verdict != protocol.VerdictCurrent && verdict != protocol.VerdictLeaving {
+			continue
+		}
+		if _, isKnown := isClone[ref.Transfer]; !isKnown {
+			record, err := r.findRecord(ctx, group, ref.Object)
+			if err != nil {
+				return nil, err
+			}
+			isClone[ref.Transfer] = record != nil && record.Label.Transfer == ref.Transfer && record.GetHolder() != peer
+		}
+		if isClone[ref.Transfer] {
+			reply.Verdicts[index] = protocol.VerdictObsolete
+		}
+	}
+	return reply.Verdicts, nil
+}

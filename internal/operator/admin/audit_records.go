@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"custody/internal/access/sealing"
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+)
+
+const (
+	// auditedGroupConcurrency times recordWindowCount bounds the records in memory, at 40 bytes each.
+	auditedGroupConcurrency = 96
+	// recordWindowCount is the number of records that are gathered before their holders are asked.
+	// A group's objects travel in batches, so a larger window needs fewer calls per object.
+	recordWindowCount = 1 << 16
+	// holderConcurrency bounds the calls in progress for one window.
+	holderConcurrency = 32
+	// maxFollowCount is the number of times that the audit follows an object that moved before its holder was asked.
+	// An object that moves more often needs no further check: each receiver verified its digest.
+	maxFollowCount = 4
+)
+
+// recordWindow holds the current copies of some records, by holder.
+type recordWindow map[protocol.PeerID]*expectedCopies
+
+type expectedCopies struct {
+	all     []protocol.CopyRef
+	overdue []protocol.CopyRef
+}
+
+// checkGroups compares the records of the groups with their holders' disks.
+func (r *audit) checkGroups(ctx context.Context, groups []protocol.GroupID) error {
+	return concurrency.VisitItems(ctx, groups, auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+		return r.recordMajorityLoss(group, r.checkGroup(ctx, group))
+	})
+}
+
+// recordMajorityLoss turns an error with CodeNoMajority into an entry of the report, and returns any other error.
+func (r *audit) recordMajorityLoss(group protocol.GroupID, err error) error {
+	if protocol.GetCode(err) == protocol.CodeNoMajority {
+		r.incompleteGroups.addElement(group)
+		return nil
+	}
+	return err
+}
+
+// checkGroup checks every record of a group. It measures tenure on the leader's clock, as read before the listing.
+func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
+	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
+	if err != nil {
+		return err
+	}
+	settings := r.admin.GetSettings()
+	window, windowCount := recordWindow{}, 0
+	for page, err := range r.admin.listRecords(ctx, group, protocol.ListRecords{OmitDetails: true}) {
+		if err != nil {
+			return err
+		}
+		if page.Incomplete {
+			r.incompleteGroups.addElement(group)
+		}
+		documentCount := 0
+		for index := range page.Records {
+			record := &page.Records[index]
+			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
+			r.addRecord(window, group, record, page.Incomplete, settings.isOverdue(status.Time.Sub(record.HeldSince)))
+		}
+		r.addChecked(documentCount, 0)
+		if windowCount += len(page.Records); windowCount >= recordWindowCount || !page.HasMore {
+			if err := r.checkWindow(ctx, group, window); err != nil {
+				return err
+			}
+			window, windowCount = recordWindow{}, 0
+		}
+	}
+	return nil
+}
+
+// addRecord adds a record to the window, unless the record itself says that there is no intact copy.
+func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *protocol.Record, isRecovering, isOverdue bool) {
+	holder, ref := record.GetHolder(), record.Label.GetRef()
+	switch {
+	case record.Damage == protocol.CodeCorrupt:
+		r.addFindings(FindingCorrupt, group, holder, ref)
+	case record.Damage == protocol.CodeUnrecovered && isRecovering:
+		r.addFindings(FindingStranded, group, holder, ref)
+	case record.Damage == protocol.CodeUnrecovered:
+		r.addFindings(FindingMissing, group, holder, ref)
+	default:
+		if window[holder] == nil {
+			window[holder] = &expectedCopies{}
+		}
+		expected := window[holder]
+		expected.all = append(expected.all, ref)
+		if isOverdue && record.Damage == protocol.CodeOK {
+			expected.overdue = append(expected.overdue, ref)
+		}
+	}
+}
+
+func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window recordWindow) error {
+	holders := slices.Collect(maps.Keys(window))
+	return concurrency.VisitItems(ctx, holders, holderConcurrency, func(ctx context.Context, _ int, holder protocol.PeerID) error {
+		expected := window[holder]
+		absent, isAnswered := r.findAbsentCopies(ctx, holder, expected.all)
+		if !isAnswered {
+			r.addFindings(FindingStranded, group, holder, expected.all...)
+			return nil
+		}
+		r.addFindings(FindingOverdue, group, holder, expected.overdue...)
+		return r.followAbsentCopies(ctx, group, holder, absent, maxFollowCount)
+	})
+}
+
+// followAbsentCopies rereads the records of copies that were current and then absent from holder's disk.
+// A copy that is still current was current throughout, because no copy becomes current twice, and so it is missing.
+// For the others it checks the copy that replaced them.
+func (r *audit) followAbsentCopies(
+	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, absent []protocol.CopyRef, remainingFollowCount int,
+) error {
+	records := make([]*protocol.Record, len(absent))
+	err := concurrency.VisitItems(ctx, absent, holderConcurrency, func(ctx context.Context, index int, ref protocol.CopyRef) (err error) {
+		records[index], err = r.findRecord(ctx, group, ref.Object)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	successors := map[protocol.PeerID][]protocol.CopyRef{}
+	for index, record := range records {
+		switch {
+		case record == nil:
+		case record.Label.Transfer == absent[index].Transfer:
+			r.addFindings(FindingMissing, group, holder, absent[index])
+		case remainingFollowCount > 0:
+			successors[record.GetHolder()] = append(successors[record.GetHolder()], record.Label.GetRef())
+		}
+	}
+	for successor, copies := range successors {
+		if absent, isAnswered := r.findAbsentCopies(ctx, successor, copies); !isAnswered {
+			r.addFindings(FindingStranded, group, successor, copies...)
+		} else if err := r.followAbsentCopies(ctx, group, successor, absent, remainingFollowCount-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findRecord returns an object's majority-confirmed record, or nil if the object was deleted or its group is being rebuilt.
+func (r *audit) findRecord(ctx context.Context, group protocol.GroupID, object protocol.ObjectID) (*protocol.Record, error) {
+	record, err := callGroup[*protocol.Record](ctx, r.admin, group, &protocol.GetRecord{Object: object})
+	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodeUnrecovered {
+		return nil, nil
+	}
+	return record, err
+}

@@ -1,0 +1,227 @@
+package admin
+
+import (
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"custody/internal/access/identity"
+	"custody/internal/access/profile"
+	"custody/internal/base/concurrency"
+	"custody/internal/base/fsutil"
+	"custody/internal/core/directory"
+	"custody/internal/core/witness"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+const (
+	bundleVersion = 1
+	// maxBundleSize bounds the decompressed contents. It fits directory.MaxPeerCount founders.
+	maxBundleSize = 512 << 20
+	// creationConcurrency lets the file system merge the fsyncs of many data directories into one journal commit.
+	creationConcurrency = 128
+)
+
+// Bundle holds what the data directories of the founding peers are made from, including their private keys.
+// It has no CA key and no sealing key.
+type Bundle struct {
+	contents bundleContents
+	table    *directory.Table
+}
+
+// bundleContents is stored as gzipped JSON.
+type bundleContents struct {
+	Version   int               `json:"version"`
+	Archive   profile.Archive   `json:"archive"`
+	Contacts  []profile.Contact `json:"contacts"`
+	Authority string            `json:"authority"` // PEM certificate.
+	Table     []byte            `json:"directory"`
+	Founders  []bundledFounder  `json:"founders"`
+}
+
+type bundledFounder struct {
+	ID          protocol.PeerID `json:"id"`
+	Certificate string          `json:"certificate"`
+	PrivateKey  string          `json:"private_key"`
+}
+
+func (b *Bundle) writeFile(path string) error {
+	return fsutil.ReplaceFile(path, secretFileMode, func(file io.Writer) error {
+		compressed := gzip.NewWriter(file)
+		return errors.Join(json.NewEncoder(compressed).Encode(b.contents), compressed.Close())
+	})
+}
+
+// ReadBundle reads a file that CreateArchive wrote.
+func ReadBundle(path string) (*Bundle, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	bundle, err := parseBundle(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not an intact bundle of 'custody init --no-peer-directories': %w", path, err)
+	}
+	return bundle, nil
+}
+
+func parseBundle(reader io.Reader) (*Bundle, error) {
+	decompressed, err := gzip.NewReader(reader)
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(io.LimitReader(decompressed, maxBundleSize)) // Reading to the end verifies the checksum.
+	if err != nil {
+		return nil, err
+	}
+	var contents bundleContents
+	if err := json.Unmarshal(text, &contents); err != nil {
+		return nil, err
+	}
+	if contents.Version != bundleVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", contents.Version, bundleVersion)
+	}
+	if len(contents.Founders) == 0 {
+		return nil, errors.New("it has no founder")
+	}
+	membership := contents.getMembership(0)
+	if _, err := membership.LoadIdentity(); err != nil {
+		return nil, err
+	}
+	table := directory.NewTable(membership.GetArchive())
+	return &Bundle{contents: contents, table: table}, table.MergeEncoded(contents.Table)
+}
+
+func (c *bundleContents) getMembership(index int) profile.Membership {
+	founder := c.Founders[index]
+	credentials := identity.Credentials{Authority: c.Authority, Certificate: founder.Certificate, PrivateKey: founder.PrivateKey}
+	return profile.Membership{Archive: c.Archive, Credentials: credentials, Contacts: c.Contacts}
+}
+
+func (b *Bundle) getRecord(index int) protocol.PeerRecord {
+	record, _ := b.table.GetPeer(b.contents.Founders[index].ID)
+	return record
+}
+
+// ListIndexes returns the index of every founder, from 0.
+func (b *Bundle) ListIndexes() []int {
+	indexes := make([]int, len(b.contents.Founders))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// ListIndexesOnHost returns the indexes of the founders whose address has a host, as roster.ParseHost returns it.
+func (b *Bundle) ListIndexesOnHost(host string) []int {
+	return slices.DeleteFunc(b.ListIndexes(), func(index int) bool {
+		founderHost, _, _ := net.SplitHostPort(b.getRecord(index).Address)
+		return founderHost != host
+	})
+}
+
+func (b *Bundle) listIDs() []protocol.PeerID {
+	ids := make([]protocol.PeerID, len(b.contents.Founders))
+	for index, founder := range b.contents.Founders {
+		ids[index] = founder.ID
+	}
+	return ids
+}
+
+// ProvideDataDirectories creates those data directories of the founders with the given indexes that do not exist.
+//
+// A founder's seats must be created only once, because a second copy would vote under the same replica IDs from an
+// empty log. A directory that was created here and then vanished is therefore an error, unless isRejoining is set.
+// With it, the new directories have no seats, and their peers rejoin as after the loss of a disk.
+func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, indexes []int, isRejoining bool) error {
+	var absent []int
+	for _, index := range indexes {
+		path := layout.GetPeerDirectory(index)
+		switch {
+		case IsPathUsed(path):
+			if err := b.checkDataDirectory(path, index); err != nil {
+				return err
+			}
+		case !isRejoining && IsPathUsed(layout.getFoundedMarkerPath(index)):
+			return fmt.Errorf("data directory %s has vanished: restore it, or pass --rejoin to start its peer with an empty disk", path)
+		default:
+			absent = append(absent, index)
+		}
+	}
+	if err := b.createDataDirectories(ctx, layout, absent, !isRejoining); err != nil {
+		return err
+	}
+	return layout.writeFoundedMarkers(indexes)
+}
+
+func (b *Bundle) checkDataDirectory(path string, index int) error {
+	existing, err := datadir.Open(path)
+	if err != nil {
+		return err
+	}
+	if actual, expected := existing.Identity.ID, b.contents.Founders[index].ID; actual != expected {
+		return fmt.Errorf("%s belongs to peer %s, but founder %d of the bundle is %s: pass another --dir", path, actual, index, expected)
+	}
+	return nil
+}
+
+func (l Layout) writeFoundedMarkers(indexes []int) error {
+	markerDirectory := filepath.Dir(l.getFoundedMarkerPath(0))
+	if err := fsutil.CreateDirectory(markerDirectory, secretDirectoryMode); err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if err := os.WriteFile(l.getFoundedMarkerPath(index), nil, secretFileMode); err != nil {
+			return err
+		}
+	}
+	return errors.Join(fsutil.SyncDirectory(markerDirectory), fsutil.SyncDirectory(string(l)))
+}
+
+func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, indexes []int, includesSeats bool) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	seats := map[protocol.PeerID][]protocol.Route{}
+	if includesSeats {
+		seats = b.indexRoutesByMember()
+	}
+	createDirectory := func(index int, sibling *datadir.Directory) (*datadir.Directory, error) {
+		record := b.getRecord(index)
+		return datadir.Create(layout.GetPeerDirectory(index), datadir.Spec{
+			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: b.contents.getMembership(index)},
+			Table:          b.contents.Table,
+			Config:         datadir.NewFoundingConfig(record.Address),
+			WitnessRecords: witness.CreateFoundingRecords(record.ID, seats[record.ID]),
+			Sibling:        sibling,
+		})
+	}
+	first, err := createDirectory(indexes[0], nil)
+	if err != nil {
+		return err
+	}
+	return concurrency.VisitItems(ctx, indexes[1:], creationConcurrency, func(_ context.Context, _, index int) error {
+		_, err := createDirectory(index, first)
+		return err
+	})
+}
+
+func (b *Bundle) indexRoutesByMember() map[protocol.PeerID][]protocol.Route {
+	routes := map[protocol.PeerID][]protocol.Route{}
+	for group := range protocol.GroupID(b.contents.Archive.GroupCount) {
+		route := b.table.GetRoute(group)
+		for _, member := range route.Members {
+			routes[member.Peer] = append(routes[member.Peer], route)
+		}
+	}
+	return routes
+}

@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"custody/internal/access/identity"
+	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
+	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
+	"custody/internal/core/witness"
+	"custody/internal/operator/roster"
+	"custody/internal/protocol"
+)
+
+// The parameters that a zero field of ArchiveSpec selects.
+const (
+	DefaultEpoch        = 10 * time.Minute
+	DefaultGroupCount   = 1024
+	DefaultWitnessCount = 5
+)
+
+// minHolderCount is the number of peers outside a group that its objects need in order to move.
+const minHolderCount = 2
+
+// ArchiveSpec describes a new archive.
+type ArchiveSpec struct {
+	Founders     []roster.Founder
+	Epoch        time.Duration
+	GroupCount   int
+	WitnessCount int
+	// WritesBundle replaces the data directories by one Bundle, from which each machine creates its own.
+	WritesBundle bool
+}
+
+func (s ArchiveSpec) validateFields() error {
+	switch {
+	case !slices.Contains([]int{3, 5, 7}, s.WitnessCount):
+		return protocol.NewError(protocol.CodeInvalid, "the witness count is %d, expected 3, 5 or 7", s.WitnessCount)
+	case s.GroupCount < 1 || s.GroupCount > protocol.MaxGroupCount:
+		return protocol.NewError(protocol.CodeInvalid, "the group count is %d, expected 1 to %d", s.GroupCount, protocol.MaxGroupCount)
+	case len(s.Founders) < s.WitnessCount+minHolderCount:
+		return protocol.NewError(protocol.CodeInvalid,
+			"%d peers are too few for groups of %d witnesses, expected at least %d: a group's witnesses do not hold its objects",
+			len(s.Founders), s.WitnessCount, s.WitnessCount+minHolderCount)
+	case len(s.Founders) > directory.MaxPeerCount:
+		return protocol.NewError(protocol.CodeInvalid, "there are %d peers, expected at most %d", len(s.Founders), directory.MaxPeerCount)
+	}
+	return validateEpoch(s.Epoch)
+}
+
+// CreateArchive creates the keys, profiles and founding peers of an archive in a directory that is absent or empty.
+// It returns the IDs of the founders. After an error the directory is empty again.
+func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]protocol.PeerID, error) {
+	spec.Epoch, spec.GroupCount = cmp.Or(spec.Epoch, DefaultEpoch), cmp.Or(spec.GroupCount, DefaultGroupCount)
+	spec.WitnessCount = cmp.Or(spec.WitnessCount, DefaultWitnessCount)
+	if err := spec.validateFields(); err != nil {
+		return nil, err
+	}
+	releaseDirectory, err := layout.reserveEmptyDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer releaseDirectory()
+	issuer, err := createIssuer(spec)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := issuer.createBundle(ctx, spec.Founders)
+	if err != nil {
+		return nil, err
+	}
+	issuer.Contacts = bundle.contents.Contacts
+	issuer.operator.Contacts = issuer.Contacts
+	if err := writeArchive(ctx, layout, issuer, bundle, spec.WritesBundle); err != nil {
+		return nil, errors.Join(err, layout.removeArchive())
+	}
+	return bundle.listIDs(), nil
+}
+
+func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bundle, writesBundle bool) error {
+	var err error
+	if writesBundle {
+		err = bundle.writeFile(layout.GetBundlePath())
+	} else {
+		err = bundle.createDataDirectories(ctx, layout, bundle.ListIndexes(), true)
+	}
+	if err != nil {
+		return err
+	}
+	return issuer.writeOperatorFiles(layout)
+}
+
+// createIssuer generates every key of an archive.
+func createIssuer(spec ArchiveSpec) (*Issuer, error) {
+	authority, err := identity.CreateAuthority()
+	if err != nil {
+		return nil, err
+	}
+	orderKey, orderSigningKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	operator := &profile.Profile{SealingKey: make([]byte, sealing.KeySize), OrderSigningKey: profile.Key(orderSigningKey)}
+	rand.Read(operator.SealingKey)
+	addS3Keys(operator)
+	operator.Archive = profile.ConvertArchive(directory.Archive{
+		GroupCount: spec.GroupCount, WitnessCount: spec.WitnessCount, Epoch: spec.Epoch, OrderKey: orderKey,
+	})
+	issuer := newIssuer(authority, operator)
+	_, operator.Credentials, err = issuer.issueCredentials(protocol.RoleAdministrator)
+	return issuer, err
+}
+
+// createBundle issues the founders' credentials and assigns their seats.
+func (i *Issuer) createBundle(ctx context.Context, founders []roster.Founder) (*Bundle, error) {
+	contents := bundleContents{
+		Version: bundleVersion, Archive: i.operator.Archive, Authority: i.operator.Credentials.Authority,
+		Founders: make([]bundledFounder, len(founders)),
+	}
+	records := make([]protocol.PeerRecord, len(founders))
+	err := concurrency.VisitItems(ctx, founders, runtime.NumCPU(), func(_ context.Context, index int, founder roster.Founder) error {
+		id, credentials, err := i.issueCredentials(protocol.RolePeer)
+		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: founder.Address, Domain: founder.Domain}
+		contents.Founders[index] = bundledFounder{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}
+		return errors.Join(err, directory.ValidatePeer(records[index]))
+	})
+	if err != nil {
+		return nil, err
+	}
+	table := directory.NewTable(i.operator.GetArchive())
+	for _, record := range records {
+		table.MergePeer(record)
+	}
+	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))
+	for _, route := range witness.PlanFoundingRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
+		table.MergeRoute(route)
+	}
+	for _, index := range random.Perm(len(records))[:min(len(records), contactCount)] {
+		contents.Contacts = append(contents.Contacts, profile.Contact{ID: records[index].ID, Address: records[index].Address})
+	}
+	contents.Table = table.Encode()
+	return &Bundle{contents: contents, table: table}, nil
+}

@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+)
+
+// eventPollInterval is the pause after a poll that returned no event.
+const eventPollInterval = 500 * time.Millisecond
+
+// Event is one committed epoch. If IsGap is set, it instead says that epochs of Group may have been missed.
+type Event struct {
+	CommittedAt time.Time         `json:"committed_at,omitzero"`
+	Group       protocol.GroupID  `json:"group"`
+	Object      protocol.ObjectID `json:"object_id,omitzero"`
+	Epoch       uint64            `json:"epoch,omitzero"`
+	Holder      protocol.PeerID   `json:"holder,omitzero"`
+	IsGap       bool              `json:"gap,omitzero"`
+}
+
+// FollowEvents passes the epochs that the groups commit from now on to handle, until ctx ends or handle fails.
+// No groups means all. The calls of handle do not overlap, and are in commit order within each group.
+func (a *Admin) FollowEvents(ctx context.Context, groups []protocol.GroupID, handle func([]Event) error) error {
+	for _, group := range groups {
+		if err := a.checkGroupID(group); err != nil {
+			return err
+		}
+	}
+	if len(groups) == 0 {
+		groups = a.GetArchive().ListGroupIDs()
+	}
+	var mutex sync.Mutex
+	return concurrency.VisitItems(ctx, groups, len(groups), func(ctx context.Context, _ int, group protocol.GroupID) error {
+		return a.followGroup(ctx, group, func(events []Event) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return handle(events)
+		})
+	})
+}
+
+func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle func([]Event) error) error {
+	var after protocol.Position
+	hasMissedStart := false
+	for ctx.Err() == nil {
+		page, err := callGroup[*protocol.EventPage](ctx, a, group, &protocol.GetEvents{After: after})
+		if protocol.GetCode(err) == protocol.CodeNoMajority {
+			hasMissedStart = after == 0
+			continue
+		} else if err != nil {
+			return err
+		}
+		var events []Event
+		if page.HasGap || hasMissedStart {
+			events = append(events, Event{Group: group, IsGap: true})
+		}
+		for _, event := range page.Events {
+			events = append(events, Event{
+				CommittedAt: event.Tenure.CommittedAt.GetTime(), Group: group, Object: event.Object, Epoch: event.Epoch, Holder: event.Tenure.Holder,
+			})
+		}
+		if after, hasMissedStart = page.Next, false; len(events) == 0 {
+			err = concurrency.SleepFor(ctx, eventPollInterval)
+		} else {
+			err = handle(events)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+)
+
+// ListGroups asks every group once, and returns them in ID order.
+func (a *Admin) ListGroups(ctx context.Context) ([]Group, error) {
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{})
+	return sweep.groups, err
+}
+
+// ListTransfers returns the pending transfers, oldest first, and the number of groups that did not answer.
+func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groupsWithoutMajority int, err error) {
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeTransfers: true})
+	return sweep.transfers, sweep.totals.GroupsWithoutMajority, err
+}
+
+// groupSweep accumulates one GroupStatus per group.
+type groupSweep struct {
+	witnessCount int
+
+	mutex     sync.Mutex
+	totals    Status
+	groups    []Group
+	loads     map[protocol.PeerID]protocol.HolderLoad
+	transfers []Transfer
+}
+
+func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
+	ids := a.GetArchive().ListGroupIDs()
+	sweep := &groupSweep{
+		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
+		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},
+	}
+	err := concurrency.VisitItems(ctx, ids, limitToCores(groupConcurrency), func(ctx context.Context, _ int, id protocol.GroupID) error {
+		group, status, err := a.GetGroupStatus(ctx, id, query)
+		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
+			return err
+		}
+		sweep.addGroup(group, status)
+		return nil
+	})
+	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
+	return sweep, err
+}
+
+// addGroup includes one group. status is nil if the group has no majority.
+func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.groups[group.ID] = group
+	totals := &s.totals
+	if status == nil {
+		totals.GroupsWithoutMajority++
+		return
+	}
+	totals.ObjectCount += status.ObjectCount
+	totals.ByteCount += status.ByteCount
+	totals.HandoffCount += status.HandoffCount
+	totals.HandoffByteCount += status.HandoffByteCount
+	totals.OverdueCount += status.OverdueCount
+	totals.DamagedCount += status.DamagedCount
+	totals.PendingTransferCount += status.PendingTransferCount
+	totals.UnconfirmedWipeCount += status.UnconfirmedWipeCount
+	totals.LongestTenureSeconds = max(totals.LongestTenureSeconds, group.LongestTenureSeconds)
+	totals.DegradedGroupCount += countIf(status.ReachableVoterCount < s.witnessCount)
+	totals.RecoveringGroupCount += countIf(status.Recovering)
+	for _, load := range status.Holders {
+		sum := s.loads[load.Holder]
+		s.loads[load.Holder] = protocol.HolderLoad{
+			ObjectCount: sum.ObjectCount + load.ObjectCount, ByteCount: sum.ByteCount + load.ByteCount,
+			OverdueCount: sum.OverdueCount + load.OverdueCount, DamagedCount: sum.DamagedCount + load.DamagedCount,
+		}
+	}
+	for _, pending := range status.Transfers {
+		s.transfers = append(s.transfers, Transfer{
+			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, Sender: pending.Sender, Receiver: pending.Receiver,
+			ObjectCount: pending.ObjectCount, PreparedAt: pending.PreparedAt.GetTime(),
+		})
+	}
+}
+
+// GetGroupStatus asks one group. With an error, the GroupStatus is nil and the Group still names the known witnesses.
+func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query protocol.GetGroupStatus) (Group, *protocol.GroupStatus, error) {
+	status, err := callGroup[*protocol.GroupStatus](ctx, a, id, &query)
+	route := a.getRoute(id)
+	group := Group{ID: id, Generation: route.Position.GetGeneration()}
+	for _, member := range route.Members {
+		if member.IsLearner {
+			group.Learners = append(group.Learners, member.Peer)
+		} else {
+			group.Witnesses = append(group.Witnesses, member.Peer)
+		}
+	}
+	if err != nil {
+		return group, nil, err
+	}
+	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
+	group.ReachableVoterCount, group.IsRecovering = status.ReachableVoterCount, status.Recovering
+	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
+	if status.ObjectCount > 0 {
+		group.LongestTenureSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
+	}
+	return group, status, nil
+}

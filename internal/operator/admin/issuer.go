@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"custody/internal/access/identity"
+	"custody/internal/access/profile"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+// contactCount is the number of peers that a profile or an invitation names.
+const contactCount = 32
+
+// Issuer creates and renews credentials. It needs no connection to the archive.
+type Issuer struct {
+	// Contacts go into each file that the Issuer writes. They are initially those of the administrator's profile.
+	Contacts []profile.Contact
+	// Lifetime is the validity of each certificate. It is initially identity.DefaultLifetime.
+	Lifetime time.Duration
+	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
+	CurrentEpoch profile.Duration
+
+	authority *identity.Authority
+	operator  *profile.Profile
+}
+
+// LoadIssuer reads the key of the certificate authority that signed the administrator's profile.
+func LoadIssuer(operator *profile.Profile, authorityPath string) (*Issuer, error) {
+	if _, err := operator.GetOrderSigningKey(); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(authorityPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the CA key %s does not exist: pass --ca-key FILE, or run 'custody keys restore'", authorityPath)
+	} else if err != nil {
+		return nil, err
+	}
+	issuer, err := parseIssuer(operator, string(text))
+	if err != nil {
+		return nil, fmt.Errorf("CA key %s: %w", authorityPath, err)
+	}
+	return issuer, nil
+}
+
+func parseIssuer(operator *profile.Profile, authorityText string) (*Issuer, error) {
+	authority, err := identity.ParseAuthority(authorityText)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := authority.Renew(operator.Credentials.Certificate, time.Now().Add(time.Hour)); err != nil {
+		return nil, fmt.Errorf("it does not belong to the profile's archive: %w", err)
+	}
+	return newIssuer(authority, operator), nil
+}
+
+func newIssuer(authority *identity.Authority, operator *profile.Profile) *Issuer {
+	return &Issuer{Contacts: operator.Contacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
+}
+
+func (i *Issuer) getExpiry() time.Time { return time.Now().Add(i.Lifetime) }
+
+func (i *Issuer) issueCredentials(role protocol.Role) (protocol.PeerID, identity.Credentials, error) {
+	id := identity.CreateID()
+	credentials, err := i.authority.Issue(protocol.Caller{ID: id, Role: role}, i.getExpiry())
+	return id, credentials, err
+}
+
+// InviteClient writes the profile of a new reader or writer to a path that does not exist, and returns its ID.
+func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID, error) {
+	if role != protocol.RoleReader && role != protocol.RoleWriter {
+		return 0, protocol.NewError(protocol.CodeInvalid, "role is %s, expected peer, reader or writer", role)
+	}
+	if err := CheckPathIsUnused(path); err != nil {
+		return 0, err
+	}
+	id, credentials, err := i.issueCredentials(role)
+	if err != nil {
+		return 0, err
+	}
+	invited := profile.Profile{SealingKey: i.operator.SealingKey, Membership: i.createMembership(credentials)}
+	addS3Keys(&invited)
+	return id, invited.Save(path)
+}
+
+func addS3Keys(target *profile.Profile) {
+	const accessKeySize = 20
+	target.S3AccessKey, target.S3SecretKey = rand.Text()[:accessKeySize], rand.Text()+rand.Text()
+}
+
+// InvitePeer writes the invitation of a new peer to a path that does not exist, and returns its ID.
+// If domain is empty, the peer's host serves as its failure domain.
+func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
+	if err := CheckPathIsUnused(path); err != nil {
+		return 0, err
+	}
+	id, credentials, err := i.issueCredentials(protocol.RolePeer)
+	if err != nil {
+		return 0, err
+	}
+	return id, datadir.WriteInvitation(path, datadir.Invitation{Domain: domain, CurrentEpoch: i.CurrentEpoch, Membership: i.createMembership(credentials)})
+}
+
+func (i *Issuer) createMembership(credentials identity.Credentials) profile.Membership {
+	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: i.Contacts}
+}
+
+// ChooseContacts returns a random sample of the peers that are not retired, preferring those that are not fleeing.
+func (a *Admin) ChooseContacts() []profile.Contact {
+	peers := a.listShuffledPeers()
+	contacts := make([]profile.Contact, min(len(peers), contactCount))
+	for index := range contacts {
+		contacts[index] = profile.Contact{ID: peers[index].ID, Address: peers[index].Address}
+	}
+	return contacts
+}

@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+const (
+	// orderFanout is the number of peers to which an order is pushed at once. Gossip reaches the others.
+	orderFanout = 32
+	// orderConfirmationCount is the number of peers that must have an order on disk before it counts as published.
+	orderConfirmationCount = 3
+	// orderTimeoutFactor extends the reply timeout of those pushes, because a confirmation waits for the peer's disk.
+	orderTimeoutFactor = 5
+)
+
+// publishOrder signs an order and returns once several peers have made it durable.
+func (a *Admin) publishOrder(ctx context.Context, order protocol.Order) error {
+	signed, err := a.signOrder(order)
+	if err != nil {
+		return err
+	}
+	return a.spreadOrder(ctx, order, signed)
+}
+
+func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
+	key, err := a.profile.GetOrderSigningKey()
+	if err != nil {
+		return protocol.SignedOrder{}, err
+	}
+	order.Serial = readTable(a, func(table *directory.Table) uint64 {
+		return table.GetNextOrderSerial(protocol.NewTimestamp(time.Now()))
+	})
+	return directory.SignOrder(key, order), nil
+}
+
+// spreadOrder pushes an order to random peers until enough have confirmed it. The order enters the local directory
+// only after a confirmation, because the next exchange would otherwise publish an order that was reported as failed.
+func (a *Admin) spreadOrder(ctx context.Context, order protocol.Order, signed protocol.SignedOrder) error {
+	candidates := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool {
+		return order.Kind == protocol.OrderRevoke && slices.Contains(order.Peers, peer.ID)
+	})
+	confirmedCount := a.collectConfirmations(ctx, candidates, signed)
+	if confirmedCount == orderConfirmationCount {
+		return readTable(a, func(table *directory.Table) error {
+			_, err := table.MergeOrder(signed)
+			return err
+		})
+	}
+	return protocol.NewError(protocol.CodeOutcomeUnknown,
+		"%d peers confirmed the %s order, expected %d: it may still spread, and repeating the command is safe",
+		confirmedCount, order.Kind, orderConfirmationCount)
+}
+
+// collectConfirmations pushes an order to one wave of candidates after another, until orderConfirmationCount have
+// confirmed it or all have failed. The next wave starts after one reply timeout, but later confirmations still count.
+func (a *Admin) collectConfirmations(ctx context.Context, candidates []Peer, signed protocol.SignedOrder) (confirmedCount int) {
+	pusher := a.copyWithTimeoutFactor(orderTimeoutFactor)
+	results := make(chan error, len(candidates))
+	var waveTimeout <-chan time.Time
+	for pendingCount, isWaveDue := 0, true; confirmedCount < orderConfirmationCount && pendingCount+len(candidates) > 0; {
+		if isWaveDue || pendingCount == 0 {
+			wave := candidates[:min(len(candidates), orderFanout)]
+			for _, peer := range wave {
+				go func() { results <- pusher.pushOrder(ctx, peer.ID, signed) }()
+			}
+			candidates, pendingCount = candidates[len(wave):], pendingCount+len(wave)
+			isWaveDue, waveTimeout = false, time.After(a.replyTimeout)
+		}
+		select {
+		case err := <-results:
+			pendingCount, confirmedCount = pendingCount-1, confirmedCount+countIf(err == nil)
+		case <-waveTimeout:
+			isWaveDue = true
+		}
+	}
+	return confirmedCount
+}
+
+func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
+	_, err := callPeer[*protocol.Done](ctx, a, peer, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{signed}})
+	return err
+}
+
+// listShuffledPeers returns the peers that are not retired in random order, with the fleeing ones last.
+func (a *Admin) listShuffledPeers() []Peer {
+	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool { return peer.State.IsRetired() })
+	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
+	slices.SortStableFunc(peers, func(left, right Peer) int { return countIf(left.State.IsFleeing()) - countIf(right.State.IsFleeing()) })
+	return peers
+}

@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"custody/internal/access/profile"
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+// RenewalFailure names a peer that keeps its previous certificate.
+type RenewalFailure struct {
+	Peer  protocol.PeerID `json:"peer"`
+	Cause string          `json:"cause"`
+}
+
+// RenewPeers gives every peer that is not retired a new certificate for its existing key.
+func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount int, failures []RenewalFailure, err error) {
+	var mutex sync.Mutex
+	err = concurrency.VisitItems(ctx, a.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
+		cause := a.renewPeer(ctx, issuer, peer.ID)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if cause != nil {
+			failures = append(failures, RenewalFailure{Peer: peer.ID, Cause: cause.Error()})
+		} else {
+			renewedCount++
+		}
+		return nil
+	})
+	return renewedCount, failures, err
+}
+
+func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.PeerID) error {
+	current, err := callPeer[*protocol.PeerCertificate](ctx, a, peer, &protocol.GetCertificate{})
+	if err != nil {
+		return err
+	}
+	renewed, err := issuer.authority.Renew(string(current.Certificate), issuer.getExpiry())
+	if err != nil {
+		return err
+	}
+	_, err = callPeer[*protocol.Done](ctx, a, peer, &protocol.RenewCertificate{Certificate: []byte(renewed)})
+	return err
+}
+
+// RenewPath renews, in place, a client's profile or the data directory of a stopped peer. The certificate may have expired.
+func (i *Issuer) RenewPath(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		err = i.renewDataDirectory(path)
+	default:
+		err = i.renewProfile(path)
+	}
+	if err != nil {
+		return fmt.Errorf("renew %s: %w", path, err)
+	}
+	return nil
+}
+
+// renewProfile also replaces the contacts. It follows a symbolic link, so that the keys stay on the target's file system.
+func (i *Issuer) renewProfile(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	renewed, err := profile.Load(path)
+	if err != nil {
+		return err
+	}
+	if renewed.Credentials.Certificate, err = i.authority.Renew(renewed.Credentials.Certificate, i.getExpiry()); err != nil {
+		return err
+	}
+	renewed.Contacts = i.Contacts
+	return renewed.Save(path)
+}
+
+func (i *Issuer) renewDataDirectory(path string) error {
+	opened, err := datadir.Open(path)
+	if err != nil {
+		return err
+	}
+	certificate, err := i.authority.Renew(opened.Invitation.Credentials.Certificate, i.getExpiry())
+	if err != nil {
+		return err
+	}
+	locked, err := opened.Lock()
+	if err != nil {
+		return err
+	}
+	return errors.Join(locked.RenewCertificate(certificate), locked.Close())
+}

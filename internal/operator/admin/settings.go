@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"custody/internal/access/profile"
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// The limits of an epoch.
+const (
+	MinEpoch = time.Second
+	MaxEpoch = 365 * 24 * time.Hour
+)
+
+// Rotation tells whether holders hand off objects when their epoch ends.
+type Rotation string
+
+// The values of the setting "rotation". Evacuation ignores a pause.
+const (
+	RotationOn     Rotation = "on"
+	RotationPaused Rotation = "paused"
+)
+
+// Settings holds the parameters that the administrator may change.
+type Settings struct {
+	Epoch    profile.Duration `json:"epoch"`
+	Rotation Rotation         `json:"rotation"`
+}
+
+// GetEpoch returns Epoch as a time.Duration.
+func (s Settings) GetEpoch() time.Duration { return time.Duration(s.Epoch) }
+
+func (s Settings) isOverdue(tenure time.Duration) bool {
+	return s.Rotation == RotationOn && tenure > s.GetEpoch()+protocol.GracePeriod
+}
+
+// ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".
+func (s *Settings) ApplyAssignment(assignment string) error {
+	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")
+	switch rotation := Rotation(value); {
+	case key == "epoch":
+		epoch, err := time.ParseDuration(value)
+		if err != nil {
+			return protocol.NewError(protocol.CodeInvalid, "epoch is %q, expected a duration such as 90s or 10m", value)
+		}
+		s.Epoch = profile.Duration(epoch)
+		return validateEpoch(epoch)
+	case key == "rotation" && (rotation == RotationOn || rotation == RotationPaused):
+		s.Rotation = rotation
+		return nil
+	default:
+		return protocol.NewError(protocol.CodeInvalid, "invalid setting %q: expected epoch=DURATION, rotation=on or rotation=paused", assignment)
+	}
+}
+
+func validateEpoch(epoch time.Duration) error {
+	if epoch < MinEpoch || epoch > MaxEpoch {
+		return protocol.NewError(protocol.CodeInvalid, "epoch is %s, expected %s to %s", epoch, MinEpoch, MaxEpoch)
+	}
+	return nil
+}
+
+// GetSettings returns the settings in the local directory.
+func (a *Admin) GetSettings() Settings {
+	current := readTable(a, (*directory.Table).GetSettings)
+	if current.RotationPaused {
+		return Settings{profile.Duration(current.Epoch), RotationPaused}
+	}
+	return Settings{profile.Duration(current.Epoch), RotationOn}
+}
+
+// SetSettings replaces all settings, and returns once several peers have confirmed the order.
+func (a *Admin) SetSettings(ctx context.Context, settings Settings) error {
+	if err := validateEpoch(settings.GetEpoch()); err != nil {
+		return err
+	}
+	return a.publishOrder(ctx, protocol.Order{
+		Kind: protocol.OrderSettings, Epoch: settings.GetEpoch(), RotationPaused: settings.Rotation == RotationPaused,
+	})
+}

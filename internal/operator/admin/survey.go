@@ -1,0 +1,203 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"custody/internal/access/sealing"
+	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+const (
+	// peerConcurrency bounds the calls, and so the dials, in progress during a sweep over peers.
+	// It exceeds 5% of 12,000, so that silent peers cost one timeout in all.
+	peerConcurrency = 1024
+	// groupConcurrency bounds the calls in progress during a sweep over groups.
+	groupConcurrency = 512
+	// pollConcurrencyPerCore keeps a sweep's own handshakes from queueing for longer than the reply timeout.
+	pollConcurrencyPerCore = 256
+)
+
+// NoPollLimit is the poll period in which GetStatus asks every peer.
+const NoPollLimit time.Duration = math.MaxInt64
+
+// expiryWarningPeriod is how long before a certificate expires the status warns about it.
+const expiryWarningPeriod = 60 * 24 * time.Hour
+
+// limitToCores lowers the concurrency of a sweep on a machine with few cores.
+func limitToCores(callCount int) int {
+	return min(callCount, pollConcurrencyPerCore*runtime.GOMAXPROCS(0))
+}
+
+// SurveyArchive asks every group and every peer once. Its memory grows with the number of peers, groups and
+// pending transfers, not objects. Groups and peers that do not reply are part of the result, not an error.
+func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
+	return a.runSurvey(ctx, NoPollLimit)
+}
+
+// GetStatus returns the totals of a survey that asks every group, but no further peer after pollPeriod.
+// Each peer costs a TLS handshake, so a slow machine cannot promptly ask all those of a large archive.
+func (a *Admin) GetStatus(ctx context.Context, pollPeriod time.Duration) (Status, error) {
+	survey, err := a.runSurvey(ctx, pollPeriod)
+	if err != nil {
+		return Status{}, err
+	}
+	return survey.Status, nil
+}
+
+func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Survey, error) {
+	if err := a.RefreshDirectory(ctx); err != nil {
+		return nil, err
+	}
+	var groups *groupSweep
+	var peers []Peer
+	err := concurrency.RunTasks(ctx,
+		func(ctx context.Context) (err error) {
+			groups, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
+			return err
+		},
+		func(ctx context.Context) (err error) {
+			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod)
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	survey := &Survey{Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers}
+	survey.addHolderLoads(groups.loads)
+	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
+	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
+	survey.Status.Warnings = a.listExpiryWarnings(peers)
+	if status := &survey.Status; status.UnpolledPeerCount > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"%d of %d peers were not asked within %s, so unreachable_peer_count, stranded_count and the warning "+
+				"about certificates omit them: run 'custody status --all-peers'", status.UnpolledPeerCount, status.PeerCount, pollPeriod))
+	}
+	return survey, nil
+}
+
+// countBucketMarkers returns the number of records that are not documents. They are the first ones of the first group.
+func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count int64) {
+	if firstGroup.ObjectCount == 0 {
+		return 0
+	}
+	for page, err := range a.listRecords(ctx, firstGroup.ID, protocol.ListRecords{OmitDetails: true}) {
+		for index := 0; err == nil && index < len(page.Records); index++ {
+			if !sealing.IsBucketMarker(page.Records[index].Label.Object) {
+				return count
+			}
+			count++
+		}
+	}
+	return count
+}
+
+// ListKnownPeers returns the peers of the local directory in ID order, without contacting any.
+// It sets only ID, Address, Domain, State, IsAlerted, SeatCount and SoftwareVersion.
+func (a *Admin) ListKnownPeers() []Peer {
+	peers := readTable(a, func(table *directory.Table) []Peer {
+		peers := make([]Peer, table.GetPeerCount())
+		for index := range peers {
+			peers[index] = describePeer(table, table.GetPeerAt(index))
+		}
+		return peers
+	})
+	slices.SortFunc(peers, func(left, right Peer) int { return cmp.Compare(left.ID, right.ID) })
+	return peers
+}
+
+func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
+	peer := Peer{
+		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
+		SeatCount: table.GetSeatCount(record.ID), SoftwareVersion: record.SoftwareVersion,
+	}
+	switch {
+	case table.IsRevoked(record.ID):
+		peer.State = StateRevoked
+	case record.State == protocol.PeerLeft:
+		peer.State = StateLeft
+	case record.State == protocol.PeerLeaving || table.IsDraining(record.ID):
+		peer.State = StateLeaving
+	case table.IsFleeing(record.ID):
+		peer.State = StateDanger
+	}
+	return peer
+}
+
+// pollPeers adds to each peer that is not retired what it says about itself. It asks
+// them in random order, and marks those whose turn comes after pollPeriod as unpolled.
+func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Duration) ([]Peer, error) {
+	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
+	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
+		peer := peers[index]
+		if peer.State.IsRetired() {
+			return nil
+		}
+		if time.Since(startedAt) >= pollPeriod {
+			peers[index].isUnpolled = true
+			return nil
+		}
+		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
+			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
+			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
+		} else if peer.State == StateActive {
+			peer.State = StateUnreachable
+		}
+		peers[index] = peer
+		return nil
+	})
+}
+
+func (s *Survey) addHolderLoads(loads map[protocol.PeerID]protocol.HolderLoad) {
+	s.Status.StrandedCount = s.Status.ObjectCount
+	for index := range s.Peers {
+		peer := &s.Peers[index]
+		load := loads[peer.ID]
+		peer.ObjectCount, peer.ByteCount = load.ObjectCount, load.ByteCount
+		peer.OverdueCount, peer.DamagedCount = load.OverdueCount, load.DamagedCount
+		if peer.IsReachable || peer.isUnpolled {
+			s.Status.StrandedCount -= load.ObjectCount
+		}
+		s.Status.PeerCount += countIf(!peer.State.IsRetired())
+		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable && !peer.isUnpolled)
+		s.Status.UnpolledPeerCount += countIf(peer.isUnpolled)
+		s.Status.FleeingPeerCount += countIf(peer.State.IsFleeing())
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (a *Admin) listExpiryWarnings(peers []Peer) (warnings []string) {
+	var expiries []time.Time
+	for _, peer := range peers {
+		if peer.IsReachable && time.Until(peer.CertificateExpiry) < expiryWarningPeriod {
+			expiries = append(expiries, peer.CertificateExpiry)
+		}
+	}
+	if len(expiries) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the certificates of %d peers expire soon, the first on %s: run 'custody renew'",
+			len(expiries), slices.MinFunc(expiries, time.Time.Compare).Format(time.DateOnly)))
+	}
+	if expiry := a.getCertificateExpiry(); time.Until(expiry) < expiryWarningPeriod {
+		warnings = append(warnings, fmt.Sprintf("this profile's certificate expires on %s: run 'custody renew'", expiry.Format(time.DateOnly)))
+	}
+	return warnings
+}
+
+// GetPeerStatus asks one peer about itself.
+func (a *Admin) GetPeerStatus(ctx context.Context, id protocol.PeerID, query protocol.GetPeerStatus) (*protocol.PeerStatus, error) {
+	return callPeer[*protocol.PeerStatus](ctx, a, id, &query)
+}

@@ -1,0 +1,79 @@
+// Package roster parses the lists of peers and volunteers that administrators type or export from spreadsheets.
+package roster
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+
+	"custody/internal/base/textfile"
+)
+
+const (
+	maxFileSize   = 16 << 20
+	maxDomainSize = 253
+)
+
+var hostNamePattern = regexp.MustCompile(`^[a-z0-9_]([a-z0-9_.-]{0,251}[a-z0-9])?$`)
+
+// readText returns UTF-8, or UTF-16 with a byte order mark, as a string whose lines end in LF.
+func readText(reader io.Reader) (string, error) {
+	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textfile.NewDecoder()), maxFileSize+1))
+	switch {
+	case err != nil:
+		return "", err
+	case len(decoded) > maxFileSize:
+		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxFileSize)
+	case !utf8.Valid(decoded) || strings.ContainsRune(string(decoded), 0):
+		return "", fmt.Errorf("file is not UTF-8 text: save it as UTF-8")
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded)), nil
+}
+
+// collapseSpaces trims text and replaces each run of white space by one space.
+func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// ParseDomain returns the canonical form of a failure domain, in which letter case and spacing do not matter.
+func ParseDomain(text string) (string, error) {
+	domain := norm.NFC.String(strings.ToLower(collapseSpaces(text)))
+	if len(domain) > maxDomainSize {
+		return "", fmt.Errorf("failure domain has %d bytes, expected at most %d", len(domain), maxDomainSize)
+	}
+	return domain, nil
+}
+
+// ParseHost returns the canonical form of an IP address or host name.
+func ParseHost(text string) (string, error) {
+	if address, err := netip.ParseAddr(text); err == nil && !address.IsUnspecified() {
+		return address.String(), nil
+	}
+	host := strings.ToLower(text)
+	if !hostNamePattern.MatchString(host) || strings.Trim(host, "0123456789.") == "" {
+		return "", fmt.Errorf("invalid host %q: expected a host name or an IP address that other peers can reach", text)
+	}
+	return host, nil
+}
+
+// ParseAddress returns the canonical form of host:port, and its host.
+func ParseAddress(text string) (address, host string, err error) {
+	host, portText, err := net.SplitHostPort(text)
+	if err != nil {
+		return "", "", fmt.Errorf("invalid address %q: expected host:port, with an IPv6 host in brackets", text)
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		return "", "", fmt.Errorf("invalid port %q in address %q: expected 1 to 65535", portText, text)
+	}
+	if host, err = ParseHost(host); err != nil {
+		return "", "", err
+	}
+	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), host, nil
+}

@@ -1,0 +1,132 @@
+// Package volunteer is the logic of the commands that act on a local data directory: evacuation and diagnosis.
+package volunteer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"custody/internal/base/units"
+	"custody/internal/peer/control"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+const (
+	reportTimeout = 3 * time.Second
+	// AssumedUploadRate is the basis of a time estimate until a rate has been measured.
+	AssumedUploadRate units.Rate = 20e6 / 8
+	// minMeasurementPeriod is how long a Monitor must have seen progress before it trusts that rate.
+	minMeasurementPeriod = 2 * time.Second
+)
+
+// Obstacle is a reason why an evacuation may not be advancing.
+type Obstacle string
+
+// The obstacles, most severe first.
+const (
+	ObstacleNone         Obstacle = ""
+	ObstacleStopped      Obstacle = "peer_stopped"
+	ObstacleUnresponsive Obstacle = "peer_unresponsive"
+	ObstacleNoMajority   Obstacle = "no_majority"
+	ObstacleNoReceiver   Obstacle = "no_receiver"
+)
+
+// Progress is what remains on a peer's disk.
+type Progress struct {
+	State         protocol.PeerState
+	IsRunning     bool
+	IsAlerted     bool
+	IsEmpty       bool // The disk has no copy and no custody log.
+	CopyCount     int  // Includes Damaged.
+	ByteCount     int64
+	SeatCount     int // Zero if the peer is not running.
+	HasWitnessLog bool
+	Damaged       []control.DamagedCopy
+	Obstacle      Obstacle
+	RemainingTime time.Duration // Estimated for the copies.
+	IsRateAssumed bool          // Whether RemainingTime rests on AssumedUploadRate.
+}
+
+// HasOnlyDamagedCopies reports whether everything that can leave has left, and something cannot.
+func (p Progress) HasOnlyDamagedCopies() bool {
+	return len(p.Damaged) > 0 && p.CopyCount == len(p.Damaged) && !p.HasWitnessLog
+}
+
+// Monitor follows the evacuation of one data directory.
+type Monitor struct {
+	directory *datadir.Directory
+	// The rate is measured since the sample with the most bytes.
+	peakTime      time.Time
+	peakByteCount int64
+}
+
+// NewMonitor returns a Monitor without samples.
+func NewMonitor(directory *datadir.Directory) *Monitor { return &Monitor{directory: directory} }
+
+// GetProgress asks the peer, which first applies the recorded state. If it does not answer, the files are read instead.
+func (m *Monitor) GetProgress(ctx context.Context) (Progress, error) {
+	reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report, err := control.GetReport(reportCtx, m.directory.Path, control.Request{})
+	switch {
+	case err == nil:
+		progress := convertReport(report)
+		m.estimateTime(&progress, units.Rate(report.Status.Holder.UploadRate), time.Now())
+		return progress, nil
+	case errors.Is(err, control.ErrNotRunning):
+		return scanDisk(m.directory, ObstacleStopped)
+	case reportCtx.Err() != nil:
+		return scanDisk(m.directory, ObstacleUnresponsive)
+	}
+	return Progress{}, err
+}
+
+func convertReport(report *control.Report) Progress {
+	status := report.Status
+	progress := Progress{
+		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsEmpty: status.IsEmpty,
+		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
+		SeatCount: status.Witness.SeatCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
+	}
+	switch {
+	case status.IsEmpty:
+	case status.Holder.BlockedGroupCount > 0:
+		progress.Obstacle = ObstacleNoMajority
+	case report.OtherPeerCount == 0 || status.Holder.LacksReceiver && progress.CopyCount > len(progress.Damaged):
+		progress.Obstacle = ObstacleNoReceiver
+	}
+	return progress
+}
+
+func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error) {
+	state, stateErr := directory.ReadState()
+	hasWitnessLog, logErr := directory.HasWitnessLog()
+	scan, scanErr := directory.ScanCopies(false)
+	progress := Progress{State: state, HasWitnessLog: hasWitnessLog, Obstacle: obstacle}
+	for _, found := range append(scan.Copies, scan.Unreadable...) {
+		progress.CopyCount++
+		progress.ByteCount += found.Label.Size
+	}
+	// A process that has not yet applied the state may be about to store a transfer or accept a seat.
+	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount == 0 && !hasWitnessLog
+	if progress.IsEmpty {
+		progress.Obstacle = ObstacleNone
+	}
+	return progress, errors.Join(stateErr, logErr, scanErr)
+}
+
+// estimateTime prefers the rate that the monitor has seen, because danger lifts the limit under which the peer measured its own.
+func (m *Monitor) estimateTime(progress *Progress, peerRate units.Rate, now time.Time) {
+	if progress.ByteCount > m.peakByteCount {
+		m.peakTime, m.peakByteCount = now, progress.ByteCount
+	}
+	rate := float64(peerRate)
+	if elapsed := now.Sub(m.peakTime); elapsed >= minMeasurementPeriod && progress.ByteCount < m.peakByteCount {
+		rate = float64(m.peakByteCount-progress.ByteCount) / elapsed.Seconds()
+	}
+	if progress.IsRateAssumed = rate == 0; progress.IsRateAssumed {
+		rate = float64(AssumedUploadRate)
+	}
+	progress.RemainingTime = time.Duration(min(float64(progress.ByteCount)/rate, 1e9) * float64(time.Second))
+}

@@ -1,0 +1,50 @@
+package volunteer
+
+import (
+	"testing"
+	"time"
+
+	"custody/internal/base/units"
+	"custody/internal/peer/control"
+)
+
+func TestEstimatePrefersObservedProgress(t *testing.T) {
+	var monitor Monitor
+	start := time.Now()
+	for _, sample := range []struct {
+		elapsed, expected time.Duration
+		byteCount         int64
+		peerRate          units.Rate
+	}{
+		{0, 40 * time.Second, 100e6, 0},
+		{time.Second, 90 * time.Second, 90e6, 1e6},
+		{4 * time.Second, 6 * time.Second, 60e6, 1e6},
+	} {
+		progress := Progress{ByteCount: sample.byteCount}
+		monitor.estimateTime(&progress, sample.peerRate, start.Add(sample.elapsed))
+		if progress.RemainingTime != sample.expected || progress.IsRateAssumed != (sample.elapsed == 0) {
+			t.Errorf("after %s the progress is %+v, expected %s remaining", sample.elapsed, progress, sample.expected)
+		}
+	}
+}
+
+func TestClockCheckIgnoresOneWrongObserver(t *testing.T) {
+	for expected, offsets := range map[Verdict][3]time.Duration{
+		VerdictOK:      {time.Hour, 0, time.Second},
+		VerdictWarning: {-time.Hour, 0, -time.Hour},
+	} {
+		observations := []control.Observation{{ClockOffset: offsets[0]}, {ClockOffset: offsets[1]}, {ClockOffset: offsets[2]}}
+		if check := checkClock(observations); check.Verdict != expected {
+			t.Errorf("offsets %v gave %+v, expected %s", offsets, check, expected)
+		}
+	}
+}
+
+func TestCertificateCheckWarnsBeforeExpiry(t *testing.T) {
+	now := time.Now()
+	for remainingDays, expected := range map[int]Verdict{-1: VerdictFailed, 29: VerdictWarning, 31: VerdictOK} {
+		if check := checkCertificate(now.AddDate(0, 0, remainingDays), now); check.Verdict != expected {
+			t.Errorf("%d remaining days gave %+v, expected %s", remainingDays, check, expected)
+		}
+	}
+}

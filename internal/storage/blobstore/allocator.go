@@ -1,0 +1,138 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"custody/internal/base/fsutil"
+)
+
+// freeSpaceMaxAge is how long GetAvailableBytes relies on one measurement of the file system.
+const freeSpaceMaxAge = time.Second
+
+// allocator assigns space in the label and object files within one quota.
+type allocator struct {
+	directory    string
+	limitBytes   int64 // For the busy and idle pages of both files.
+	reserveBytes int64
+
+	mutex   sync.Mutex // Held during system calls that grow and shrink the files.
+	labels  fileSpace
+	objects fileSpace
+
+	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
+	busyBytes, idleBytes atomic.Int64
+	freeSpace            atomic.Pointer[freeSpaceMeasurement]
+}
+
+type freeSpaceMeasurement struct {
+	measuredAt time.Time
+	limitBytes int64 // The usage at which only the reserve would remain free.
+}
+
+// reservation is the space of one batch.
+type reservation struct {
+	slots, bytes extent
+}
+
+// getUsageLimit subtracts an allowance for directory and extent-tree blocks from a quota.
+func getUsageLimit(quotaBytes int64) int64 {
+	if quotaBytes == 0 {
+		return maxFileSize
+	}
+	return quotaBytes - quotaBytes/256 - 3*fsutil.PageSize
+}
+
+func (a *allocator) publishUsage() (usedBytes int64) {
+	busyBytes, idleBytes := a.labels.busyBytes+a.objects.busyBytes, a.labels.idleBytes+a.objects.idleBytes
+	a.busyBytes.Store(busyBytes)
+	a.idleBytes.Store(idleBytes)
+	return busyBytes + idleBytes
+}
+
+// measureFreeSpace reports no usable space if the file system cannot be queried.
+func (a *allocator) measureFreeSpace() (*freeSpaceMeasurement, error) {
+	measurement := &freeSpaceMeasurement{measuredAt: time.Now()}
+	freeBytes, err := fsutil.GetFreeBytes(a.directory)
+	if err == nil {
+		measurement.limitBytes = a.busyBytes.Load() + a.idleBytes.Load() + freeBytes - a.reserveBytes
+	}
+	a.freeSpace.Store(measurement)
+	return measurement, err
+}
+
+// getAvailableBytes returns the disk space that new batches may occupy.
+func (a *allocator) getAvailableBytes() int64 {
+	measurement := a.freeSpace.Load()
+	if measurement == nil || time.Since(measurement.measuredAt) > freeSpaceMaxAge {
+		measurement, _ = a.measureFreeSpace()
+	}
+	return max(min(a.limitBytes, measurement.limitBytes)-a.busyBytes.Load(), 0)
+}
+
+// reserveSpace allocates contiguous slots and contiguous bytes.
+func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	defer a.publishUsage()
+	slots, bytes, err := a.planReservation(int64(slotCount)*slotSize, byteCount)
+	if err != nil {
+		return reservation{}, err
+	}
+	if err := errors.Join(a.labels.applyAllocation(slots), a.objects.applyAllocation(bytes)); err != nil {
+		a.labels.freeExtent(slots.extent)
+		a.objects.freeExtent(bytes.extent)
+		// Some of the pages have no disk blocks, so none may remain idle.
+		return reservation{}, fmt.Errorf("%w: %w", ErrFull, errors.Join(err, a.releaseIdlePages()))
+	}
+	return reservation{slots: slots.extent, bytes: bytes.extent}, nil
+}
+
+// planReservation releases the idle pages if the reservation does not fit beside them.
+func (a *allocator) planReservation(slotBytes, objectBytes int64) (slots, bytes allocation, err error) {
+	for canRelease := true; ; canRelease = false {
+		slots, bytes = a.labels.planAllocation(slotBytes), a.objects.planAllocation(objectBytes)
+		limitBytes, growthBytes := a.limitBytes, slots.growthBytes+bytes.growthBytes
+		usedBytes := a.publishUsage()
+		if growthBytes > 0 {
+			measurement, err := a.measureFreeSpace()
+			if err != nil {
+				return slots, bytes, err
+			}
+			limitBytes = min(limitBytes, measurement.limitBytes)
+		}
+		if usedBytes+growthBytes <= limitBytes {
+			return slots, bytes, nil
+		}
+		neededBytes, availableBytes := slots.pages.getLength()+bytes.pages.getLength(), limitBytes-a.busyBytes.Load()
+		if !canRelease || neededBytes > availableBytes {
+			return slots, bytes, fmt.Errorf("%w: the batch needs %d bytes and %d are available; raise the quota or free disk space",
+				ErrFull, neededBytes, max(availableBytes, 0))
+		}
+		if err := a.releaseIdlePages(); err != nil {
+			return slots, bytes, err
+		}
+	}
+}
+
+func (a *allocator) releaseIdlePages() error {
+	return errors.Join(a.labels.releaseIdlePages(0), a.objects.releaseIdlePages(0))
+}
+
+// freeExtents makes extents reusable. No durable label may refer to them.
+func (a *allocator) freeExtents(slots, bytes extentSet) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, freed := range slots {
+		a.labels.freeExtent(freed)
+	}
+	for _, freed := range bytes {
+		a.objects.freeExtent(freed)
+	}
+	// Pages that cannot be released stay idle and within the quota; the next call tries again.
+	_ = errors.Join(a.labels.trimIdlePages(), a.objects.trimIdlePages())
+	a.publishUsage()
+}

@@ -1,0 +1,118 @@
+package blobstore
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"custody/internal/base/fsutil"
+)
+
+// fileSpace allocates the extents of one sparse file. Each page is in one of three states:
+// busy (some allocated extent touches it), idle (free, but keeps its disk block for reuse) or a hole.
+// Overwriting an idle page changes no file system metadata, which makes writes and fsync cheap.
+type fileSpace struct {
+	file         *os.File
+	alignment    int64 // Of the start of an allocated extent.
+	minIdleLimit int64 // The idle bytes that even a nearly empty file may retain.
+
+	free      extentSet // Unallocated bytes. The last element extends to maxFileSize.
+	idle      extentSet // Idle pages.
+	busyBytes int64
+	idleBytes int64
+}
+
+// loadExtents initializes the space from the allocated extents, and counts every other page of the file as idle.
+func (s *fileSpace) loadExtents(allocated extentSet) error {
+	information, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	s.free = extentSet{{0, maxFileSize}}
+	s.idle.addExtent(extent{0, information.Size()}.getOuterPages())
+	var busy extentSet
+	for _, element := range allocated {
+		s.free.removeExtent(element)
+		s.idle.removeExtent(element.getOuterPages())
+		busy.addExtent(element.getOuterPages())
+	}
+	s.busyBytes, s.idleBytes = busy.getLength(), s.idle.getLength()
+	return nil
+}
+
+// allocation is a planned change to a fileSpace.
+type allocation struct {
+	extent
+	pages       extent // The pages that become busy.
+	growthBytes int64  // The part of pages that has no disk blocks.
+}
+
+// planAllocation chooses the lowest free extent, so that the end of the file drains when the store shrinks.
+func (s *fileSpace) planAllocation(length int64) allocation {
+	if length == 0 {
+		return allocation{}
+	}
+	fit, container := s.free.findFirstFit(length, s.alignment)
+	pages := fit.getOuterPages().getIntersection(container.getInnerPages())
+	return allocation{extent: fit, pages: pages, growthBytes: pages.getLength() - s.idle.getOverlapLength(pages)}
+}
+
+// applyAllocation assigns disk blocks at once where it can, so that no later write or wipe needs free space.
+func (s *fileSpace) applyAllocation(plan allocation) error {
+	s.free.removeExtent(plan.extent)
+	s.idleBytes -= s.idle.removeExtent(plan.pages)
+	s.busyBytes += plan.pages.getLength()
+	if plan.growthBytes == 0 {
+		return nil
+	}
+	if err := fsutil.AllocateRange(s.file, plan.pages.start, plan.pages.getLength()); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
+
+func (s *fileSpace) freeExtent(freed extent) {
+	pages := s.free.addExtent(freed).getInnerPages().getIntersection(freed.getOuterPages())
+	s.idle.addExtent(pages)
+	s.busyBytes -= pages.getLength()
+	s.idleBytes += pages.getLength()
+}
+
+// trimIdlePages returns disk space if the file has emptied or shrunk substantially.
+func (s *fileSpace) trimIdlePages() error {
+	if s.busyBytes == 0 {
+		return s.releaseIdlePages(0)
+	}
+	if limit := max(s.minIdleLimit, s.busyBytes); s.idleBytes > limit {
+		return s.releaseIdlePages(limit / 2)
+	}
+	return nil
+}
+
+// releaseIdlePages returns the highest idle pages to the file system until at most targetBytes remain.
+// Without hole punching it can release only those at the end of the file.
+func (s *fileSpace) releaseIdlePages(targetBytes int64) error {
+	busyEnd := s.free[len(s.free)-1].getInnerPages().start
+	for _, pages := range slices.Backward(slices.Clone(s.idle)) {
+		if s.idleBytes <= targetBytes {
+			break
+		}
+		pages.start = max(pages.start, pages.end-fsutil.AlignUp(s.idleBytes-targetBytes, fsutil.PageSize))
+		var err error
+		if pages.start >= busyEnd {
+			err = s.file.Truncate(pages.start)
+		} else {
+			err = fsutil.PunchHole(s.file, pages.start, pages.getLength())
+		}
+		if errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.idleBytes -= s.idle.removeExtent(pages)
+	}
+	if s.busyBytes == 0 && s.idleBytes == 0 {
+		return s.file.Truncate(0)
+	}
+	return nil
+}

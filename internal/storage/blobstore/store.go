@@ -1,0 +1,165 @@
+// Package blobstore keeps a holder's copies on disk.
+//
+// A store is two files in one directory: fixed-size slots with each copy's label
+// and key, and the encrypted bytes. Freed space in both is reused in place.
+// Four rules define what survives a crash:
+//
+//  1. A copy exists if and only if its slot is valid.
+//  2. A slot is written only after the copy's bytes are durable.
+//  3. A slot and its bytes are reused only after the slot is durably zero.
+//  4. A write changes no byte of another copy or slot. The disk must not damage
+//     the unchanged bytes of a sector that it is rewriting when power fails.
+//
+// All methods block. A Store is safe for concurrent use and has no background activity.
+package blobstore
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
+)
+
+// DefaultReserveBytes is a suitable Options.ReserveBytes for a peer.
+const DefaultReserveBytes = 256 << 20
+
+// Options limits a store's disk usage.
+type Options struct {
+	// QuotaBytes is the most disk space that the store's files occupy. Zero means no limit.
+	// The files are sparse, so their apparent size may be larger.
+	QuotaBytes int64
+	// ReserveBytes is the free space that the store leaves on the file system, for the witness log.
+	ReserveBytes int64
+}
+
+// Batch lists the copies that remain of one transfer.
+type Batch struct {
+	Group    protocol.GroupID
+	Transfer protocol.TransferID
+	StoredAt protocol.Timestamp
+	Labels   []protocol.Label
+}
+
+// Usage summarizes a store.
+type Usage struct {
+	CopyCount int
+	DiskBytes int64 // Includes unfinished batches and space that is kept for reuse.
+	// DamagedLabelCount is the number of unreadable labels that Open erased.
+	DamagedLabelCount int
+}
+
+type batchID struct {
+	group    protocol.GroupID
+	transfer protocol.TransferID
+}
+
+// storedBatch is guarded by Store.mutex. It has no copies while it is being written and after its last wipe.
+type storedBatch struct {
+	id     batchID
+	copies []storedCopy // In the order of their bytes.
+}
+
+// findCopy returns the index of an object, or -1. It starts at hint, which makes lookups in order O(1).
+func (b *storedBatch) findCopy(object protocol.ObjectID, hint int) int {
+	for step := range b.copies {
+		if index := (hint + step) % len(b.copies); b.copies[index].object == object {
+			return index
+		}
+	}
+	return -1
+}
+
+// copyHandle is a snapshot of a copy, which may since have been wiped.
+type copyHandle struct {
+	batch *storedBatch // nil if the store did not have the copy.
+	index int
+	storedCopy
+}
+
+// Store is an open directory of copies.
+type Store struct {
+	files             []*os.File
+	labels, objects   sharedFile
+	allocator         allocator
+	damagedLabelCount int
+
+	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
+	wipeMutex sync.Mutex
+
+	mutex     sync.RWMutex // Never held during a system call.
+	batches   map[batchID]*storedBatch
+	copyCount int
+}
+
+// GetAvailableBytes returns how many more object bytes fit within the quota and
+// the file system, assuming objects of at least 4 KiB. It never waits for
+// another operation, and queries the file system at most once a second.
+func (s *Store) GetAvailableBytes() int64 {
+	const smallObjectSize = 4096
+	diskBytes := max(s.allocator.getAvailableBytes()-2*fsutil.PageSize, 0)
+	return diskBytes / (smallObjectSize + tagSize + slotSize) * smallObjectSize
+}
+
+// GetUsage returns the current usage without a system call.
+func (s *Store) GetUsage() Usage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Usage{
+		CopyCount:         s.copyCount,
+		DiskBytes:         s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
+		DamagedLabelCount: s.damagedLabelCount,
+	}
+}
+
+// CheckFiles returns an error that matches fs.ErrNotExist if a file of the store was
+// removed or replaced. The store then accepts no batch until it is opened again.
+func (s *Store) CheckFiles() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, fsutil.CheckLinked(file))
+	}
+	return err
+}
+
+// Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
+func (s *Store) Close() (err error) {
+	for _, file := range s.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// findCopies returns one handle for each reference.
+func (s *Store) findCopies(group protocol.GroupID, refs []protocol.CopyRef) []copyHandle {
+	handles := make([]copyHandle, len(refs))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := -1
+	for i, ref := range refs {
+		if batch := s.batches[batchID{group, ref.Transfer}]; batch != nil {
+			if index = batch.findCopy(ref.Object, index+1); index >= 0 {
+				handles[i] = copyHandle{batch: batch, index: index, storedCopy: batch.copies[index]}
+			}
+		}
+	}
+	return handles
+}
+
+// isReadable reports whether the copy is stored and no wipe of it has begun.
+func (s *Store) isReadable(handle *copyHandle) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if handle.batch == nil {
+		return false
+	}
+	index := handle.batch.findCopy(handle.object, handle.index)
+	return index >= 0 && !handle.batch.copies[index].isWiping
+}
+
+// isStored reports whether the copy has not been wiped, and therefore its bytes have not been reused.
+func (s *Store) isStored(handle *copyHandle) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return handle.batch != nil && handle.batch.findCopy(handle.object, handle.index) >= 0
+}

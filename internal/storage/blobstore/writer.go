@@ -1,0 +1,274 @@
+package blobstore
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
+)
+
+// maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
+const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
+
+type writerState uint8
+
+const (
+	stateWritingBytes writerState = iota
+	stateBytesDurable
+	stateClosed // The keys were written, or the batch was discarded.
+)
+
+var errWriterState = errors.New("BatchWriter methods were called out of order, or after Discard")
+
+// BatchWriter stores one transfer. It is not safe for concurrent use.
+//
+// Call WriteObject for the labels in order, then SyncBytes, then WriteKeys.
+// Always call Discard afterwards. Until WriteKeys, the disk has only bytes that nobody can decrypt.
+type BatchWriter struct {
+	store    *Store
+	batch    *storedBatch
+	labels   []protocol.Label
+	reserved reservation
+	mark     writeMark
+	state    writerState
+	err      error // The disk error that failed the batch.
+
+	keys      []byte // keySize bytes for each label.
+	nextIndex int
+	verified  []storedCopy
+	cipher    chunkCipher
+	hash      hash.Hash
+	digest    protocol.Digest
+
+	buffer        *[]byte
+	bufferOffset  int64 // In the object file; a multiple of the page size.
+	bufferLength  int
+	unsyncedBytes int
+}
+
+// CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
+// ErrFull, or an error with protocol.CodeInvalid if the labels exceed a limit,
+// repeat an object or name another transfer. The writer retains labels.
+func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label) (*BatchWriter, error) {
+	byteCount, err := validateLabels(transfer, labels)
+	if err != nil {
+		return nil, err
+	}
+	batch := &storedBatch{id: batchID{group, transfer}}
+	if !s.registerBatch(batch) {
+		return nil, fmt.Errorf("transfer %d of group %d: %w", transfer, group, ErrBatchExists)
+	}
+	reserved, err := s.allocator.reserveSpace(len(labels), byteCount)
+	if err != nil {
+		s.publishCopies(batch, nil)
+		return nil, err
+	}
+	writer := &BatchWriter{
+		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
+		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)),
+		hash: sha256.New(), buffer: acquireBuffer(), bufferOffset: reserved.bytes.start,
+	}
+	rand.Read(writer.keys)
+	return writer, nil
+}
+
+// validateLabels returns the encrypted size of the batch.
+func validateLabels(transfer protocol.TransferID, labels []protocol.Label) (byteCount int64, err error) {
+	if len(labels) > protocol.MaxBatchCount {
+		return 0, protocol.NewError(protocol.CodeInvalid, "batch has %d objects, expected at most %d", len(labels), protocol.MaxBatchCount)
+	}
+	objects := make(map[protocol.ObjectID]struct{}, len(labels))
+	for i, label := range labels {
+		objects[label.Object] = struct{}{}
+		switch {
+		case len(objects) <= i:
+			return 0, protocol.NewError(protocol.CodeInvalid, "object %s occurs twice in the batch", label.Object)
+		case label.Transfer != transfer:
+			return 0, protocol.NewError(protocol.CodeInvalid, "object %s has transfer %d, expected %d", label.Object, label.Transfer, transfer)
+		case label.Size < 0 || label.Size > protocol.MaxObjectSize:
+			return 0, protocol.NewError(protocol.CodeInvalid, "object %s has size %d, expected 0 to %d", label.Object, label.Size, protocol.MaxObjectSize)
+		}
+		byteCount += getEncryptedSize(label.Size)
+	}
+	return byteCount, nil
+}
+
+func (s *Store) registerBatch(batch *storedBatch) (isNew bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isNew = s.batches[batch.id] == nil; isNew {
+		s.batches[batch.id] = batch
+	}
+	return isNew
+}
+
+// publishCopies ends the writing of a registered batch. A batch without copies is forgotten.
+func (s *Store) publishCopies(batch *storedBatch, copies []storedCopy) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch.copies = copies
+	s.copyCount += len(copies)
+	if len(copies) == 0 {
+		delete(s.batches, batch.id)
+	}
+}
+
+// WriteObject reads exactly labels[index].Size bytes from source and stores them.
+// index must exceed that of the previous call; an object that is passed over is dropped.
+//
+// If source fails or the error is ErrDigestMismatch, only this object is
+// dropped and the caller may continue. Any other error fails the batch, and SyncBytes returns it again.
+func (w *BatchWriter) WriteObject(index int, source io.Reader) error {
+	if err := w.checkState(stateWritingBytes); err != nil {
+		return err
+	}
+	if index < w.nextIndex || index >= len(w.labels) {
+		return fmt.Errorf("object index is %d, expected %d to %d", index, w.nextIndex, len(w.labels)-1)
+	}
+	w.nextIndex = index + 1
+	label := &w.labels[index]
+	stored := storedCopy{
+		object: label.Object, version: label.Version, digest: label.Digest, size: int32(label.Size),
+		key:        copyKey(w.keys[index*keySize:]),
+		offset:     w.bufferOffset + int64(w.bufferLength),
+		slotOffset: w.reserved.slots.start + int64(len(w.verified))*slotSize,
+	}
+	if err := w.encryptObject((*copyKey)(w.keys[index*keySize:]), label.Size, source); err != nil {
+		return err
+	}
+	if w.hash.Sum(w.digest[:0]); w.digest != label.Digest {
+		return fmt.Errorf("object %s: %w", label.Object, ErrDigestMismatch)
+	}
+	w.verified = append(w.verified, stored)
+	return nil
+}
+
+// encryptObject reads, hashes and encrypts each chunk at its final position in the buffer.
+func (w *BatchWriter) encryptObject(key *copyKey, size int64, source io.Reader) error {
+	if w.err = w.cipher.setKey(key); w.err != nil {
+		return w.err
+	}
+	w.hash.Reset()
+	for index := int64(0); index*chunkSize < size; index++ {
+		length := int(min(size-index*chunkSize, chunkSize))
+		if w.bufferLength+length+tagSize > bufferSize {
+			if err := w.flushPages(); err != nil {
+				return err
+			}
+		}
+		chunk := (*w.buffer)[w.bufferLength:][:length]
+		if _, err := io.ReadFull(source, chunk); err != nil {
+			return fmt.Errorf("read chunk %d of an object of %d bytes: %w", index, size, err)
+		}
+		w.hash.Write(chunk)
+		w.cipher.encryptChunk(index, chunk)
+		w.bufferLength += length + tagSize
+	}
+	return nil
+}
+
+// flushPages writes only whole pages, so the kernel never has to read a page in order to modify it.
+func (w *BatchWriter) flushPages() error {
+	buffer, length := *w.buffer, fsutil.AlignDown(w.bufferLength, fsutil.PageSize)
+	if _, w.err = w.store.objects.WriteAt(buffer[:length], w.bufferOffset); w.err != nil {
+		return w.err
+	}
+	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
+	w.bufferOffset += int64(length)
+	if w.unsyncedBytes += length; w.unsyncedBytes > maxUnsyncedBytes {
+		w.unsyncedBytes, w.err = 0, w.store.objects.syncWrites(w.mark)
+	}
+	return w.err
+}
+
+// SyncBytes makes the encrypted bytes durable and returns the labels of the objects that were not dropped.
+func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
+	if err := w.checkState(stateWritingBytes); err != nil {
+		return nil, err
+	}
+	paddedLength := fsutil.AlignUp(w.bufferLength, fsutil.PageSize)
+	clear((*w.buffer)[w.bufferLength:paddedLength]) // The buffer holds unencrypted bytes beyond bufferLength.
+	w.bufferLength = paddedLength
+	if err := w.flushPages(); err != nil {
+		return nil, err
+	}
+	w.releaseBuffer()
+	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
+		return nil, w.err
+	}
+	w.state = stateBytesDurable
+	labels := make([]protocol.Label, len(w.verified))
+	for i := range w.verified {
+		labels[i] = w.verified[i].getLabel(w.batch.id.transfer)
+	}
+	return labels, nil
+}
+
+// WriteKeys makes the copies that SyncBytes returned readable and durable. From then on only Wipe removes them.
+// After a crash or an error any subset of them may be readable, so the caller must not commit the transfer and must wipe all.
+func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
+	if err := w.checkState(stateBytesDurable); err != nil {
+		return err
+	}
+	err := w.writeSlots(storedAt)
+	w.closeBatch(w.verified)
+	return err
+}
+
+func (w *BatchWriter) writeSlots(storedAt protocol.Timestamp) error {
+	buffer := acquireBuffer()
+	encoded := (*buffer)[:0]
+	for i := range w.verified {
+		encoded = (&slot{batch: w.batch.id, storedAt: storedAt, storedCopy: w.verified[i]}).appendEncoding(encoded)
+	}
+	mark := w.store.labels.beginWrites()
+	_, err := w.store.labels.WriteAt(encoded, w.reserved.slots.start)
+	clear(encoded)
+	releaseBuffer(buffer)
+	if err != nil {
+		return err
+	}
+	return w.store.labels.syncWrites(mark)
+}
+
+// Discard frees an unfinished batch. It does nothing after WriteKeys or another Discard.
+func (w *BatchWriter) Discard() {
+	if w.state != stateClosed {
+		w.closeBatch(nil)
+	}
+}
+
+// closeBatch publishes copies and frees the rest of the reservation.
+func (w *BatchWriter) closeBatch(copies []storedCopy) {
+	var unusedSlots, unusedBytes extentSet
+	unusedSlots.addExtent(w.reserved.slots)
+	unusedBytes.addExtent(w.reserved.bytes)
+	for i := range copies {
+		unusedSlots.removeExtent(copies[i].getSlotExtent())
+		unusedBytes.removeExtent(copies[i].getExtent())
+	}
+	if len(unusedSlots) > 0 {
+		w.store.allocator.freeExtents(unusedSlots, unusedBytes)
+	}
+	w.store.publishCopies(w.batch, copies)
+	w.releaseBuffer()
+	clear(w.keys)
+	w.verified, w.cipher, w.state = nil, chunkCipher{}, stateClosed
+}
+
+func (w *BatchWriter) releaseBuffer() {
+	releaseBuffer(w.buffer)
+	w.buffer = nil
+}
+
+func (w *BatchWriter) checkState(expected writerState) error {
+	if w.err == nil && w.state != expected {
+		return errWriterState
+	}
+	return w.err
+}

@@ -1,0 +1,96 @@
+package datadir
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+
+	"custody/internal/access/profile"
+	"custody/internal/base/fsutil"
+	"custody/internal/base/units"
+)
+
+const (
+	// DefaultListenAddress is the Listen of a peer that chooses none.
+	DefaultListenAddress = ":7100"
+	// minUploadRate is the lowest limit at which a few concurrent streams do not time out.
+	minUploadRate units.Rate = 64e3 / 8
+)
+
+// Config holds the settings of peer.toml.
+type Config struct {
+	Listen     string     `toml:"listen" comment:"The TCP address to listen on. Other peers must be able to reach its port."`
+	Advertise  string     `toml:"advertise" comment:"The host:port that others dial. If empty, the peer follows its address as others see it."`
+	MaxStorage units.Size `toml:"max_storage" comment:"The most disk space for copies, such as '10 GB'. Zero means no limit."`
+	MaxUpload  units.Rate `toml:"max_upload" comment:"The upload limit, such as '20 Mbit/s', which danger lifts. Zero means no limit."`
+	Metrics    string     `toml:"metrics" comment:"The address of the Prometheus endpoint, such as '127.0.0.1:9710'. If empty, there is none."`
+}
+
+type configFile struct {
+	Version int `toml:"version"`
+	Config
+}
+
+// NewFoundingConfig returns the Config of a peer whose directory record has address.
+// It listens on every interface, because address may be that of a router, unless address is on loopback.
+func NewFoundingConfig(address string) Config {
+	host, port, _ := net.SplitHostPort(address)
+	if ip, err := netip.ParseAddr(host); host == "localhost" || err == nil && ip.IsLoopback() {
+		return Config{Listen: address}
+	}
+	return Config{Listen: ":" + port}
+}
+
+// Validate returns an error that names the first malformed setting.
+func (c Config) Validate() error {
+	if _, _, isValid := splitAddress(c.Listen); !isValid {
+		return fmt.Errorf("listen is %q, expected HOST:PORT or :PORT", c.Listen)
+	}
+	if _, _, isValid := splitAddress(c.Metrics); c.Metrics != "" && !isValid {
+		return fmt.Errorf("metrics is %q, expected HOST:PORT", c.Metrics)
+	}
+	if c.MaxStorage < 0 {
+		return fmt.Errorf("max_storage is %d, expected a size such as '10 GB', or 0", c.MaxStorage)
+	}
+	if c.MaxUpload != 0 && c.MaxUpload < minUploadRate {
+		return fmt.Errorf("max_upload is %d bytes per second, expected at least '%s', or 0", c.MaxUpload, minUploadRate)
+	}
+	host, port, isValid := splitAddress(c.Advertise)
+	if c.Advertise != "" && (!isValid || host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("advertise is %q, expected a HOST:PORT that other peers can dial", c.Advertise)
+	}
+	return nil
+}
+
+func splitAddress(address string) (host string, port uint64, isValid bool) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.ParseUint(portText, 10, 16)
+	}
+	return host, port, err == nil
+}
+
+// ReadConfig reads peer.toml.
+func (d *Directory) ReadConfig() (Config, error) {
+	path := d.getFilePath(configFileName)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	file := configFile{Config: Config{Listen: DefaultListenAddress}}
+	if err = profile.DecodeTOML(text, formatVersion, &file); err == nil {
+		err = file.Validate()
+	}
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.Config, nil
+}
+
+// WriteConfig durably replaces peer.toml.
+func (d *Directory) WriteConfig(config Config) error {
+	return writeTOML(fsutil.WriteFile, d.getFilePath(configFileName),
+		"Settings of this peer. Restart it after a change. Flags of 'custody peer' override them.", configFile{formatVersion, config})
+}

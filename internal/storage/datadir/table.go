@@ -1,0 +1,98 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// ReadTable returns the table that was last saved, plus the contacts of the invitation.
+// If the file is unreadable, it returns the error and a table of the contacts alone.
+func (d *Directory) ReadTable() (*directory.Table, error) {
+	table := directory.NewTable(d.Invitation.GetArchive())
+	path := d.getFilePath(tableFileName)
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = table.MergeEncoded(encoded)
+	}
+	for _, contact := range d.Invitation.Contacts {
+		if _, isKnown := table.GetPeer(contact.ID); !isKnown {
+			// Revision 0 yields to any record that the peer itself has published.
+			table.MergePeer(protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return table, fmt.Errorf("%s: %w", path, err)
+	}
+	return table, nil
+}
+
+// retainedContactCount is the number of other peers in the directory file under RetainContacts.
+const retainedContactCount = 8
+
+// Retention tells which addresses of other peers a data directory keeps. Whoever seizes the disk can read them.
+type Retention int
+
+// The retentions.
+const (
+	RetainAll      Retention = iota
+	RetainContacts           // A few, and those of the invitation. They suffice to rejoin.
+	RetainNone
+)
+
+// GetEmptyRetention returns the Retention of a fleeing peer whose disk has no copy and no custody log.
+func GetEmptyRetention(state protocol.PeerState) Retention {
+	if state == protocol.PeerLeft {
+		return RetainNone
+	}
+	return RetainContacts
+}
+
+// EncodedTable is the contents of a directory file. Later changes of the table do not affect it.
+type EncodedTable struct {
+	encoded   []byte
+	retention Retention
+}
+
+// EncodeTable encodes the orders and routes of table, and the peers that retention permits.
+func (d *Directory) EncodeTable(table *directory.Table, retention Retention) EncodedTable {
+	switch retention {
+	case RetainContacts:
+		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, retainedContactCount), retention}
+	case RetainNone:
+		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, 0), retention}
+	}
+	return EncodedTable{table.Encode(), retention}
+}
+
+// SaveTable durably replaces the directory file, which other directories may share. It always erases
+// the replaced one, because free blocks would otherwise keep the addresses that a later Retention removes.
+func (l *Locked) SaveTable(table EncodedTable) error {
+	if err := l.CheckPresent(); err != nil {
+		return err
+	}
+	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), table.encoded, fileMode)
+	if table.retention == RetainNone {
+		err = errors.Join(err, l.eraseContacts())
+	}
+	return err
+}
+
+// ReduceAddresses applies GetEmptyRetention to the files of a peer that is not running.
+// It does nothing while a process that is starting or stopping has the lock, because that one does the same.
+func (d *Directory) ReduceAddresses(state protocol.PeerState) error {
+	locked, err := d.Lock()
+	if errors.Is(err, fsutil.ErrLocked) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	table, _ := d.ReadTable() // An unreadable file is replaced, as the peer would replace it.
+	return errors.Join(locked.SaveTable(d.EncodeTable(table, GetEmptyRetention(state))), locked.Close())
+}

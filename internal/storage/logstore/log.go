@@ -1,0 +1,218 @@
+// Package logstore keeps a peer's witness log: a durable sequence of opaque
+// records in one file. journal/witness-log.md compares it with the alternatives.
+package logstore
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"custody/internal/base/fsutil"
+)
+
+// FileName is the log's file within its directory. It exists only while the log has records.
+const FileName = "witness.log"
+
+const (
+	// growthSize is the granularity with which Append extends the file with zeros.
+	// Overwriting them changes no file system metadata, which makes fdatasync cheaper.
+	growthSize = 256 << 10
+	// maxRetainedBufferSize bounds the buffer that is kept between appends.
+	maxRetainedBufferSize = 2 * growthSize
+)
+
+// ErrCorrupt is returned by Open if the log is damaged before its tail. Call Discard to start again without records.
+var ErrCorrupt = errors.New("witness log is corrupt")
+
+// errRewriteIncomplete is returned by Append while it is unknown which file would survive a crash.
+var errRewriteIncomplete = errors.New("the previous Rewrite failed and must be repeated")
+
+// Log is an open witness log. Its methods block, and are not safe for concurrent use.
+type Log struct {
+	path         string
+	file         *os.File // nil if the log has no file.
+	header       fileHeader
+	end          int64 // Offset of the next frame.
+	fileSize     int64
+	buffer       []byte
+	needsRewrite bool
+	syncData     func(*os.File) error
+}
+
+// Open opens the log in an existing directory and returns its records, which are durable.
+// It drops a torn last record, and creates no file.
+func Open(directory string) (*Log, [][]byte, error) {
+	log := &Log{path: filepath.Join(directory, FileName), syncData: fsutil.SyncData}
+	records, err := log.recoverRecords()
+	if err != nil {
+		return nil, nil, fmt.Errorf("open %s: %w", log.path, errors.Join(err, log.Close()))
+	}
+	return log, records, nil
+}
+
+// Discard durably removes the log in directory, which must not be open.
+func Discard(directory string) error { return fsutil.RemoveFile(filepath.Join(directory, FileName)) }
+
+func (l *Log) recoverRecords() ([][]byte, error) {
+	if err := fsutil.RemoveTemporaryFiles(l.path); err != nil {
+		return nil, err
+	}
+	if err := fsutil.SyncDirectory(filepath.Dir(l.path)); err != nil {
+		return nil, err
+	}
+	if err := l.openFile(); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	contents, err := os.ReadFile(l.path)
+	if err != nil {
+		return nil, err
+	}
+	if l.header, err = decodeFileHeader(contents); err != nil {
+		return nil, err
+	}
+	records, end, err := l.header.decodeRecords(contents)
+	if err != nil {
+		return nil, err
+	}
+	l.end, l.fileSize = int64(end), int64(len(contents))
+	return records, fsutil.DropCache(l.file)
+}
+
+// openFile opens the log's file and makes its cached contents equal to those on the disk.
+func (l *Log) openFile() (err error) {
+	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
+		return err
+	}
+	return errors.Join(l.syncData(l.file), fsutil.DropCache(l.file), fsutil.EnableDirectIO(l.file, sectorSize))
+}
+
+// Append durably adds a record with one write and one fdatasync.
+// After an error the record may or may not survive a crash. Repeating the call
+// is safe: it writes the same sectors again, and so does not rely on a failed fsync.
+func (l *Log) Append(record []byte) error {
+	if err := l.appendRecord(record); err != nil {
+		return fmt.Errorf("append %d bytes to the witness log: %w", len(record), err)
+	}
+	return nil
+}
+
+func (l *Log) appendRecord(record []byte) error {
+	if l.needsRewrite {
+		return errRewriteIncomplete
+	}
+	if err := checkRecordSizes(record); err != nil {
+		return err
+	}
+	if l.file == nil {
+		return l.replaceFile([][]byte{record})
+	}
+	frameEnd := l.end + int64(getFrameSize(len(record)))
+	writeEnd := frameEnd
+	if frameEnd > l.fileSize {
+		writeEnd = fsutil.AlignUp(frameEnd, growthSize)
+	}
+	if _, err := l.file.WriteAt(l.encodeFrame(record, int(writeEnd-l.end)), l.end); err != nil {
+		return err
+	}
+	if err := errors.Join(l.syncData(l.file), fsutil.CheckNotDeleted(l.file)); err != nil {
+		return err
+	}
+	l.end, l.fileSize = frameEnd, max(l.fileSize, writeEnd)
+	return nil
+}
+
+// encodeFrame returns the next frame, padded with zeros to paddedSize.
+func (l *Log) encodeFrame(record []byte, paddedSize int) []byte {
+	buffer := l.buffer
+	if len(buffer) < paddedSize {
+		buffer = fsutil.NewAlignedBuffer(paddedSize)
+		if paddedSize <= maxRetainedBufferSize {
+			l.buffer = buffer
+		}
+	}
+	length := copy(buffer, l.header.encodeFrameHeader(l.end, record))
+	length += copy(buffer[length:], record)
+	clear(buffer[length:paddedSize])
+	return buffer[:paddedSize]
+}
+
+// Rewrite atomically and durably replaces all records. With none, it removes the file.
+// After an error a crash leaves either the previous or the new records, and
+// Append fails until a Rewrite succeeds.
+func (l *Log) Rewrite(records [][]byte) error {
+	if err := checkRecordSizes(records...); err != nil {
+		return err
+	}
+	l.needsRewrite = true
+	if err := l.replaceFile(records); err != nil {
+		return fmt.Errorf("rewrite the witness log with %d records: %w", len(records), err)
+	}
+	l.needsRewrite = false
+	return nil
+}
+
+// replaceFile leaves the log without an open file if it fails.
+func (l *Log) replaceFile(records [][]byte) error {
+	if err := l.closeFile(); err != nil { // Windows cannot replace an open file.
+		return err
+	}
+	if len(records) == 0 {
+		l.buffer = nil
+		return errors.Join(fsutil.RemoveTemporaryFiles(l.path), fsutil.RemoveFile(l.path))
+	}
+	l.header = newFileHeader(records)
+	l.end, l.fileSize = int64(l.header.baseSize), int64(l.header.baseSize)
+	err := fsutil.ReplaceFile(l.path, 0o600, func(file io.Writer) error { return writeRecords(file, l.header, records) })
+	if err == nil {
+		err = l.openFile()
+	}
+	if err != nil {
+		return errors.Join(err, l.closeFile())
+	}
+	return nil
+}
+
+func writeRecords(file io.Writer, header fileHeader, records [][]byte) error {
+	// A bufio.Writer retains its first error and returns it from Flush.
+	writer := bufio.NewWriterSize(file, 64<<10)
+	_, _ = writer.Write(header.encode())
+	var padding [sectorSize]byte
+	offset := int64(sectorSize)
+	for _, record := range records {
+		frameSize := getFrameSize(len(record))
+		_, _ = writer.Write(header.encodeFrameHeader(offset, record))
+		_, _ = writer.Write(record)
+		_, _ = writer.Write(padding[:frameSize-frameHeaderSize-len(record)])
+		offset += int64(frameSize)
+	}
+	return writer.Flush()
+}
+
+func checkRecordSizes(records ...[]byte) error {
+	for _, record := range records {
+		if len(record) > MaxRecordSize {
+			return fmt.Errorf("record has %d bytes, expected at most %d", len(record), MaxRecordSize)
+		}
+	}
+	return nil
+}
+
+// Close releases the file. Every record is already durable.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}
+
+func (l *Log) closeFile() error {
+	err := l.Close()
+	l.file = nil
+	return err
+}

@@ -1,0 +1,225 @@
+// Package simulator runs the production node on a simulated clock, network and
+// disk, injects faults, and checks the archive's invariants and promises.
+//
+// A run is single-threaded and a function of its seed. Raft draws its election
+// timeouts from crypto/rand, so a run is reproducible only in a test that calls
+// cryptotest.SetGlobalRandom; scripts/simulate.sh spreads seeds over processes.
+package simulator
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/witness"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+var orderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// shape is the size of a simulated archive.
+type shape struct {
+	peerCount, groupCount, witnessCount int
+	objectCount, clientCount            int
+	epoch                               time.Duration
+	// unusedGroupCount groups have neither witnesses nor objects. They cost nothing, and they raise
+	// the leaders' estimate of the archive's size, so that a few objects travel in batches.
+	unusedGroupCount int
+	// namePadding lengthens every name, so that a few stores make logs compact and snapshots span several chunks.
+	namePadding int
+}
+
+// step is a point in the protocol at which a fault can be injected.
+type step string
+
+const (
+	stepStreamOpened    step = "stream opened"         // At the sender.
+	stepBytesReceived   step = "bytes received"        // At the receiver.
+	stepKeysWriting     step = "keys writing"          // At the receiver.
+	stepCommitSent      step = "commit sent"           // At the receiver.
+	stepWiping          step = "wiping"                // At a former holder.
+	stepEntryApplied    step = "entry applied"         // At the first replica that applies it.
+	stepMembersChanged  step = "configuration applied" // At the first replica that applies it.
+	stepLogWriteStarted step = "log write started"     // At a witness.
+)
+
+var allSteps = []step{
+	stepStreamOpened, stepBytesReceived, stepKeysWriting, stepCommitSent, stepWiping, stepEntryApplied, stepMembersChanged, stepLogWriteStarted,
+}
+
+// cluster is one simulated archive.
+type cluster struct {
+	*simnet.World
+	shape
+	archive        directory.Archive
+	founders       []protocol.PeerRecord
+	foundingRoutes []protocol.Route
+
+	hosts     []*host
+	hostsByID map[protocol.PeerID]*host
+	clients   []*client
+	objects   []protocol.ObjectID
+	cuts      []*cut
+
+	oracle  *oracle
+	history *history
+	// observeStep runs inside an event of the host, so it must schedule any fault instead of injecting it.
+	observeStep func(step, *host)
+	orderSerial uint64
+	counts      map[string]int // How often each fault and result occurred.
+}
+
+// cut drops the traffic for which it returns true.
+type cut func(from, to protocol.PeerID) bool
+
+// violation is the panic value of a failed check.
+type violation struct{ error }
+
+// newCluster founds an archive and starts its peers and clients.
+func newCluster(world *simnet.World, size shape) *cluster {
+	c := &cluster{
+		World: world, shape: size,
+		archive: directory.Archive{
+			GroupCount: size.groupCount + size.unusedGroupCount, WitnessCount: size.witnessCount, Epoch: size.epoch, OrderKey: orderKey.Public().(ed25519.PublicKey),
+		},
+		hostsByID: map[protocol.PeerID]*host{}, history: &history{}, observeStep: func(step, *host) {}, counts: map[string]int{},
+	}
+	for range size.peerCount {
+		c.founders = append(c.founders, c.addHost().record)
+	}
+	c.foundingRoutes = witness.PlanFoundingRoutes(c.founders, size.groupCount, size.witnessCount, c.Random)
+	c.oracle = newOracle(c)
+	c.IsCut, c.ObserveSend = c.isLinkCut, c.oracle.checkSend
+	for _, founder := range c.hosts {
+		founder.contacts = c.founders
+		founder.disk.records = witness.CreateFoundingRecords(founder.record.ID, c.foundingRoutes)
+		founder.startPeer()
+	}
+	for index := range size.objectCount {
+		var id protocol.ObjectID
+		groupWidth := 1<<32/uint64(c.archive.GroupCount) + 1
+		binary.BigEndian.PutUint32(id[:], uint32(uint64(index%size.groupCount)*groupWidth))
+		binary.BigEndian.PutUint32(id[12:], uint32(index))
+		c.objects = append(c.objects, id)
+	}
+	for range size.clientCount {
+		c.clients = append(c.clients, c.startClient(protocol.RoleWriter))
+	}
+	return c
+}
+
+func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
+	table := directory.NewTable(c.archive)
+	for _, record := range contacts {
+		table.MergePeer(record)
+	}
+	for _, route := range c.foundingRoutes {
+		table.MergeRoute(route)
+	}
+	return table
+}
+
+// startProcess starts a process that dials the addresses in table.
+func (c *cluster) startProcess(caller protocol.Caller, address string, table *directory.Table) *simnet.Process {
+	process := c.StartProcess(caller, address)
+	process.ResolveAddress = func(id protocol.PeerID) string {
+		record, _ := table.GetPeer(id)
+		return record.Address
+	}
+	return process
+}
+
+func (c *cluster) getGroup(object protocol.ObjectID) protocol.GroupID {
+	return object.GetGroup(c.archive.GroupCount)
+}
+
+func (c *cluster) isLinkCut(from, to protocol.PeerID) bool {
+	return slices.ContainsFunc(c.cuts, func(isCut *cut) bool { return (*isCut)(from, to) })
+}
+
+// addCut returns a function that removes the cut.
+func (c *cluster) addCut(added cut) (removeCut func()) {
+	c.cuts = append(c.cuts, &added)
+	return func() { c.cuts = slices.DeleteFunc(c.cuts, func(other *cut) bool { return other == &added }) }
+}
+
+// isolateHosts cuts the links between the given hosts and all other processes, in both directions.
+func (c *cluster) isolateHosts(hosts ...*host) (removeCut func()) {
+	isInside := map[protocol.PeerID]bool{}
+	for _, h := range hosts {
+		isInside[h.record.ID] = true
+	}
+	return c.addCut(func(from, to protocol.PeerID) bool { return isInside[from] != isInside[to] })
+}
+
+func (c *cluster) signOrder(order protocol.Order) protocol.SignedOrder {
+	c.orderSerial++
+	order.Serial = c.orderSerial
+	return directory.SignOrder(orderKey, order)
+}
+
+// issueOrder gives an order to one running peer, if there is one. Gossip takes it to the rest.
+func (c *cluster) issueOrder(order protocol.Order) {
+	if running := c.listRunningHosts(); len(running) > 0 {
+		running[c.Random.IntN(len(running))].saveOrder(c.signOrder(order))
+	}
+}
+
+func (c *cluster) setRotationPaused(isPaused bool) {
+	c.issueOrder(protocol.Order{Kind: protocol.OrderSettings, Epoch: c.epoch, RotationPaused: isPaused})
+}
+
+func (c *cluster) listHosts(isIncluded func(*host) bool) []*host {
+	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return !isIncluded(h) })
+}
+
+func (c *cluster) listRunningHosts() []*host { return c.listHosts((*host).isRunning) }
+
+// recordEvent counts an occurrence and logs it.
+func (c *cluster) recordEvent(name string, attributes ...any) {
+	c.counts[name]++
+	c.Logger.Info(name, attributes...)
+}
+
+// failRun ends the run with a violation.
+func (c *cluster) failRun(format string, arguments ...any) {
+	panic(violation{fmt.Errorf("at %s: %s", c.GetNow(), fmt.Sprintf(format, arguments...))})
+}
+
+func (c *cluster) assertNoError(err error) {
+	if err != nil {
+		c.failRun("%v", err)
+	}
+}
+
+// waitUntil runs the world until check returns nil, and fails the run with check's error after timeout.
+func (c *cluster) waitUntil(timeout time.Duration, check func() error) {
+	const checkInterval = 250 * time.Millisecond
+	deadline := c.GetNow() + timeout
+	for err := check(); err != nil; err = check() {
+		if c.GetNow() >= deadline {
+			c.failRun("after waiting %s: %v", timeout, err)
+		}
+		c.RunFor(checkInterval)
+	}
+}
+
+// catchFailure returns the violation or panic that ended run, or nil.
+func catchFailure(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = cause.error
+		default:
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}

@@ -1,0 +1,213 @@
+package simulator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"custody/internal/core/holder"
+	"custody/internal/protocol"
+)
+
+const (
+	defaultWriteTime = 8 * time.Millisecond
+	diskCapacity     = 1 << 40
+)
+
+var errWriteFailed = errors.New("simulated write error")
+
+// copyKey names a copy on one disk.
+type copyKey struct {
+	object   protocol.ObjectID
+	transfer protocol.TransferID
+}
+
+func getCopyKey(ref protocol.CopyRef) copyKey { return copyKey{ref.Object, ref.Transfer} }
+
+func compareCopyKeys(left, right copyKey) int {
+	return cmp.Or(bytes.Compare(left.object[:], right.object[:]), cmp.Compare(left.transfer, right.transfer))
+}
+
+type storedCopy struct {
+	label     protocol.Label
+	storedAt  protocol.Timestamp
+	isCorrupt bool
+}
+
+// diskImage is the durable contents of a disk.
+type diskImage struct {
+	records [][]byte
+	copies  map[copyKey]storedCopy
+}
+
+// disk implements witness.Log and holder.Store. Its image changes only when a write becomes durable.
+type disk struct {
+	diskImage
+	host         *host
+	maxWriteTime time.Duration
+	isFailing    bool         // Writes fail after some of their effects.
+	isReadOnly   bool         // Writes fail without effect.
+	wasRestored  bool         // It was rolled back or emptied at some time.
+	writes       []*diskWrite // In progress.
+}
+
+// diskWrite is an operation whose effects become durable independently if it is interrupted.
+type diskWrite struct{ effects []func() }
+
+func newDisk(h *host) *disk {
+	return &disk{diskImage: diskImage{copies: map[copyKey]storedCopy{}}, host: h, maxWriteTime: defaultWriteTime}
+}
+
+// startWrite applies the effects after the time of an fsync.
+func (d *disk) startWrite(effects []func(), done func(error)) {
+	write := &diskWrite{effects}
+	d.writes = append(d.writes, write)
+	d.host.process.Post(d.host.cluster.DrawDuration(d.maxWriteTime/8, d.maxWriteTime), func() {
+		d.writes = slices.DeleteFunc(d.writes, func(other *diskWrite) bool { return other == write })
+		switch {
+		case d.isReadOnly:
+			done(errWriteFailed)
+		case d.isFailing:
+			d.applySomeEffects(write)
+			done(errWriteFailed)
+		default:
+			for _, applyEffect := range effects {
+				applyEffect()
+			}
+			done(nil)
+		}
+	})
+}
+
+func (d *disk) applySomeEffects(write *diskWrite) {
+	for _, applyEffect := range write.effects {
+		if d.host.cluster.DrawChance(0.5) {
+			applyEffect()
+		}
+	}
+}
+
+func (d *disk) interruptWrites() {
+	for _, write := range d.writes {
+		d.applySomeEffects(write)
+	}
+	d.writes = nil
+}
+
+// Append implements witness.Log. A record has a checksum, so a torn one is absent.
+func (d *disk) Append(record []byte, done func(error)) {
+	previousCount := len(d.records)
+	d.writeLog(func() { d.records = append(d.records, record) }, func(err error) {
+		if err != nil {
+			d.records = d.records[:previousCount] // The repetition of a failed append overwrites it.
+		}
+		done(err)
+	})
+}
+
+// Rewrite implements witness.Log.
+func (d *disk) Rewrite(records [][]byte, done func(error)) {
+	d.writeLog(func() { d.records = slices.Clone(records) }, done)
+}
+
+func (d *disk) writeLog(effect func(), done func(error)) {
+	d.host.cluster.observeStep(stepLogWriteStarted, d.host)
+	d.startWrite([]func(){effect}, done)
+}
+
+// GetAvailableBytes implements holder.Store.
+func (d *disk) GetAvailableBytes() int64 { return diskCapacity }
+
+// FindReadable implements holder.Store.
+func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
+	d.host.process.Post(0, func() {
+		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool {
+			stored, exists := d.copies[getCopyKey(ref)]
+			return !exists || stored.isCorrupt
+		}))
+	})
+}
+
+// Wipe implements holder.Store.
+func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
+	var effects []func()
+	for _, ref := range copies {
+		d.host.cluster.oracle.checkWipe(d.host, ref)
+		effects = append(effects, func() { delete(d.copies, getCopyKey(ref)) })
+	}
+	d.host.cluster.observeStep(stepWiping, d.host)
+	d.startWrite(effects, done)
+}
+
+// writeCopies makes the labelled copies durable and readable.
+func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
+	var effects []func()
+	storedAt := d.host.process.GetWallTime()
+	for _, label := range labels {
+		key := getCopyKey(label.GetRef())
+		if _, exists := d.copies[key]; exists {
+			d.host.cluster.failRun("peer %s replaces its finished copy %+v", d.host, label.GetRef())
+		}
+		effects = append(effects, func() {
+			d.copies[key] = storedCopy{label: label, storedAt: storedAt}
+			d.host.cluster.oracle.recordDurableCopy(d.host, key)
+		})
+	}
+	d.host.cluster.observeStep(stepKeysWriting, d.host)
+	d.startWrite(effects, done)
+}
+
+func (d *disk) listCopyKeys() []copyKey {
+	return slices.SortedFunc(maps.Keys(d.copies), compareCopyKeys)
+}
+
+func (d *disk) listBatches() []holder.StoredBatch {
+	var batches []holder.StoredBatch
+	for _, key := range d.listCopyKeys() {
+		stored, group := d.copies[key], d.host.cluster.getGroup(key.object)
+		index := slices.IndexFunc(batches, func(batch holder.StoredBatch) bool { return batch.Group == group && batch.Transfer == key.transfer })
+		if index < 0 {
+			index, batches = len(batches), append(batches, holder.StoredBatch{Group: group, Transfer: key.transfer, StoredAt: stored.storedAt})
+		}
+		batches[index].Labels = append(batches[index].Labels, stored.label)
+	}
+	return batches
+}
+
+func (d *disk) takeImage() diskImage {
+	return diskImage{records: slices.Clone(d.records), copies: maps.Clone(d.copies)}
+}
+
+// restoreImage replaces the contents of a stopped peer's disk, and tells the oracle which copies that loses.
+func (d *disk) restoreImage(image diskImage) {
+	previous := d.copies
+	d.wasRestored = true
+	d.diskImage = diskImage{records: slices.Clone(image.records), copies: map[copyKey]storedCopy{}}
+	maps.Copy(d.copies, image.copies)
+	for key := range previous {
+		if _, isKept := d.copies[key]; !isKept {
+			d.host.cluster.oracle.lostCopies[key] = true
+		}
+	}
+}
+
+func (d *disk) corruptCopy(key copyKey) {
+	stored := d.copies[key]
+	stored.isCorrupt = true
+	d.copies[key], d.host.cluster.oracle.lostCopies[key] = stored, true
+}
+
+// checkCopy returns CodeOK, CodeMissing or CodeCorrupt.
+func (d *disk) checkCopy(ref protocol.CopyRef) protocol.Code {
+	switch stored, exists := d.copies[getCopyKey(ref)]; {
+	case !exists:
+		return protocol.CodeMissing
+	case stored.isCorrupt:
+		return protocol.CodeCorrupt
+	default:
+		return protocol.CodeOK
+	}
+}

@@ -1,0 +1,265 @@
+package simulator
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var runsMutations = flag.Bool("mutations", false, "run TestPlantedBugsAreCaught, which compiles the simulator once per bug")
+
+// mutation is a bug that a build overlay plants in one production file.
+type mutation struct {
+	name, file, original, replacement string
+	// tests selects the tests that must catch the bug. Empty means the random seeds.
+	tests string
+}
+
+var mutations = []mutation{
+	{
+		name: "commit before fsync", file: "holder/receive.go",
+		original:    "incoming.stream.WriteKeys(func(err error) {",
+		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
+	},
+	{
+		name: "receiver wipes on commit timeout", file: "holder/receive.go",
+		original:    "b.isCommitting = false",
+		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
+	},
+	{
+		name: "sender wipes without a verdict", file: "holder/handoff.go",
+		original:    "h.finishHandoff(outgoing, stateUnconfirmed, true)",
+		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
+	},
+	{
+		name: "wipe on unknown", file: "holder/reconcile.go",
+		original: "case protocol.VerdictObsolete:", replacement: "case protocol.VerdictObsolete, protocol.VerdictUnknown:",
+	},
+	{
+		name: "wipe of a pending copy", file: "ledger/queries.go",
+		original: "return protocol.VerdictPending", replacement: "return protocol.VerdictObsolete",
+	},
+	{
+		name: "second stream replaces a finished copy", file: "holder/receive.go",
+		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
+	},
+	{
+		name: "read without ReadIndex", file: "witness/reads.go",
+		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { reply(evaluate()); return }\nif false {",
+	},
+	{
+		name: "delete does not cancel a handoff", file: "ledger/writes.go",
+		original: "l.releaseCopy(target)\n\t\t\tl.cancelOlderStores(target)", replacement: "l.cancelOlderStores(target)",
+	},
+	{
+		name: "store does not cancel a handoff", file: "ledger/ledger.go",
+		original: "l.cancelHandoff(target)", replacement: "",
+	},
+	{
+		name: "former holder may prepare", file: "ledger/ledger.go",
+		original: " && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder", replacement: "",
+	},
+	{
+		name: "no deduplication of writes", file: "ledger/outcomes.go",
+		original: "recorded != nil {", replacement: "recorded != nil && false {",
+	},
+	{
+		name: "precondition not checked at commit", file: "ledger/writes.go",
+		original: "target, item.Precondition); code != protocol.CodeOK {", replacement: "target, item.Precondition); code == protocol.CodeInternal {",
+	},
+	{
+		name: "acknowledgement before fsync", file: "witness/replica.go",
+		original: "r.submitWrite(write, message.GetResponses())", replacement: "r.submitWrite(write, nil)\nr.deliverResponses(message.GetResponses())",
+	},
+	{
+		name: "no reconciliation after restart", file: "holder/holder.go",
+		original: "h.requestCheck(restored, 0)", replacement: "",
+	},
+	{
+		name: "no restart check", file: "witness/restart.go", tests: "RolledBack",
+		original: "r.schedulePoll(0)", replacement: "r.startRaft()",
+	},
+	{
+		name: "watermarks ignored", file: "witness/watermarks.go", tests: "RolledBack|AcrossRollback",
+		original: "mark).Sequence > r.durableSequence", replacement: "mark).Sequence > r.durableSequence && false",
+	},
+	{
+		name: "chunks of two snapshots combined", file: "witness/snapshot_sender.go", tests: "DelayedChunk",
+		original: "encodingID: l.reactor.Random.Uint64()", replacement: "encodingID: l.getAppliedIndex()",
+	},
+	{
+		name: "boots of a watermark ignored", file: "witness/watermarks.go", tests: "WriteCountHasCaughtUp",
+		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
+	},
+	{
+		name: "vote not forfeited after restart", file: "witness/restart.go", tests: "VoteInFlight",
+		original: "r.forfeitVote(round.highestTerm)", replacement: "",
+	},
+	{
+		name: "floor includes a learner that cannot campaign", file: "witness/restart.go", tests: "UnawarePromotedLearner",
+		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
+	},
+	{
+		name: "floor never lowered", file: "witness/restart.go", tests: "UncommittedEntry",
+		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
+	},
+	{
+		name: "removed witness deletes its replica at once", file: "witness/replica.go", tests: "RemovedWitness",
+		original:    "r.node.ApplyConfChange(applied.change)",
+		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.service.reactor.Defer(func() { r.service.deleteReplica(r) }) }",
+	},
+	{
+		name: "recovery treats unknown copies as obsolete", file: "ledger/queries.go", tests: "Recovery",
+		original: " || l.isAdoptable(ref, current) {", replacement: " {",
+	},
+	{
+		name: "recovery applies uncommitted entries", file: "witness/founding.go", tests: "DeposedLeaderIgnores",
+		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
+	},
+	{
+		name: "seat accepted from a replaced founder", file: "witness/recruitment.go", tests: "AbandonedRecovery",
+		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
+	},
+	{
+		name: "command of an earlier recovery accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		original: "case expected != actual:", replacement: "case false:",
+	},
+	{
+		name: "command without a generation accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		original: "case expected == 0:", replacement: "case expected == 0:\nreturn nil\ncase false:",
+	},
+	{
+		name: "group opens before every peer was asked", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
+	},
+	{
+		name: "generation granted twice", file: "directory/claims.go", tests: "RecoverySeeds",
+		original: "claim.Generation <= granted.Generation &&", replacement: "claim.Generation < granted.Generation &&",
+	},
+	{
+		name: "claim granted to a run that missed a generation", file: "directory/claims.go", tests: "DelayedRecovery",
+		original: "known > expected {", replacement: "false {",
+	},
+	{
+		name: "claim forgotten in a restart", file: "directory/file.go", tests: "ConcurrentRecoveries",
+		original: "t.claims = snapshot.Claims", replacement: "",
+	},
+	{
+		name: "earlier release seated in a closed group", file: "witness/recruitment.go", tests: "EarlierRelease",
+		original: "(seats.SupportsClosedGroups ||", replacement: "(true ||",
+	},
+	{
+		name: "silent witnesses ignored", file: "witness/generation_plan.go", tests: "WitnessesAreCutOff",
+		original: "if slices.Contains(poll.SilentPeers, member.Peer) {", replacement: "if false {",
+	},
+	{
+		name: "outcomes after a pending transfer forgotten", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		original: "l.recovery.horizons = append(l.recovery.horizons, l.applied)", replacement: "",
+	},
+	{
+		name: "unapplied delete ignored", file: "ledger/recovery.go", tests: "SurvivorHasNotApplied",
+		original: "range deletes {", replacement: "range deletes[:0] {",
+	},
+	{
+		name: "survivor trusted across a skipped generation", file: "ledger/recovery.go", tests: "SkippedGeneration",
+		original: "l.recovery = newRecoveryState(0)", replacement: "",
+	},
+	{
+		name: "copy adopted during its wipe", file: "holder/reconcile.go", tests: "WipeHasBegun",
+		original: "wiping[held.label.GetRef()] = true", replacement: "",
+	},
+	{
+		name: "listing sets no fence", file: "holder/reconcile.go", tests: "LateVerdict",
+		original: "h.table.MergeRoute(route)", replacement: "",
+	},
+	{
+		name: "damage not reported after an adoption", file: "holder/reconcile.go", tests: "AdoptedCorruptCopy",
+		original: "held.isReported = false", replacement: "",
+	},
+	{
+		name: "recovery trusts one peer's directory", file: "simulator/administrator_test.go", tests: "ContactDoesNotKnow",
+		original: "run.discoverPeers()", replacement: "",
+	},
+	{
+		name: "absent copy awaits its adoption", file: "holder/reconcile.go", tests: "UnrecoveredLostCopy",
+		original: "if held.isAbsent && protocol", replacement: "if false && protocol",
+	},
+	{
+		name: "damaged copies never read again", file: "holder/reconcile.go", tests: "TransientReadError",
+		original: "h.verifyDamagedCopies()", replacement: "",
+	},
+	{
+		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
+		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
+	},
+	{
+		name: "stores never delayed for a reader", file: "witness/requests.go", tests: "HotKey",
+		original: "if request.DelayStores {", replacement: "if false {",
+	},
+	{
+		name: "scaled timeouts exceed the grace period", file: "reactor/latency.go", tests: "SlowdownThatHasEnded",
+		original: "protocol.GracePeriod / 2", replacement: "protocol.GracePeriod * 10",
+	},
+	{
+		name: "slow receiver never abandoned", file: "holder/uplink.go", tests: "SlowReceiver",
+		original: "m.handle.Cancel()", replacement: "",
+	},
+}
+
+// writeOverlay returns the path of a go build overlay that applies the mutation.
+func (m mutation) writeOverlay(t *testing.T) string {
+	sourcePath, err := filepath.Abs(filepath.Join("..", "..", "internal", m.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(sourcePath)
+	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1: update the mutation (read error: %v)", m.file, count, m.original, err)
+	}
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, contents := range map[string]string{mutatedPath: strings.Replace(string(source), m.original, m.replacement, 1), overlayPath: string(overlay)} {
+		if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}
+
+func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("needs the flag -mutations")
+	}
+	failurePattern := regexp.MustCompile(`seed \d+: (at |panic).*`)
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			tests := m.tests
+			if tests == "" {
+				tests = "TestSeeds"
+			}
+			output, err := exec.CommandContext(t.Context(),
+				"go", "test", "-overlay", m.writeOverlay(t), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
+			failure := failurePattern.Find(output)
+			if err == nil || failure == nil {
+				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
+			}
+			t.Logf("%s: %.160s", tests, failure)
+		})
+	}
+}

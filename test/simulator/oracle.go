@@ -1,0 +1,275 @@
+package simulator
+
+import (
+	"context"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"time"
+
+	"custody/internal/core/holder"
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// stateCheckInterval is the number of log positions between comparisons of whole ledgers.
+// Terms are compared at every position, and a divergence of states persists until the next comparison.
+const stateCheckInterval = 8
+
+// oracle knows the committed state of every group, and checks each action that could break an
+// invariant at the moment it happens. It reads ledgers' records, but trusts none of their verdicts.
+type oracle struct {
+	cluster *cluster
+	groups  []*groupState
+	objects map[protocol.ObjectID]*objectState
+	// durableCopies maps every copy that was ever durable to its host.
+	durableCopies map[copyKey]*host
+	// lostCopies holds the copies that an injected disk fault destroyed.
+	lostCopies map[copyKey]bool
+	// replacedAt is the time at which each formerly current copy stopped being current.
+	replacedAt map[copyKey]time.Duration
+	// storedValues holds the values that a store has committed.
+	storedValues map[value]bool
+	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
+	acceptsStale bool
+}
+
+// groupState is the newest state that any replica of a group has applied.
+type groupState struct {
+	// ledger belongs to the replica that applied position first. It cannot advance without the oracle seeing it.
+	ledger   *ledger.Ledger
+	position protocol.Position
+	route    protocol.Route
+	objects  []*objectState // Those that exist.
+	applied  map[protocol.Position]appliedState
+	prepared map[protocol.TransferID]protocol.PendingTransfer
+	founders map[protocol.Generation]protocol.Member
+}
+
+type appliedState struct {
+	term          uint64
+	stateChecksum uint32
+}
+
+type objectState struct {
+	record     protocol.Record // The last record, also after a delete.
+	exists     bool
+	observedAt protocol.Position
+	heldSince  time.Duration // The last change of holder.
+	newest     newestCopy
+}
+
+func (s *objectState) getCopyKey() copyKey { return getCopyKey(s.record.Label.GetRef()) }
+
+func newOracle(c *cluster) *oracle {
+	o := &oracle{
+		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
+		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
+	}
+	for _, route := range c.foundingRoutes {
+		o.groups = append(o.groups, &groupState{
+			ledger: ledger.New(route), position: route.Position, route: route,
+			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{},
+			founders: map[protocol.Generation]protocol.Member{},
+		})
+	}
+	return o
+}
+
+// watchReplicas follows a started peer's replicas, which may already have applied entries from their disk.
+func (o *oracle) watchReplicas(h *host) {
+	service := h.node.Witness
+	for group := range protocol.GroupID(len(o.groups)) {
+		if restored := service.GetLedger(group); restored != nil {
+			o.advanceGroup(h, o.groups[group], restored)
+		}
+	}
+	service.ObserveApplied(func(group protocol.GroupID, position protocol.Position, term uint64) {
+		state, applied, actual := o.groups[group], service.GetLedger(group), appliedState{term: term}
+		if position%stateCheckInterval == 0 {
+			actual.stateChecksum = crc32.ChecksumIEEE(applied.EncodeSnapshot())
+		}
+		if expected, found := state.applied[position]; found && actual != expected {
+			o.cluster.failRun("log divergence: peer %s applied %+v at position %d of group %d, another replica %+v", h, actual, position, group, expected)
+		}
+		state.applied[position] = actual
+		o.checkFounder(state, applied.GetRoute())
+		o.advanceGroup(h, state, applied)
+	})
+}
+
+func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger) {
+	if applied.GetApplied() <= state.position {
+		return
+	}
+	isSameGeneration := applied.GetApplied().GetGeneration() == state.route.Position.GetGeneration()
+	state.ledger, state.position = applied, applied.GetApplied()
+	previous := state.objects
+	state.objects = make([]*objectState, 0, len(previous)+1)
+	for record := range applied.IterateRecords() {
+		object := o.observeRecord(record)
+		object.observedAt, state.objects = state.position, append(state.objects, object)
+	}
+	for _, object := range previous {
+		if object.observedAt != state.position {
+			object.exists, o.replacedAt[object.getCopyKey()] = false, o.cluster.GetNow()
+			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.IsRecovering()
+		}
+	}
+	if state.position.GetGeneration() > 0 {
+		o.checkRecoveredGroup(state)
+	}
+	for pending := range applied.IterateTransfers() {
+		o.checkPendingTransfer(pending)
+		if _, isKnown := state.prepared[pending.ID]; !isKnown {
+			prepared := *pending
+			prepared.Codes = slices.Clone(pending.Codes)
+			state.prepared[pending.ID] = prepared
+		}
+	}
+	if route := applied.GetRoute(); route.Position != state.route.Position {
+		state.route = route
+		o.cluster.recordEvent("configuration change", "route", route)
+		o.cluster.observeStep(stepMembersChanged, h)
+	}
+	o.cluster.observeStep(stepEntryApplied, h)
+}
+
+func (o *oracle) observeRecord(record *protocol.Record) *objectState {
+	object := o.objects[record.Label.Object]
+	if object == nil {
+		object = &objectState{}
+		o.objects[record.Label.Object] = object
+	}
+	if !object.exists || object.record.Label != record.Label || object.record.GetHolder() != record.GetHolder() {
+		o.checkCommit(object, record)
+		if object.exists {
+			o.replacedAt[object.getCopyKey()] = o.cluster.GetNow()
+		}
+		if !object.exists || object.record.GetHolder() != record.GetHolder() {
+			object.heldSince = o.cluster.GetNow()
+		}
+	}
+	key := getCopyKey(record.Label.GetRef())
+	if (record.Damage == protocol.CodeMissing || record.Damage == protocol.CodeCorrupt) && !o.lostCopies[key] {
+		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
+	}
+	object.record, object.exists = *record, true
+	object.newest.observeRecord(record)
+	return object
+}
+
+// checkCommit checks a new current copy against the disks and against its predecessor.
+func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
+	c, previous, label, h := o.cluster, object.record.Label, record.Label, o.cluster.hostsByID[record.GetHolder()]
+	if record.Damage == protocol.CodeUnrecovered {
+		return // A recovering group does not vouch for the record.
+	}
+	key := getCopyKey(label.GetRef())
+	if stored := h.disk.copies[key]; stored.label != label && (!o.lostCopies[key] || o.durableCopies[key] != h) {
+		c.failRun("I1: copy %+v is current, but holder %s has not made it durable", label.GetRef(), h)
+	}
+	switch {
+	case protocol.Position(label.Transfer).GetGeneration() < o.getGroupState(label.Object).position.GetGeneration():
+		c.recordEvent("record recovered")
+	case label.Version > previous.Version:
+		if o.storedValues[getValue(label.Digest)] {
+			c.failRun("the store of value %d to object %s applied twice", getValue(label.Digest), label.Object)
+		}
+		o.storedValues[getValue(label.Digest)] = true
+		c.recordEvent("store committed", "copy", label.GetRef(), "holder", h)
+	case !object.exists || label.Version != previous.Version || label.Digest != previous.Digest || label.Transfer <= previous.Transfer:
+		c.failRun("copy %+v became current after %+v was overwritten, deleted or handed off", label.GetRef(), previous.GetRef())
+	default:
+		c.recordEvent("handoff committed", "copy", label.GetRef(), "holder", h)
+	}
+}
+
+// checkPendingTransfer checks that a pending handoff moves only current copies of its sender.
+func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
+	if len(pending.Items) > 0 {
+		return
+	}
+	for index, id := range pending.Objects {
+		object := o.objects[id]
+		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
+		if pending.Codes[index] == protocol.CodeOK && !isCurrent {
+			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
+		}
+	}
+}
+
+func (o *oracle) getGroupState(object protocol.ObjectID) *groupState {
+	return o.groups[o.cluster.getGroup(object)]
+}
+
+func (o *oracle) recordDurableCopy(h *host, key copyKey) { o.durableCopies[key] = h }
+
+// checkWipe checks that a copy is neither current nor pending, and can never become either.
+func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
+	if _, exists := h.disk.copies[getCopyKey(ref)]; !exists && (len(h.disk.writes) == 0 || o.lostCopies[getCopyKey(ref)]) {
+		return
+	}
+	object := o.objects[ref.Object]
+	if object != nil && object.exists && object.getCopyKey() == getCopyKey(ref) && object.record.Damage != protocol.CodeUnrecovered {
+		o.cluster.failRun("I2: peer %s wipes the current copy %+v", h, ref)
+	}
+	if o.isProtected(object) && object.newest.ref == ref {
+		o.cluster.failRun("peer %s wipes copy %+v, which no generation has superseded", h, ref)
+	}
+	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {
+		if pending.ID == ref.Transfer && includesObject(pending, ref.Object) {
+			o.cluster.failRun("I2: peer %s wipes the pending copy %+v", h, ref)
+		}
+	}
+}
+
+// includesObject allows for a transfer that names an object twice, by an obsolete and by the current copy.
+func includesObject(transfer *protocol.PendingTransfer, object protocol.ObjectID) bool {
+	for index, id := range transfer.Objects {
+		if id == object && transfer.Codes[index] == protocol.CodeOK {
+			return true
+		}
+	}
+	return false
+}
+
+// checkStream checks that a committed entry permits every object of a handoff stream to leave.
+func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
+	prepared := o.groups[outgoing.Header.Group].prepared[outgoing.Header.Transfer]
+	for _, source := range outgoing.Sources {
+		if !includesObject(&prepared, source.Object) || prepared.Sender != h.record.ID || prepared.Receiver != outgoing.Receiver {
+			o.cluster.failRun("I4: peer %s streams %+v to %s, which transfer %d does not permit", h, source, outgoing.Receiver, outgoing.Header.Transfer)
+		}
+	}
+}
+
+// checkServedCopy checks that a copy was current at some time since its read request arrived.
+func (o *oracle) checkServedCopy(h *host, ref protocol.CopyRef, arrivedAt time.Duration) {
+	key, object := getCopyKey(ref), o.objects[ref.Object]
+	if isCurrent := object != nil && object.exists && object.getCopyKey() == key; !isCurrent && o.replacedAt[key] < arrivedAt {
+		o.cluster.failRun("I4: peer %s serves %+v, which was not current when the request arrived at %s or later", h, ref, arrivedAt)
+	}
+}
+
+// checkSend checks that a receiver commits only durable copies, and logs every message at the debug level.
+func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, _ int) {
+	c, message := o.cluster, envelope.Body.Message
+	if c.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		c.Logger.Debug("send", "from", from.Caller.ID, "to", to, "message", describeMessage(message))
+	}
+	request, isRequest := message.(*protocol.GroupRequest)
+	if !isRequest || request.Origin.ID != 0 {
+		return
+	}
+	if commit, isCommit := request.Body.Message.(*protocol.Commit); isCommit {
+		h := c.hostsByID[from.Caller.ID]
+		for _, verified := range commit.Objects {
+			if o.durableCopies[copyKey{verified.Object, commit.Transfer}] != h {
+				c.failRun("I1: peer %s commits object %s of transfer %d before it is durable", h, verified.Object, commit.Transfer)
+			}
+		}
+		c.observeStep(stepCommitSent, h)
+	}
+}

@@ -1,0 +1,104 @@
+package simulator
+
+import (
+	"slices"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+)
+
+// newestCopy is the last copy that a group vouched for, of the highest version that it ever vouched for.
+// Unlike a record, it survives the loss of the group, so it is what every later generation must preserve.
+type newestCopy struct {
+	ref       protocol.CopyRef
+	isDeleted bool
+}
+
+func (n *newestCopy) observeRecord(record *protocol.Record) {
+	switch ref := record.Label.GetRef(); {
+	case record.Damage == protocol.CodeUnrecovered:
+	case ref.Version > n.ref.Version:
+		*n = newestCopy{ref: ref}
+	case ref.Version == n.ref.Version:
+		n.ref = ref
+	}
+}
+
+// isProtected reports whether an object's newest copy is neither deleted nor lost to a disk fault. object may be nil.
+func (o *oracle) isProtected(object *objectState) bool {
+	return object != nil && object.newest.ref.Version != 0 && !object.newest.isDeleted && !o.lostCopies[getCopyKey(object.newest.ref)]
+}
+
+// checkRecoveredGroup checks that a rebuilt group answers "not found" for a protected copy only after a delete,
+// never vouches for an older version, and has adopted every protected copy once the recovery has finished.
+func (o *oracle) checkRecoveredGroup(state *groupState) {
+	for _, id := range o.cluster.objects {
+		object := o.objects[id]
+		if o.getGroupState(id) != state || !o.isProtected(object) {
+			continue
+		}
+		record, err := state.ledger.GetRecord(id)
+		switch isAbsent := err != nil && err.Code == protocol.CodeNotFound; {
+		case err != nil && o.hasOpenDelete(id) && isObsolete(state.ledger, object.newest.ref):
+			// A delete applied in this generation, or was in the survivor's log.
+			object.newest.isDeleted = true
+		case !state.ledger.IsRecovering() && record.Label.GetRef() != object.newest.ref:
+			o.cluster.failRun("the recovery finished without copy %+v: the record has %+v, error %v", object.newest.ref, record.Label.GetRef(), err)
+		case err == nil && record.Label.Version < object.newest.ref.Version && !o.acceptsStale:
+			o.cluster.failRun("the group vouches for copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
+		case isAbsent:
+			o.cluster.failRun("copy %+v is not found, although no client is deleting it", object.newest.ref)
+		}
+	}
+}
+
+func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
+	return slices.ContainsFunc(o.cluster.history.operations, func(op *operation) bool {
+		return op.object == object && op.kind == kindDelete && op.result == resultUnknown
+	})
+}
+
+func isObsolete(state *ledger.Ledger, ref protocol.CopyRef) bool {
+	return state.CheckCopies([]protocol.CopyRef{ref}).Verdicts[0] == protocol.VerdictObsolete
+}
+
+// checkFounder checks that a generation is founded only once.
+func (o *oracle) checkFounder(state *groupState, route protocol.Route) {
+	generation := route.Position.GetGeneration()
+	if generation == 0 || route.Position.GetIndex() != 1 {
+		return
+	}
+	if earlier, found := state.founders[generation]; found && earlier != route.Members[0] {
+		o.cluster.failRun("generation %d has the founders %+v and %+v", generation, earlier, route.Members[0])
+	}
+	state.founders[generation] = route.Members[0]
+}
+
+// watchSurvivor returns a check that the generation which a host founds next inherits each verdict "obsolete" of its replica,
+// except on the copies of a recorded version, which are all alike.
+func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
+	survivor := h.node.Witness.GetLedger(0)
+	if survivor == nil {
+		return func() {}
+	}
+	previous, err := ledger.DecodeSnapshot(survivor.EncodeSnapshot())
+	o.cluster.assertNoError(err)
+	return func() {
+		// A founder converts the ledger of its replica without copying it.
+		if survivor.GetApplied().GetGeneration() != previous.GetApplied().GetGeneration()+1 {
+			return
+		}
+		versions := map[protocol.ObjectID]protocol.Version{}
+		for record := range survivor.IterateRecords() {
+			versions[record.Label.Object] = record.Label.Version
+		}
+		for _, holder := range o.cluster.hosts {
+			for _, key := range holder.disk.listCopyKeys() {
+				ref := holder.disk.copies[key].label.GetRef()
+				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) {
+					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,201 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// delayReplies makes every answer of a group take longer than the router's base hedge delay, and counts the requests for advice.
+func (c *cluster) delayReplies(adviceRequestCount *int) {
+	c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+		if isGroupRequest[*protocol.GetHandoffAdvice](nil, nil, envelope.Body.Message) {
+			*adviceRequestCount++
+		}
+		_, isResponse := envelope.Body.Message.(*protocol.GroupResponse)
+		if isResponse {
+			c.Schedule(4*time.Second, deliver)
+		}
+		return isResponse
+	}
+}
+
+func TestSlowRepliesDoNotMultiplyRequests(t *testing.T) {
+	size := shape{peerCount: 11, groupCount: 4, witnessCount: 5, objectCount: 40, clientCount: 1, epoch: 30 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		var requestCount int
+		c.delayReplies(&requestCount)
+		c.RunFor(2 * size.epoch)
+		requestCount = 0
+		initialCount := c.counts["handoff committed"]
+		c.RunFor(4 * size.epoch)
+		handoffCount := c.counts["handoff committed"] - initialCount
+		// A request that a follower forwards counts twice.
+		c.assertTrue(handoffCount >= size.objectCount && requestCount <= 2*handoffCount,
+			"%d handoffs took %d requests for advice, expected at least %d handoffs and at most 2 requests each",
+			handoffCount, requestCount, size.objectCount)
+	})
+}
+
+func (c *cluster) findFullestHolder() *host {
+	return slices.MaxFunc(c.hosts, func(left, right *host) int {
+		return left.node.Holder.GetStatus().CopyCount - right.node.Holder.GetStatus().CopyCount
+	})
+}
+
+func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
+	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		holder := c.findFullestHolder()
+		askedGroups := map[protocol.GroupID]bool{}
+		c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, _ func()) bool {
+			request, isRequest := envelope.Body.Message.(*protocol.GroupRequest)
+			if isRequest && from == holder.record.ID {
+				askedGroups[request.Group] = true
+			}
+			return isRequest
+		}
+		holder.restartPeer()
+		c.RunFor(400 * time.Millisecond)
+		firstCount := len(askedGroups)
+		// The first requests have not timed out yet, so only the timeout of their slots can start further ones.
+		c.RunFor(2 * time.Second)
+		c.assertTrue(firstCount <= 4 && len(askedGroups) > 8,
+			"the holder asked %d groups at once and %d in all, expected at most 4 and more than 8", firstCount, len(askedGroups))
+	})
+}
+
+func TestShorterEpochCausesNoWaveOfReminders(t *testing.T) {
+	size := shape{peerCount: 11, groupCount: 8, witnessCount: 5, objectCount: 80, clientCount: 1, epoch: 10 * time.Minute}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(5 * time.Minute)
+		reminderCount := 0
+		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, _ func()) bool {
+			if reminder, isReminder := envelope.Body.Message.(*protocol.Remind); isReminder && reminder.IsOverdue {
+				reminderCount++
+			}
+			return false
+		}
+		c.epoch = time.Minute
+		c.setRotationPaused(false)
+		c.waitForRotation()
+		c.assertTrue(reminderCount == 0, "leaders sent %d overdue reminders, expected none", reminderCount)
+	})
+}
+
+func (h *host) pauseFor(duration time.Duration) {
+	h.process.Pause()
+	h.cluster.RunFor(duration)
+	h.process.Resume()
+}
+
+func TestLeaderWhoseHeartbeatsAreLateIsReplacedOnlyWhenTheyStop(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, stall := range []time.Duration{1900 * time.Millisecond, 6 * time.Second, 12 * time.Second} {
+			leader.pauseFor(stall)
+			c.RunFor(time.Second)
+			c.assertTrue(isLeader(leader) && !slices.ContainsFunc(followers, isLeader), "a stall of %s caused an election", stall)
+		}
+		leader.process.Pause()
+		c.waitForCondition(25*time.Second, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+	})
+}
+
+func TestElectionTimeoutReturnsToNormalAfterLateHeartbeats(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		leader.pauseFor(1900 * time.Millisecond)
+		c.RunFor(35 * time.Second)
+		leader.process.Pause()
+		c.waitForCondition(5500*time.Millisecond, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+	})
+}
+
+func TestLeaderBoundsItsRemindersAfterEveryHolderRestarts(t *testing.T) {
+	const limit = 16
+	size := shape{peerCount: 50, groupCount: 1, witnessCount: 5, objectCount: 100, clientCount: 1, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(3 * size.epoch)
+		c.setRotationPaused(true)
+		c.RunFor(5 * time.Second)
+		holders := c.listHosts(func(h *host) bool { return h.node.Holder.GetStatus().CopyCount > 0 })
+		reminded, isDropping := map[*host]bool{}, true
+		c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			_, isReminder := message.(*protocol.Remind)
+			if isReminder {
+				reminded[to] = true
+			}
+			return isReminder && isDropping
+		})
+		for _, holder := range holders {
+			holder.restartPeer()
+		}
+		c.RunFor(4 * time.Second)
+		c.assertTrue(len(holders) > limit && len(reminded) > 0 && len(reminded) <= limit,
+			"%d of %d holders have an unanswered reminder, expected 1 to %d of more than that", len(reminded), len(holders), limit)
+		clear(reminded)
+		isDropping = false
+		c.waitForCondition(30*time.Second, "every holder is reminded", func() bool {
+			// A peer whose directory file lacked the pause may have handed its copies off.
+			return !slices.ContainsFunc(holders, func(h *host) bool { return !reminded[h] && h.node.Holder.GetStatus().CopyCount > 0 })
+		})
+	})
+}
+
+func TestHolderWithABacklogAsksOnlyAsManyGroupsAsItCanServe(t *testing.T) {
+	const limit = 16
+	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		holder := c.findFullestHolder()
+		askedGroups := map[protocol.GroupID]bool{}
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			isHeld := from == holder && isGroupRequest[*protocol.GetHandoffAdvice](from, to, message)
+			if isHeld {
+				askedGroups[message.(*protocol.GroupRequest).Group] = true
+			}
+			return isHeld
+		})
+		holder.process.Run(func() { holder.node.SetState(protocol.PeerDanger) })
+		c.RunFor(400 * time.Millisecond)
+		firstCount := len(askedGroups)
+		c.RunFor(2 * time.Second)
+		c.assertTrue(firstCount <= limit && len(askedGroups) > limit,
+			"the holder asked %d groups at once and %d in all, expected at most and more than %d", firstCount, len(askedGroups), limit)
+	})
+}
+
+func TestSlowWitnessWaitsLongerForTheReplyToAForwardedRequest(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			isDelayed := from == leader.record.ID && envelope.IsReply
+			if isDelayed {
+				c.Schedule(6*time.Second, deliver)
+			}
+			return isDelayed
+		}
+		// The first reply comes after the base timeout, and shows the follower that the leader is slow.
+		var reply protocol.Message
+		for range 2 {
+			cl, request := c.clients[0], &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.Locate{Object: c.objects[0]}}}
+			cl.process.Run(func() {
+				reactor.Call(cl.process.Reactor, followers[0].record.ID, request, time.Minute, func(response *protocol.GroupResponse, err error) {
+					c.assertTrue(err == nil, "the follower did not answer: %v", err)
+					reply = response.Body.Message
+				})
+			})
+			c.RunFor(7 * time.Second)
+		}
+		_, isLocation := reply.(*protocol.Location)
+		c.assertTrue(isLocation, "the second reply is %v, expected a location", reply)
+	})
+}

@@ -1,0 +1,228 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// getRepeatedRecoveryShape has enough peers to lose every witness twice.
+func getRepeatedRecoveryShape() shape {
+	size := spareShape
+	size.peerCount = 19
+	return size
+}
+
+func (c *cluster) destroyWitnesses(survivors ...*host) {
+	for _, h := range c.listWitnesses() {
+		if !slices.Contains(survivors, h) {
+			h.destroyHost()
+		}
+	}
+}
+
+func (c *cluster) findRunningHost(excluded ...*host) *host {
+	return c.listHosts(func(h *host) bool { return h.isRunning() && !slices.Contains(excluded, h) })[0]
+}
+
+// foundFullGroup recovers group 0 on a peer that is not excluded, and waits until it has all its witnesses.
+func (c *cluster) foundFullGroup(excluded ...*host) {
+	c.recoverGroup(c.findRunningHost(excluded...))
+	c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return c.oracle.groups[0].route.CountVoters() == c.witnessCount })
+}
+
+// listCandidates returns a run of recover-group that has listed the copies of the recovering group.
+func (c *cluster) listCandidates(contact *host) *recoveryRun {
+	run, isStarted := c.startRecoveryRun(contact)
+	c.assertTrue(isStarted, "the administrator cannot reach peer %s", contact)
+	run.pollReplicas()
+	c.assertTrue(run.requestStatus() != nil, "the administrator cannot reach the group")
+	run.gatherCandidates()
+	return run
+}
+
+func (r *recoveryRun) completeUninterrupted() bool {
+	return r.completeRecovery(func() bool { return false })
+}
+
+func (c *cluster) resumeRecovery(contact *host) {
+	c.assertTrue(c.listCandidates(contact).completeUninterrupted(), "the recovery did not finish")
+}
+
+func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.crashPeer(false)
+		c.destroyWitnesses()
+		c.foundFullGroup()
+		holder.startPeer()
+		suspended := c.listCandidates(holder)
+		c.destroyWitnesses()
+		c.recoverGroup(c.findRunningHost(holder))
+		suspended.pullDirectory(c.listWitnesses()[0].record.ID, func(error) {})
+		for _, command := range []protocol.Command{
+			&protocol.FinishRecovery{Generation: 1}, &protocol.RecordProgress{Generation: 1, OpensGroup: true},
+			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}, Generation: 1},
+		} {
+			_, err := requestGroup[protocol.Message](c, suspended.client, command)
+			c.assertTrue(protocol.GetCode(err) == protocol.CodeSuperseded, "%+v returned %v, expected superseded", command, err)
+		}
+		for _, command := range []protocol.Command{
+			&protocol.FinishRecovery{}, &protocol.RecordProgress{OpensGroup: true},
+			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}},
+		} {
+			_, err := requestGroup[protocol.Message](c, suspended.client, command)
+			c.assertTrue(protocol.GetCode(err) == protocol.CodeInvalid, "%+v returned %v, expected invalid", command, err)
+		}
+		c.resumeRecovery(holder)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		// Generation 0 aborts a handoff, and its receiver keeps the copy because it is off.
+		sender := c.getHolder(c.objects[0])
+		c.holdMessages(isGroupRequest[*protocol.Commit])
+		sender.setState(protocol.PeerDanger)
+		receiver := c.waitForStep(stepCommitSent)
+		receiver.crashPeer(false)
+		sender.crashPeer(false)
+		sender.record.State = protocol.PeerActive
+		c.RunFor(25 * time.Second)
+		c.passMessages()
+		survivor, _ := c.getRoles()
+		survivor.process.Pause()
+		c.destroyWitnesses(survivor)
+
+		// Generation 1 starts without the survivor, adopts that copy, and has the sender's wiped.
+		c.foundFullGroup()
+		sender.startPeer()
+		receiver.startPeer()
+		c.listCandidates(receiver).completeUninterrupted()
+		c.waitForCondition(10*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+		c.destroyWitnesses()
+
+		survivor.process.Resume()
+		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.GetRoute(0).Position.GetGeneration() == 1 })
+		c.recoverGroup(survivor)
+		c.resumeRecovery(receiver)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		const wipeTime = 8 * time.Minute
+		sender := c.getHolder(c.objects[0])
+		sender.disk.maxWriteTime = wipeTime
+		sender.setState(protocol.PeerDanger)
+		c.waitForStep(stepWiping)
+		sender.disk.maxWriteTime = defaultWriteTime
+		receiver := c.getHolder(c.objects[0])
+		receiver.crashPeer(false)
+		c.destroyWitnesses()
+		c.recoverGroup(c.findRunningHost(sender))
+		c.listCandidates(sender).completeUninterrupted()
+		receiver.startPeer()
+		c.resumeRecovery(receiver)
+		c.RunFor(wipeTime)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestLateVerdictOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		sender.setState(protocol.PeerDanger)
+		receiver := c.waitForStep(stepCommitSent)
+		isVerdictSent := false
+		deliverVerdicts := c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			if response, isResponse := message.(*protocol.GroupResponse); isResponse && to == sender {
+				verdicts, isVerdict := response.Body.Message.(*protocol.Verdicts)
+				isVerdictSent = isVerdictSent || isVerdict && verdicts.Verdicts[0] == protocol.VerdictObsolete
+				return true
+			}
+			return false
+		})
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isVerdictSent }), "the group never ordered the wipe")
+		// Only the listing tells the sender of the new generation, within the timeout of its check.
+		fence := protocol.Route{Position: protocol.NewPosition(1, 1), Members: []protocol.Member{{Peer: receiver.record.ID, Replica: 1}}}
+		receiver.crashPeer(false)
+		c.destroyWitnesses()
+		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })
+		sender.process.Run(func() { _, _ = sender.node.Holder.FenceGroup(fence) })
+		deliverVerdicts()
+		c.RunFor(time.Second)
+		c.assertTrue(len(sender.disk.copies) == 1, "a verdict of generation 0 wiped a copy that was listed for generation 1")
+		sender.process.Crash(false)
+		removeCut()
+		c.passMessages()
+		c.recoverGroup(c.findRunningHost())
+		c.endFaults()
+		c.resumeRecovery(receiver)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestAdoptedCorruptCopyIsReportedAgain(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.disk.corruptCopy(holder.disk.listCopyKeys()[0])
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.waitUntil(10*time.Second, c.checkDamageReports)
+		c.RunFor(time.Second)
+		c.destroyWitnesses()
+		c.recoverGroup(c.findRunningHost(holder))
+		c.resumeRecovery(holder)
+		c.waitUntil(10*time.Second, c.checkDamageReports)
+	})
+}
+
+func TestHolderOfUnrecoveredLostCopyCanEvacuate(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.restartOnImage(diskImage{})
+		c.waitUntil(time.Minute, c.checkDamageReports)
+		c.RunFor(time.Second)
+		survivor, _ := c.getRoles()
+		c.destroyWitnesses(survivor)
+		c.recoverGroup(survivor)
+		c.resumeRecovery(holder)
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the holder is empty", holder.node.IsEmpty)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		contact := c.listHosts(func(h *host) bool { return h != sender && !h.hasFixedAddress && !c.isWitness(h, 0) })[0]
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return c.hostsByID[from] != nil && c.hostsByID[to] != nil && (from == contact.record.ID || to == contact.record.ID)
+		})
+		joiner := c.joinPeer()
+		c.RunFor(10 * time.Second)
+		// The joiner is the only receiver that the sender can reach.
+		removeCut := c.addCut(func(from, to protocol.PeerID) bool {
+			return from == sender.record.ID && c.hostsByID[to] != nil && to != joiner.record.ID && !c.isWitness(c.hostsByID[to], 0)
+		})
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "the joiner has the only copy", func() bool { return len(sender.disk.copies) == 0 })
+		removeCut()
+		c.destroyWitnesses()
+		c.recoverGroup(c.findRunningHost(contact, sender, joiner))
+		c.assertTrue(!isKnownPeer(contact.table, joiner), "peer %s knows the joiner", contact)
+		c.resumeRecovery(contact)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func isKnownPeer(table *directory.Table, h *host) bool {
+	_, isKnown := table.GetPeer(h.record.ID)
+	return isKnown
+}

@@ -1,0 +1,209 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// recoverGroup starts the next generation of group 0 on a peer, and returns the administrator once the group answers.
+func (c *cluster) recoverGroup(founder *host) *client {
+	administrator := c.startClient(protocol.RoleAdministrator)
+	replaced := c.oracle.groups[0].position.GetGeneration()
+	c.assertTrue(founder.table.GrantClaim(protocol.GenerationClaim{Generation: replaced + 1, Replaced: replaced}) == nil, "peer %s refused the claim", founder)
+	administrator.process.Run(func() {
+		request := &protocol.RecoverGroup{Generation: replaced + 1}
+		reactor.Call(administrator.process.Reactor, founder.record.ID, request, time.Second, func(route *protocol.Route, err error) {
+			c.assertNoError(err)
+			administrator.table.MergeRoute(*route)
+		})
+	})
+	_, err := requestGroup[*protocol.GroupStatus](c, administrator, &protocol.GetGroupStatus{})
+	c.assertNoError(err)
+	return administrator
+}
+
+// adoptCopies offers the copies of every running peer to the recovering group.
+func (c *cluster) adoptCopies(administrator *client) {
+	for _, h := range c.listRunningHosts() {
+		for _, batch := range h.disk.listBatches() {
+			command := &protocol.Adopt{Holder: h.record.ID, Labels: batch.Labels, Generation: c.oracle.groups[0].position.GetGeneration()}
+			_, err := requestGroup[*protocol.Outcome](c, administrator, command)
+			c.assertNoError(err)
+		}
+	}
+}
+
+func (c *cluster) finishRecovery(administrator *client) {
+	c.adoptCopies(administrator)
+	generation := c.oracle.groups[0].position.GetGeneration()
+	_, err := requestGroup[*protocol.RecoveryProgress](c, administrator, &protocol.RecordProgress{Generation: generation, OpensGroup: true})
+	c.assertNoError(err)
+	_, err = requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: generation})
+	c.assertNoError(err)
+}
+
+func getRecoveryShape() shape {
+	size := spareShape
+	size.peerCount = 14
+	return size
+}
+
+func TestRecoveryFromStaleSurvivorKeepsLastCopy(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		leader, followers := c.getRoles()
+		removeCut := c.isolateHosts(followers[2], followers[3])
+		sender := c.getHolder(c.objects[0])
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+		receiver := c.getHolder(c.objects[0])
+		for _, h := range []*host{leader, followers[0], followers[1]} {
+			h.destroyHost()
+		}
+		removeCut()
+		administrator := c.recoverGroup(followers[2])
+		receiver.restartPeer()
+		c.RunFor(5 * time.Minute)
+		c.assertTrue(len(receiver.disk.copies) == 1, "the last copy was wiped before its adoption")
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		stale := c.getHolder(c.objects[0])
+		stale.crashPeer(false)
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		current := c.getHolder(c.objects[0])
+		current.crashPeer(false)
+		c.destroyWitnesses()
+		administrator := c.recoverGroup(c.listRunningHosts()[0])
+		c.adoptCopies(administrator)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.endFaults()
+		c.RunFor(5 * time.Second)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
+	size := getRecoveryShape()
+	size.objectCount, size.unusedGroupCount, size.epoch = 6, 60, 2*time.Second
+	for survivorCount := range 3 {
+		for _, staleTime := range []time.Duration{0, time.Second, 5 * time.Second} {
+			runScript(t, size, func(c *cluster) {
+				c.loadObjects(smallObjectSize)
+				witnesses := c.listWitnesses()
+				removeCut := c.isolateHosts(witnesses[:survivorCount]...)
+				c.RunFor(staleTime)
+				c.waitForStep([]step{stepKeysWriting, stepCommitSent, stepEntryApplied, stepWiping}[c.Random.IntN(4)])
+				for _, h := range witnesses[survivorCount:] {
+					h.destroyHost()
+				}
+				removeCut()
+				c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
+				founder := c.listRunningHosts()[0]
+				if survivorCount > 0 {
+					founder = witnesses[0]
+				}
+				c.finishRecovery(c.recoverGroup(founder))
+				c.checkConvergence()
+			})
+		}
+	}
+}
+
+func TestFailedWipeIsNotRepeatedOnAdoptedCopy(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		sender.disk.isReadOnly = true
+		sender.setState(protocol.PeerDanger)
+		c.waitForStep(stepWiping)
+		receiver := c.getHolder(c.objects[0])
+		receiver.crashPeer(false)
+		c.destroyWitnesses()
+		administrator := c.recoverGroup(c.listHosts(func(h *host) bool { return h.isRunning() && h != sender })[0])
+		c.adoptCopies(administrator)
+		sender.disk.isReadOnly = false
+		receiver.startPeer()
+		c.RunFor(10 * time.Second)
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, h := range []*host{leader, followers[0], followers[1]} {
+			h.crashPeer(false)
+		}
+		c.finishRecovery(c.recoverGroup(followers[2]))
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		c.endFaults()
+		c.waitUntil(time.Minute, c.checkGroups)
+		c.assertFirstObjectIs(stored.value)
+	})
+}
+
+func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		deposed, followers := c.getRoles()
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			return (from == deposed || to == deposed) && hasRaftMessage(message)
+		})
+		// These entries never commit. The majority uses their indexes for a handoff.
+		for range 6 {
+			c.proposeEntry(deposed)
+		}
+		c.waitForCondition(20*time.Second, "the majority has a leader", func() bool { return slices.ContainsFunc(followers, isLeader) })
+		sender := c.getHolder(c.objects[0])
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(20*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+		for _, h := range followers {
+			h.destroyHost()
+		}
+		c.passMessages()
+		c.finishRecovery(c.recoverGroup(deposed))
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		c.destroyWitnesses()
+		founders := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
+		// The first founder starts generation 1, but neither its reply nor its gossip arrives.
+		abandoned := founders[0]
+		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
+		administrator := c.startClient(protocol.RoleAdministrator)
+		c.assertTrue(abandoned.table.GrantClaim(protocol.GenerationClaim{Generation: 1}) == nil, "peer %s refused the claim", abandoned)
+		administrator.process.Run(func() {
+			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
+		})
+		c.waitForCondition(5*time.Second, "the first founder leads", func() bool { return isLeader(abandoned) })
+		abandoned.process.Pause()
+		// The oracle follows one log per generation, so it must not know of the abandoned one.
+		c.oracle.groups[0].position, c.oracle.groups[0].applied = 0, map[protocol.Position]appliedState{}
+		clear(c.oracle.groups[0].founders)
+		c.finishRecovery(c.recoverGroup(founders[1]))
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		clear(c.oracle.groups[0].founders)
+		// The first founder tries to recruit before a poll tells it that it was replaced.
+		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			_, isPoll := message.(*protocol.PollReplica)
+			return from == abandoned && isPoll
+		})
+		abandoned.process.Resume()
+		c.RunFor(20 * time.Second)
+		c.endFaults()
+		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
+		c.assertFirstObjectIs(stored.value)
+	})
+}
