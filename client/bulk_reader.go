@@ -146,7 +146,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) error {
 			if read := reads[index]; header.Location.Holder == holder {
 				read.version, read.prefix = header.Location.Copy.Version, body
 			} else {
-				c.holders.setHolder(read.object.id, header.Location.Holder, c.getUnknownTenureLifetime())
+				c.holders.setHolder(read.object.id, header.Location.Holder, c.getUnknownHoldDurationLifetime())
 			}
 		})
 	}

@@ -53,7 +53,7 @@ func (s *copySearch) openCopy(ctx context.Context, viaPeer PeerID) (*protocol.Re
 		}
 		switch {
 		case body != nil:
-			s.client.holders.setHolder(s.request.Object, peer, header.RemainingTenure)
+			s.client.holders.setHolder(s.request.Object, peer, header.RemainingHoldDuration)
 			return header, body, nil
 		case err == nil:
 			peer, err = s.followRedirect(ctx, header.Location.Holder)

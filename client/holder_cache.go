@@ -34,9 +34,9 @@ func newHolderCache() *holderCache {
 	return &holderCache{entries: make([]holderEntry, holderCacheSize), createdAt: time.Now()}
 }
 
-// getUnknownTenureLifetime returns the lifetime of an entry whose next handoff is not known.
+// getUnknownHoldDurationLifetime returns the lifetime of an entry whose next handoff is not known.
 // That handoff is uniform over the epoch, so at most one such entry in epochLifetimeRatio becomes stale.
-func (c *Client) getUnknownTenureLifetime() (lifetime time.Duration) {
+func (c *Client) getUnknownHoldDurationLifetime() (lifetime time.Duration) {
 	c.session.AccessTable(func(table *directory.Table) { lifetime = table.GetSettings().Epoch / epochLifetimeRatio })
 	return lifetime
 }

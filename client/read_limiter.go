@@ -35,7 +35,7 @@ type readDestination struct {
 
 type readQueue struct {
 	slots     chan struct{}
-	failed    chan struct{} // Closed when the queue is retired because the peer is silent or has no majority.
+	failed    chan struct{} // Closed when the queue is retired because the peer is unresponsive or has no majority.
 	stallErr  error         // Set before failed is closed.
 	userCount int           // Reads that have a slot or wait for one. Guarded by the limiter's mutex.
 }

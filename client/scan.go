@@ -181,7 +181,7 @@ func newInterruptedError(group GroupID, cause error) error {
 
 // openPage decrypts a page, and marks it as incomplete if a record has no name.
 func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Record) bool) ([]Entry, error) {
-	entries, holderLifetime := make([]Entry, 0, len(page.Records)), s.client.getUnknownTenureLifetime()
+	entries, holderLifetime := make([]Entry, 0, len(page.Records)), s.client.getUnknownHoldDurationLifetime()
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if isSelected != nil && !isSelected(sealed) {

@@ -45,7 +45,7 @@ func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
 func (c *Client) fetchRecord(ctx context.Context, object target) (*protocol.Record, error) {
 	record, err := callGroup[*protocol.Record](ctx, c, object.group, &protocol.GetRecord{Object: object.id}, c.options.Timeout)
 	if err == nil {
-		c.holders.setHolder(object.id, record.GetHolder(), c.getUnknownTenureLifetime())
+		c.holders.setHolder(object.id, record.GetHolder(), c.getUnknownHoldDurationLifetime())
 	}
 	return record, err
 }

@@ -100,7 +100,7 @@ func (r *storeRequest) recordPrepared(prepared *protocol.Prepared) {
 }
 
 func (r *storeRequest) cacheHolder(receiver PeerID, outcome *protocol.Outcome) {
-	lifetime := r.client.getUnknownTenureLifetime()
+	lifetime := r.client.getUnknownHoldDurationLifetime()
 	for index, code := range outcome.Codes {
 		if code == CodeOK {
 			r.client.holders.setHolder(r.items[index].Object, receiver, lifetime)

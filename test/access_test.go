@@ -46,21 +46,21 @@ var accessRules = map[string]accessRule{
 	"PullDirectory":    {roles: allRoles, path: controlPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
-	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath},
-	"Recheck":          {roles: peerRole, path: controlPath},
-	"Remind":           {roles: peerRole, path: controlPath},
-	"ProbeTransfer":    {roles: peerRole, path: controlPath},
-	"SnapshotChunk":    {roles: peerRole, path: controlPath},
-	"ProbeSeat":        {roles: peerRole, path: controlPath},
-	"CreateReplica":    {roles: peerRole, path: controlPath},
-	"ObserveAddress":   {roles: peerRole, path: controlPath},
-	"RaftBatch":        {roles: peerRole, path: controlPath, isNotification: true},
-	"ReplicaGone":      {roles: peerRole, path: controlPath, isNotification: true},
-	"RecordWatermarks": {roles: peerRole, path: controlPath, isNotification: true},
-	"PrepareHandoff":   {roles: peerRole, path: groupPath},
-	"Commit":           {roles: peerRole, path: groupPath},
-	"ReportDamage":     {roles: peerRole, path: groupPath},
-	"GetHandoffAdvice": {roles: peerRole, path: groupPath},
+	"Offer":             {roles: peerRole, path: controlPath, otherPath: dataPath},
+	"Recheck":           {roles: peerRole, path: controlPath},
+	"CopyNotification":  {roles: peerRole, path: controlPath},
+	"ProbeTransfer":     {roles: peerRole, path: controlPath},
+	"SnapshotChunk":     {roles: peerRole, path: controlPath},
+	"ProbeMembership":   {roles: peerRole, path: controlPath},
+	"CreateReplica":     {roles: peerRole, path: controlPath},
+	"ObserveAddress":    {roles: peerRole, path: controlPath},
+	"RaftBatch":         {roles: peerRole, path: controlPath, isNotification: true},
+	"ReplicaGone":       {roles: peerRole, path: controlPath, isNotification: true},
+	"RecordWatermarks":  {roles: peerRole, path: controlPath, isNotification: true},
+	"PrepareHandoff":    {roles: peerRole, path: groupPath},
+	"Commit":            {roles: peerRole, path: groupPath},
+	"ReportDamage":      {roles: peerRole, path: groupPath},
+	"GetPlacementHints": {roles: peerRole, path: groupPath},
 
 	"Abort":            {roles: peerRole | writerRoles, path: groupPath},
 	"StreamHeader":     {roles: peerRole | writerRoles, path: dataPath},
@@ -91,8 +91,8 @@ var accessRules = map[string]accessRule{
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
-	"RecordPage": {}, "Verdicts": {}, "HandoffAdvice": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
-	"SeatCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
+	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
+	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 }
 
@@ -193,8 +193,8 @@ func TestOnlyWitnessesActOnAReplica(t *testing.T) {
 	t.Parallel()
 	c := startAccessCluster(t)
 	outsider, administrator := c.loadPeerCaller(c.nonWitnesses[0]), c.loadProfileCaller(c.GetAdminProfilePath())
-	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.Remind{}, protocol.CodeDenied)
-	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.ProbeSeat{}, protocol.CodeDenied)
+	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.CopyNotification{}, protocol.CodeDenied)
+	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.ProbeMembership{}, protocol.CodeDenied)
 	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.CreateReplica{}, protocol.CodeDenied)
 	for _, witness := range c.witnesses {
 		replica := administrator.getReply(witness, controlPath, &protocol.PollReplica{}).(*protocol.ReplicaState).Replica
@@ -222,8 +222,8 @@ func TestOnlyTheOrderKeyGivesOrders(t *testing.T) {
 		order := directory.SignOrder(key, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Peers: []protocol.PeerID{target.ID}})
 		caller.expectCode(target, controlPath, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}, expected)
 		status := administrator.getReply(target, controlPath, &protocol.GetPeerStatus{}).(*protocol.PeerStatus)
-		if status.IsFleeing != (expected == protocol.CodeOK) {
-			t.Errorf("IsFleeing is %t after an alert with code %s", status.IsFleeing, expected)
+		if status.IsEvacuating != (expected == protocol.CodeOK) {
+			t.Errorf("IsEvacuating is %t after an alert with code %s", status.IsEvacuating, expected)
 		}
 	}
 	orderKey, otherKey := ed25519.PrivateKey(c.loadAdministratorProfile().OrderSigningKey), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

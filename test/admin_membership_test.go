@@ -98,9 +98,9 @@ func TestRevokePeer(t *testing.T) {
 	seized := cluster.GetHolder("papers/0")
 	names := listNamesOnPeer(cluster, documents, seized)
 	cluster.RunCommand("revoke", seized.ID.String(), "--force").ExpectExitCode(0)
-	cluster.WaitForSurvey("the revoked peer has lost its seats, and its objects are stranded", func(survey *admin.Survey) bool {
+	cluster.WaitForSurvey("the revoked peer has lost its replicas, and its objects are stranded", func(survey *admin.Survey) bool {
 		peer := findSurveyedPeer(survey, seized.ID)
-		return peer.State == admin.StateRevoked && peer.SeatCount == 0 && survey.Status.StrandedCount == int64(len(names))
+		return peer.State == admin.StateRevoked && peer.ReplicaCount == 0 && survey.Status.StrandedCount == int64(len(names))
 	})
 	cluster.RunCommand("get", "papers/0", "-", "--timeout", "5s").ExpectExitCode(4)
 	listed := testcluster.ParseJSONLines[struct{ Name string }](cluster.RunCommand("ls", "--holder", seized.ID.String(), "--json").ExpectExitCode(0))
@@ -129,7 +129,7 @@ func TestInvitedReaderWorksUntilRevoked(t *testing.T) {
 	}
 }
 
-func TestRosterPeersTakeTheirShareOfObjectsAndSeats(t *testing.T) {
+func TestRosterPeersTakeTheirShareOfObjectsAndReplicas(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 16, Weight: 8})
 	documents := storeGeneratedDocuments(cluster, 800)
@@ -150,9 +150,9 @@ func TestRosterPeersTakeTheirShareOfObjectsAndSeats(t *testing.T) {
 		cluster.StartPeer(peer)
 	}
 	for _, row := range rows {
-		cluster.WaitForSurvey("the new peer has half of a fair share of objects, and a seat", func(survey *admin.Survey) bool {
+		cluster.WaitForSurvey("the new peer has half of a fair share of objects, and a replica", func(survey *admin.Survey) bool {
 			peer := findSurveyedPeer(survey, row.ID)
-			return peer.ObjectCount >= int64(len(documents)/7/2) && peer.SeatCount > 0
+			return peer.ObjectCount >= int64(len(documents)/7/2) && peer.ReplicaCount > 0
 		})
 	}
 	if report := runReportCommand[admin.AlertResult](t, cluster, 0, "alert", "--domain", "NORTH", "--wait"); len(report.Peers) != 2 {
@@ -161,7 +161,7 @@ func TestRosterPeersTakeTheirShareOfObjectsAndSeats(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
-func TestArchiveOutlivesEveryFounder(t *testing.T) {
+func TestArchiveOutlivesEveryBootstrapMember(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, Weight: 8})
 	documents := storeGeneratedDocuments(cluster, 100)
@@ -171,21 +171,21 @@ func TestArchiveOutlivesEveryFounder(t *testing.T) {
 		command.Env = append(command.Env, "XDG_CACHE_HOME="+cacheDirectory)
 		command.WaitForOutput().ExpectExitCode(0)
 	}
-	founders := cluster.GetPeers()
-	for index, founder := range founders {
+	bootstrapMembers := cluster.GetPeers()
+	for index, bootstrapMember := range bootstrapMembers {
 		successor := cluster.JoinPeer()
 		waitForShare(cluster, successor.ID)
-		// A founder that held objects when it vanished would take them with it, so each one first hands them off.
+		// A bootstrap member that held objects when it vanished would take them with it, so each one first hands them off.
 		if index%2 == 0 {
-			cluster.RunCommand("leave", "--data-dir", founder.DataDirectory).ExpectExitCode(0)
+			cluster.RunCommand("leave", "--data-dir", bootstrapMember.DataDirectory).ExpectExitCode(0)
 		} else {
-			cluster.RunCommand("revoke", founder.ID.String(), "--drain").ExpectExitCode(0)
+			cluster.RunCommand("revoke", bootstrapMember.ID.String(), "--drain").ExpectExitCode(0)
 		}
-		founder.Kill()
+		bootstrapMember.Kill()
 		cluster.WaitForFullStrength()
 		runWithCache("get", "papers/0", "-", "--profile", cluster.GetClientProfilePath())
 	}
-	for _, successor := range cluster.GetPeers()[len(founders):] {
+	for _, successor := range cluster.GetPeers()[len(bootstrapMembers):] {
 		cluster.RestartPeer(successor)
 	}
 	cluster.ExpectDocuments(documents)

@@ -264,21 +264,21 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 		runs.Go(func() { exitCodes[index] = cluster.RunCommand("recover-group", "0", "--timeout", "1m").ExitCode })
 	}
 	runs.Wait()
-	founders := map[string]protocol.PeerID{}
+	bootstrapMembers := map[string]protocol.PeerID{}
 	for _, peer := range cluster.GetPeers() {
 		log, err := os.ReadFile(peer.LogPath)
 		testassert.RequireNoError(t, err)
 		for _, match := range regexp.MustCompile(`founding a generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
-			if earlier, isFounded := founders[match[1]]; isFounded {
+			if earlier, isFounded := bootstrapMembers[match[1]]; isFounded {
 				t.Fatalf("peers %s and %s both founded generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
 			}
-			founders[match[1]] = peer.ID
+			bootstrapMembers[match[1]] = peer.ID
 		}
 	}
 	if !slices.Contains(exitCodes, 0) { // The runs may have split the grants.
 		cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
-	} else if len(founders) == 0 {
-		t.Fatalf("no log names a founder, although the exit codes are %v", exitCodes)
+	} else if len(bootstrapMembers) == 0 {
+		t.Fatalf("no log names a bootstrap member, although the exit codes are %v", exitCodes)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)
 }

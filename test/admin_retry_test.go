@@ -76,7 +76,7 @@ func TestAuditWaitsForGroupAndPeersThatMissTheReplyTimeout(t *testing.T) {
 	waitForReport := startAudit(t, auditor)
 	// Two surveys in sequence outlast one reply timeout of the audit.
 	for range 2 {
-		cluster.WaitForSurvey("the group is silent", func(survey *admin.Survey) bool { return survey.Status.GroupsWithoutMajority == 1 })
+		cluster.WaitForSurvey("the group is unresponsive", func(survey *admin.Survey) bool { return survey.Status.GroupsWithoutMajority == 1 })
 	}
 	cluster.Heal()
 	expectCompleteAudit(t, waitForReport(), 20)

@@ -134,7 +134,7 @@ func (largeArchive) List(context.Context, client.ListOptions) iter.Seq2[client.R
 
 func (largeArchive) SurveyArchive(context.Context) (*admin.Survey, error) {
 	survey := &admin.Survey{Status: admin.Status{
-		ObjectCount: 40_000_000, PeerCount: 12_000, FleeingPeerCount: 2000, GroupsWithoutMajority: 1, Time: time.Now(),
+		ObjectCount: 40_000_000, PeerCount: 12_000, EvacuatingPeerCount: 2000, GroupsWithoutMajority: 1, Time: time.Now(),
 	}}
 	for index := range 12_000 {
 		peer := admin.Peer{

@@ -73,7 +73,7 @@ func writeArchiveFixture(t *testing.T) {
 	directory, issuer := string(cluster.Layout), loadIssuer(t, cluster.Layout)
 	_, invitationErr := issuer.InvitePeer(filepath.Join(directory, invitationName), "north")
 	bundled := admin.Layout(t.TempDir())
-	_, bundleErr := admin.CreateArchive(t.Context(), bundled, admin.ArchiveSpec{GroupCount: 1, WitnessCount: 3, WritesBundle: true, Founders: []roster.Founder{
+	_, bundleErr := admin.CreateArchive(t.Context(), bundled, admin.ArchiveSpec{GroupCount: 1, WitnessCount: 3, WritesBundle: true, BootstrapMembers: []roster.BootstrapMember{
 		{Address: "a.invalid:1"}, {Address: "b.invalid:1"}, {Address: "c.invalid:1"}, {Address: "d.invalid:1"}, {Address: "e.invalid:1"},
 	}})
 	file, err := os.Create(archiveFixturePath)
@@ -142,7 +142,7 @@ func TestVersion1ArchiveOpens(t *testing.T) {
 	t.Parallel()
 	testcluster.ReservePeers(t, fixturePeerCount)
 	layout := extractArchiveFixture(t)
-	// This archive supplies addresses and a launcher. Its own founders never start.
+	// This archive supplies addresses and a launcher. Its own bootstrap members never start.
 	hosts, err := testbed.Create(t.Context(), testbed.Config{
 		Binary: testcluster.GetBinary(t), Directory: t.TempDir(), PeerCount: fixturePeerCount, GroupCount: 1, WitnessCount: 3,
 	})
@@ -182,7 +182,7 @@ func TestVersion1OperatorFilesOpen(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	bundle, err := admin.ReadBundle(layout.GetBundlePath())
 	testassert.RequireNoError(t, err)
-	if founderCount := len(bundle.ListIndexes()); invitation.Domain != "north" || founderCount != fixturePeerCount {
-		t.Errorf("the invitation has domain %q and the bundle has %d founders, expected north and %d", invitation.Domain, founderCount, fixturePeerCount)
+	if bootstrapMemberCount := len(bundle.ListIndexes()); invitation.Domain != "north" || bootstrapMemberCount != fixturePeerCount {
+		t.Errorf("the invitation has domain %q and the bundle has %d bootstrap members, expected north and %d", invitation.Domain, bootstrapMemberCount, fixturePeerCount)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"custody/test/testcluster"
 )
 
-func TestOnlyAPeerWithoutASeatEvictsIdleClients(t *testing.T) {
+func TestOnlyAPeerWithoutAReplicaEvictsIdleClients(t *testing.T) {
 	t.Parallel()
 	const maxHolderConnectionCount, clientCount = 200, 220
 	c := startAccessCluster(t)

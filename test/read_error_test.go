@@ -35,22 +35,22 @@ func TestRecoverGroupAdoptsCopyThatIsListedDuringReadError(t *testing.T) {
 	expectWorkingArchive(t, cluster, documents, witnesses...)
 }
 
-func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent(t *testing.T) {
+func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsUnresponsive(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 1, PausesRotation: true, UsesBreakpoints: true})
 	documents := storeGeneratedDocuments(cluster, 20)
 	witnesses, peers := cluster.GetWitnesses(0), cluster.GetPeers()
-	silent := peers[slices.IndexFunc(peers, func(peer *testcluster.Peer) bool {
+	unresponsive := peers[slices.IndexFunc(peers, func(peer *testcluster.Peer) bool {
 		return !slices.Contains(witnesses, peer) && len(listNamesOnPeer(cluster, documents, peer)) == 0
 	})]
-	silent.Kill()
+	unresponsive.Kill()
 	destroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
 	if report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
 		t.Fatalf("the recovery reported %+v, expected no adopted object, and the holders as not asked", report)
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
-	cluster.StartPeer(silent)
+	cluster.StartPeer(unresponsive)
 	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
 	}

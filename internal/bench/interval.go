@@ -32,7 +32,7 @@ type Flows struct {
 	CPUTime            time.Duration      `json:"cpu_ns,omitzero"`
 	NetworkByteCount   uint64             `json:"network_byte_count,omitzero"` // Sent by peers.
 	DiskByteCount      uint64             `json:"disk_byte_count,omitzero"`    // Written by peers.
-	Tenure             protocol.Histogram `json:"tenure,omitzero"`
+	HoldDuration       protocol.Histogram `json:"tenure,omitzero"`
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
 	Reads              Operations         `json:"reads,omitzero"`
 	Writes             Operations         `json:"writes,omitzero"`
@@ -49,7 +49,7 @@ func (f *Flows) addTotals(other *Flows) {
 	f.CPUTime += other.CPUTime
 	f.NetworkByteCount += other.NetworkByteCount
 	f.DiskByteCount += other.DiskByteCount
-	f.Tenure.Add(other.Tenure)
+	f.HoldDuration.Add(other.HoldDuration)
 	f.Overlap.Add(other.Overlap)
 	f.Reads.addTotals(&other.Reads)
 	f.Writes.addTotals(&other.Writes)
@@ -61,21 +61,21 @@ type Levels struct {
 	OverdueCount          int64         `json:"overdue_count,omitzero"`
 	PendingTransferCount  int64         `json:"pending_transfer_count,omitzero"`
 	GroupsWithoutMajority int64         `json:"groups_without_majority,omitzero"`
-	OldestTenure          time.Duration `json:"oldest_tenure_ns,omitzero"`
+	OldestHoldDuration    time.Duration `json:"oldest_tenure_ns,omitzero"`
 	// ReachablePeerCount is the number of peers that the fields after UnreachablePeerCount describe.
 	ReachablePeerCount   int64 `json:"reachable_peer_count,omitzero"`
 	UnreachablePeerCount int64 `json:"unreachable_peer_count,omitzero"`
-	ActivePeerCount      int64 `json:"active_peer_count,omitzero"`     // Not fleeing.
-	EvacuatingPeerCount  int64 `json:"evacuating_peer_count,omitzero"` // Fleeing and not yet empty.
+	ActivePeerCount      int64 `json:"active_peer_count,omitzero"`     // Not evacuating.
+	EvacuatingPeerCount  int64 `json:"evacuating_peer_count,omitzero"` // Evacuating and not yet empty.
 	CopyCount            int64 `json:"copy_count,omitzero"`            // On active peers.
 	MaxCopyCount         int64 `json:"max_copy_count,omitzero"`
 	ResidentByteCount    int64 `json:"resident_byte_count,omitzero"`
 	MaxResidentByteCount int64 `json:"max_resident_byte_count,omitzero"`
 	ConnectionCount      int64 `json:"connection_count,omitzero"`
 	MaxConnectionCount   int64 `json:"max_connection_count,omitzero"`
-	// OldestRunningTenure is OldestTenure without the objects of peers that are down.
-	OldestRunningTenure time.Duration `json:"oldest_running_tenure_ns,omitzero"`
-	// MaxHolderConnectionCount covers only peers without a witness seat.
+	// OldestRunningHoldDuration is OldestHoldDuration without the objects of peers that are down.
+	OldestRunningHoldDuration time.Duration `json:"oldest_running_tenure_ns,omitzero"`
+	// MaxHolderConnectionCount covers only peers without a witness replica.
 	MaxHolderConnectionCount int64 `json:"max_holder_connection_count,omitzero"`
 }
 
@@ -84,8 +84,8 @@ func (l *Levels) addTotals(other *Levels) {
 	l.OverdueCount += other.OverdueCount
 	l.PendingTransferCount += other.PendingTransferCount
 	l.GroupsWithoutMajority += other.GroupsWithoutMajority
-	l.OldestTenure = max(l.OldestTenure, other.OldestTenure)
-	l.OldestRunningTenure = max(l.OldestRunningTenure, other.OldestRunningTenure)
+	l.OldestHoldDuration = max(l.OldestHoldDuration, other.OldestHoldDuration)
+	l.OldestRunningHoldDuration = max(l.OldestRunningHoldDuration, other.OldestRunningHoldDuration)
 	l.ReachablePeerCount += other.ReachablePeerCount
 	l.UnreachablePeerCount += other.UnreachablePeerCount
 	l.ActivePeerCount += other.ActivePeerCount

@@ -32,11 +32,11 @@ type series struct {
 
 var plottedSeries = []series{
 	{"Handoffs per second", func(s *Summary) float64 { return s.RawHandoffRate }},
-	{"Longest tenure on a running peer (s)", func(s *Summary) float64 { return s.LongestRunningTenure }},
+	{"Longest hold duration on a running peer (s)", func(s *Summary) float64 { return s.LongestRunningHoldDuration }},
 	{"Overdue objects", func(s *Summary) float64 { return float64(s.MaxOverdueCount) }},
 	{"Pending transfers", func(s *Summary) float64 { return float64(s.MaxPendingTransferCount) }},
 	{"Groups without a majority", func(s *Summary) float64 { return float64(s.MaxGroupsWithoutMajority) }},
-	{"Fleeing peers not yet empty", func(s *Summary) float64 { return float64(s.MaxEvacuatingPeerCount) }},
+	{"Evacuating peers not yet empty", func(s *Summary) float64 { return float64(s.MaxEvacuatingPeerCount) }},
 	{"Reads answered (%)", func(s *Summary) float64 { return s.Reads.AnsweredPercent }},
 	{"Read latency, p99 (ms)", func(s *Summary) float64 { return s.Reads.P99 }},
 	{"CPU per peer (% of a core)", func(s *Summary) float64 { return s.PeerCorePercent }},

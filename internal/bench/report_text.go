@@ -64,12 +64,12 @@ func (t textReport) printSummary(s *Summary) {
 		s.HandoffRate, s.RawHandoffRate, s.HandoffByteRate/1e6, s.FailedHandoffCount)
 	t.printRow("  CPU per handoff", "%.1f µs counted, %.1f µs raw", s.CPUPerHandoff, s.CPUPerRawHandoff)
 	t.printRow("  per payload byte", "%.3f network bytes, %.3f disk bytes as accounted to the processes", s.NetworkPerPayload, s.DiskPerPayload)
-	t.printRow("  longest tenure", "%.1f s (%.1f s on running peers), at most %d objects overdue", s.LongestTenure, s.LongestRunningTenure, s.MaxOverdueCount)
+	t.printRow("  longest hold duration", "%.1f s (%.1f s on running peers), at most %d objects overdue", s.LongestHoldDuration, s.LongestRunningHoldDuration, s.MaxOverdueCount)
 	t.printRow("  two-copy window", "p99 %.1f ms", s.TwoCopyWindowP99)
 	t.printRow("  fullest peer", "%.2f x the mean", s.FullestOverMean)
 	t.printOperations("reads", &s.Reads)
 	t.printOperations("writes", &s.Writes)
-	t.printRow("  per peer", "%.2f%% of a core, %.1f MB resident (max %.1f), %.0f connections (max %d, without a seat %d)",
+	t.printRow("  per peer", "%.2f%% of a core, %.1f MB resident (max %.1f), %.0f connections (max %d, without a replica %d)",
 		s.PeerCorePercent, s.PeerResidentMegabytes, s.MaxResidentMegabytes,
 		s.PeerConnectionCount, s.MaxConnectionCount, s.MaxHolderConnectionCount)
 	t.printRow("  groups", "%d elections, %d witness replacements, at most %d without a majority and %d pending transfers",

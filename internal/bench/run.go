@@ -61,8 +61,8 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) error {
 	b.updateResult(func(result *Result) { result.Intervals = append(result.Intervals, interval) })
 	summary := summarizeIntervals("", []Interval{interval}, b.ExpectsFaults)
-	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest tenure %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
-		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestTenure,
+	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest hold duration %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
+		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestHoldDuration,
 		summary.Reads.AnsweredRate, summary.Reads.P99, summary.MaxGroupsWithoutMajority)
 	if b.local != nil && b.local.CheckNetwork() != nil {
 		return errors.New("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter")

@@ -78,7 +78,7 @@ func (s *sampler) addGroupStatus(interval *Interval, group protocol.GroupID, sta
 	}
 	levels := Levels{ObjectCount: status.ObjectCount, OverdueCount: status.OverdueCount, PendingTransferCount: status.PendingTransferCount}
 	if status.ObjectCount > 0 {
-		levels.OldestTenure = status.Time.Sub(status.OldestHeldSince)
+		levels.OldestHoldDuration = status.Time.Sub(status.OldestHeldSince)
 	}
 	interval.Levels.addTotals(&levels)
 }
@@ -114,10 +114,10 @@ func getPeerFlows(previous, current *protocol.PeerStatus) *Flows {
 		CPUTime:            current.Process.CPUTime - previous.Process.CPUTime,
 		NetworkByteCount:   current.Process.NetworkSentByteCount - previous.Process.NetworkSentByteCount,
 		DiskByteCount:      current.Process.DiskWrittenByteCount - previous.Process.DiskWrittenByteCount,
-		Tenure:             current.Tenure.Clone(),
+		HoldDuration:       current.HoldDuration.Clone(),
 		Overlap:            current.Overlap.Clone(),
 	}
-	flows.Tenure.Subtract(previous.Tenure)
+	flows.HoldDuration.Subtract(previous.HoldDuration)
 	flows.Overlap.Subtract(previous.Overlap)
 	return flows
 }
@@ -126,12 +126,12 @@ func getPeerLevels(status *protocol.PeerStatus) *Levels {
 	resident, connectionCount := status.Process.ResidentByteCount, int64(status.Process.ConnectionCount)
 	levels := &Levels{
 		ReachablePeerCount: 1, ResidentByteCount: resident, MaxResidentByteCount: resident,
-		ConnectionCount: connectionCount, MaxConnectionCount: connectionCount, OldestRunningTenure: status.Holder.OldestTenure,
+		ConnectionCount: connectionCount, MaxConnectionCount: connectionCount, OldestRunningHoldDuration: status.Holder.OldestHoldDuration,
 	}
-	if status.Witness.SeatCount == 0 {
+	if status.Witness.ReplicaCount == 0 {
 		levels.MaxHolderConnectionCount = connectionCount
 	}
-	if copyCount := int64(status.Holder.CopyCount); !status.IsFleeing {
+	if copyCount := int64(status.Holder.CopyCount); !status.IsEvacuating {
 		levels.ActivePeerCount, levels.CopyCount, levels.MaxCopyCount = 1, copyCount, copyCount
 	} else if !status.IsEmpty {
 		levels.EvacuatingPeerCount = 1

@@ -38,7 +38,7 @@ func (s *scenario) runEvacuation(ctx context.Context) error {
 	return s.measureStage("evacuation", func() error { return s.evacuatePeers(ctx, []*testbed.Peer{peer}, timeout) })
 }
 
-// evacuatePeers returns when each peer has reported a disk without copies and seats, and its files confirm the former.
+// evacuatePeers returns when each peer has reported a disk without copies and replicas, and its files confirm the former.
 func (s *scenario) evacuatePeers(ctx context.Context, peers []*testbed.Peer, timeout time.Duration) error {
 	var scope admin.AlertScope
 	for _, peer := range peers {
@@ -50,7 +50,7 @@ func (s *scenario) evacuatePeers(ctx context.Context, peers []*testbed.Peer, tim
 	_, err := waitForEach(ctx, time.Now(), timeout, peers, func(ctx context.Context, peer *testbed.Peer) error {
 		status, err := s.admin.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{})
 		if err == nil && !status.IsEvacuated() {
-			return fmt.Errorf("peer %d still has %d copies and %d seats", peer.Index, status.Holder.CopyCount, status.Witness.SeatCount)
+			return fmt.Errorf("peer %d still has %d copies and %d replicas", peer.Index, status.Holder.CopyCount, status.Witness.ReplicaCount)
 		}
 		return err
 	})

@@ -153,12 +153,12 @@ func (s *scenario) discardWipedCopies(copies testbed.CopySet) error {
 }
 
 func (s *scenario) checkTransfersResolved(ctx context.Context, preparedBefore time.Time) error {
-	transfers, silentGroupCount, err := s.admin.ListTransfers(ctx)
+	transfers, unresponsiveGroupCount, err := s.admin.ListTransfers(ctx)
 	switch {
 	case err != nil:
 		return err
-	case silentGroupCount > 0:
-		return fmt.Errorf("%d groups have no majority", silentGroupCount)
+	case unresponsiveGroupCount > 0:
+		return fmt.Errorf("%d groups have no majority", unresponsiveGroupCount)
 	case len(transfers) > 0 && transfers[0].PreparedAt.Before(preparedBefore):
 		return fmt.Errorf("transfer %d of group %d is still pending", transfers[0].ID, transfers[0].Group)
 	default:

@@ -21,7 +21,7 @@ import (
 const leaderFaultCount = 3
 
 // runLeaderKill measures the time until the groups of a failed leader answer again. A killed
-// process has its connections reset at once; a frozen one is silent, like a machine that lost power.
+// process has its connections reset at once; a frozen one is unresponsive, like a machine that lost power.
 func (s *scenario) runLeaderKill(ctx context.Context) error {
 	faults := []struct {
 		name   string

@@ -19,13 +19,13 @@ type Summary struct {
 	CPUPerHandoff    float64 `json:"cpu_microseconds_per_handoff"`
 	CPUPerRawHandoff float64 `json:"cpu_microseconds_per_raw_handoff"`
 	// The payload is the sealed bytes of all committed handoffs. The cost includes reads and writes.
-	NetworkPerPayload    float64 `json:"network_bytes_per_payload_byte"`
-	DiskPerPayload       float64 `json:"disk_bytes_per_payload_byte"`
-	FailedHandoffCount   uint64  `json:"failed_handoff_count"`
-	LongestTenure        float64 `json:"longest_tenure_seconds"`
-	LongestRunningTenure float64 `json:"longest_running_tenure_seconds"` // Without peers that are down.
-	TwoCopyWindowP99     float64 `json:"two_copy_window_p99_milliseconds"`
-	FullestOverMean      float64 `json:"fullest_peer_over_mean"`
+	NetworkPerPayload          float64 `json:"network_bytes_per_payload_byte"`
+	DiskPerPayload             float64 `json:"disk_bytes_per_payload_byte"`
+	FailedHandoffCount         uint64  `json:"failed_handoff_count"`
+	LongestHoldDuration        float64 `json:"longest_tenure_seconds"`
+	LongestRunningHoldDuration float64 `json:"longest_running_tenure_seconds"` // Without peers that are down.
+	TwoCopyWindowP99           float64 `json:"two_copy_window_p99_milliseconds"`
+	FullestOverMean            float64 `json:"fullest_peer_over_mean"`
 
 	Reads  OperationSummary `json:"reads"`
 	Writes OperationSummary `json:"writes"`
@@ -46,7 +46,7 @@ type Summary struct {
 	MaxGroupsWithoutMajority int64   `json:"max_groups_without_majority"`
 	MaxUnreachablePeerCount  int64   `json:"max_unreachable_peer_count"`
 	MaxEvacuatingPeerCount   int64   `json:"max_evacuating_peer_count"`
-	EvacuatingSeconds        float64 `json:"evacuating_seconds"` // Of Intervals that ended with a fleeing peer not yet empty.
+	EvacuatingSeconds        float64 `json:"evacuating_seconds"` // Of Intervals that ended with an evacuating peer not yet empty.
 }
 
 // OperationSummary holds the figures of reads or writes.
@@ -78,8 +78,8 @@ func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) S
 	summary.recordFlows(&flows)
 	summary.Reads = summarizeOperations(&flows.Reads, summary.Seconds, expectsFaults)
 	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds, expectsFaults)
-	summary.LongestTenure = max(levelSum.OldestTenure, flows.Tenure.GetQuantile(1)).Seconds()
-	summary.LongestRunningTenure = max(levelSum.OldestRunningTenure, flows.Tenure.GetQuantile(1)).Seconds()
+	summary.LongestHoldDuration = max(levelSum.OldestHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
+	summary.LongestRunningHoldDuration = max(levelSum.OldestRunningHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.PeerCount = computeRatio(levelSum.ReachablePeerCount, len(intervals))
 	summary.PeerCorePercent = 100 * computeRatio(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
 	summary.PeerResidentMegabytes = computeRatio(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6

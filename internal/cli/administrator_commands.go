@@ -35,7 +35,7 @@ func (a *application) setAdminAction(command *cobra.Command, defaultTimeout time
 			return newUsageError("--reply-timeout is %s, expected a positive duration", *replyTimeout)
 		}
 		if a.timeout > 0 && !command.Flags().Changed("reply-timeout") {
-			*replyTimeout = min(*replyTimeout, a.timeout/2) // Silent peers then become part of the result, not a timeout.
+			*replyTimeout = min(*replyTimeout, a.timeout/2) // Unresponsive peers then become part of the result, not a timeout.
 		}
 		operator, _, err := a.loadProfile()
 		if err != nil {
@@ -59,7 +59,7 @@ func openAdmin(ctx context.Context, operator *profile.Profile, options admin.Opt
 	return admin.Open(ctx, operator, options)
 }
 
-// explainOrderError keeps the advice about a document's write from following an order whose outcome is unknown.
+// explainOrderError keeps the placement hints about a document's write from following an order whose outcome is unknown.
 func explainOrderError(err error) error {
 	if code := protocol.GetCode(err); code == protocol.CodeOutcomeUnknown {
 		return newExitError(exitOutcomeUnknown, errorCode(code.String()), "%w", err)

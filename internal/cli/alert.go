@@ -95,8 +95,8 @@ func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.A
 	progress, err := archive.WaitUntilEmpty(ctx, report.Peers, func(progress admin.Evacuation) {
 		if len(progress.RemainingPeers) > 0 && time.Since(noticeTime) >= alertNoticeInterval {
 			noticeTime = time.Now()
-			app.printNotice("Waiting for %d of %d peers: %d copies and %d witness seats remain, and %d peers are unreachable.",
-				len(progress.RemainingPeers), report.PeerCount, progress.CopyCount, progress.SeatCount, progress.UnreachablePeerCount)
+			app.printNotice("Waiting for %d of %d peers: %d copies and %d witness replicas remain, and %d peers are unreachable.",
+				len(progress.RemainingPeers), report.PeerCount, progress.CopyCount, progress.ReplicaCount, progress.UnreachablePeerCount)
 		}
 	})
 	report.Evacuation = &progress

@@ -62,7 +62,7 @@ func (e *evacuation) reportStart(ctx context.Context) error {
 	if progress.IsEmpty {
 		return e.reportCompletion(progress)
 	}
-	return e.app.printResult(newDiskReport(progress), "%s\n"+keepRunningAdvice+"\nTo be told when it is safe to switch off, run: %s",
+	return e.app.printResult(newDiskReport(progress), "%s\n"+keepRunningHints+"\nTo be told when it is safe to switch off, run: %s",
 		e.describeProgress(progress), e.flag.formatCommand("danger --wait"))
 }
 

@@ -136,7 +136,7 @@ func (o *devOptions) provideArchive(ctx context.Context, layout admin.Layout) ([
 	if !admin.IsPathUsed(layout.GetAdminProfilePath()) {
 		for index := range o.peerCount {
 			// One failure domain per peer lets "alert --domain" select a single peer.
-			o.spec.Founders = append(o.spec.Founders, roster.Founder{Address: formatDevAddress(o.basePort + index), Domain: fmt.Sprintf("peer-%d", index)})
+			o.spec.BootstrapMembers = append(o.spec.BootstrapMembers, roster.BootstrapMember{Address: formatDevAddress(o.basePort + index), Domain: fmt.Sprintf("peer-%d", index)})
 		}
 		if _, err := admin.CreateArchive(ctx, layout, o.spec); err != nil {
 			return nil, err

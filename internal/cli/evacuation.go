@@ -23,7 +23,7 @@ const (
 	// peerStartTimeout is how long a command without --timeout waits for a peer that may be starting.
 	peerStartTimeout = 3 * time.Second
 
-	keepRunningAdvice = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
+	keepRunningHints = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
 )
 
 // diskReport is the JSON form of volunteer.Progress.
@@ -33,7 +33,7 @@ type diskReport struct {
 	IsEmpty          bool               `json:"empty"`
 	ObjectCount      int                `json:"object_count"`
 	ByteCount        int64              `json:"byte_count"`
-	SeatCount        int                `json:"seat_count"`
+	ReplicaCount     int                `json:"seat_count"`
 	RemainingSeconds float64            `json:"remaining_seconds,omitempty"`
 	Obstacle         volunteer.Obstacle `json:"obstacle,omitempty"`
 	Damaged          []damagedObject    `json:"damaged,omitempty"`
@@ -47,7 +47,7 @@ type damagedObject struct {
 func newDiskReport(progress volunteer.Progress) diskReport {
 	report := diskReport{
 		State: progress.State.String(), IsRunning: progress.IsRunning, IsEmpty: progress.IsEmpty,
-		ObjectCount: progress.CopyCount, ByteCount: progress.ByteCount, SeatCount: progress.SeatCount,
+		ObjectCount: progress.CopyCount, ByteCount: progress.ByteCount, ReplicaCount: progress.ReplicaCount,
 		RemainingSeconds: math.Ceil(progress.RemainingTime.Seconds()), Obstacle: progress.Obstacle,
 	}
 	for _, damaged := range progress.Damaged {
@@ -135,7 +135,7 @@ func (e *evacuation) isComplete(progress volunteer.Progress) bool {
 
 func (e *evacuation) printProgress(progress volunteer.Progress) {
 	if e.lastMessage == "" {
-		e.printMessage(keepRunningAdvice)
+		e.printMessage(keepRunningHints)
 	}
 	message, elapsed := e.describeProgress(progress), time.Since(e.lastMessageTime)
 	if elapsed >= maxProgressInterval || elapsed >= minProgressInterval && message != e.lastMessage {
@@ -219,8 +219,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 func describeContents(progress volunteer.Progress) string {
 	documents := fmt.Sprintf("%s (%s)", english.Plural(progress.CopyCount, "document", ""), units.Size(progress.ByteCount))
 	switch {
-	case progress.SeatCount > 0:
-		return documents + " and the witness logs of " + english.Plural(progress.SeatCount, "group", "")
+	case progress.ReplicaCount > 0:
+		return documents + " and the witness logs of " + english.Plural(progress.ReplicaCount, "group", "")
 	case progress.HasWitnessLog:
 		return documents + " and a witness log"
 	}

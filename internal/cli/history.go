@@ -8,7 +8,7 @@ import (
 	"custody/client"
 )
 
-type tenureReport struct {
+type epochReport struct {
 	Epoch       uint64        `json:"epoch"`
 	Holder      client.PeerID `json:"holder"`
 	CommittedAt time.Time     `json:"committed_at"`
@@ -25,9 +25,9 @@ func newHistoryCommand(app *application) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				rows := make([]tenureReport, len(tenures))
+				rows := make([]epochReport, len(tenures))
 				for index, tenure := range tenures {
-					rows[index] = tenureReport(tenure)
+					rows[index] = epochReport(tenure)
 				}
 				return printList(app, rows)
 			})

@@ -33,7 +33,7 @@ func newHostCommand(app *application) *cobra.Command {
 	var options hostOptions
 	command := &cobra.Command{
 		Use:   "host --dir DIR [--bundle FILE] [--address HOST | --first N --count M] [-- PEER_FLAGS]",
-		Short: "Run this machine's share of the founding peers, one process each",
+		Short: "Run this machine's share of the bootstrap peers, one process each",
 		Long: `Run the peers DIR/peers/N as separate processes, with logs in DIR/logs/N.log. The command lists them, prints
 a line that starts with "ready", and runs until it is interrupted. It does not restart a peer that exits.
 
@@ -55,7 +55,7 @@ private key of every founding peer, so delete it from the machine afterwards; la
 	flags.StringVar(&options.host, "address", "", "select the bundle's peers whose address has this `host`")
 	flags.IntVar(&options.firstIndex, "first", 0, "select the peers from this `index` on")
 	flags.IntVar(&options.peerCount, "count", 0, "select at most this `number` of peers (default: all)")
-	flags.BoolVar(&options.isRejoining, "rejoin", false, "create missing data directories without witness seats, to replace a lost disk")
+	flags.BoolVar(&options.isRejoining, "rejoin", false, "create missing data directories without witness replicas, to replace a lost disk")
 	flags.BoolVar(&options.isCreateOnly, "create-only", false, "create the data directories, and start no peer")
 	requireFlags(command, "dir")
 	command.MarkFlagsMutuallyExclusive("address", "first")

@@ -33,7 +33,7 @@ func newInitCommand(app *application) *cobra.Command {
 	var archiveDirectory, peerListPath string
 	command := &cobra.Command{
 		Use:   "init --dir DIR --peers FILE",
-		Short: "Create an archive: keys, profiles and the founding peers' data directories",
+		Short: "Create an archive: keys, profiles and the bootstrap peers' data directories",
 		Long: `Create an archive in DIR, which must be absent or empty.
 
 FILE has one founding peer a line: "host:port [failure_domain]". The default domain is the host. Blank
@@ -43,7 +43,7 @@ DIR receives admin.toml, client.toml (a writer), ca.key, and the data directory 
 from 0. With --no-peer-directories it receives founders.bundle instead of peers, for 'custody host'.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if spec.Founders, err = parseListFile(app, peerListPath, roster.ParseFounders); err != nil {
+			if spec.BootstrapMembers, err = parseListFile(app, peerListPath, roster.ParseBootstrapMembers); err != nil {
 				return err
 			}
 			layout := admin.Layout(archiveDirectory)
@@ -60,7 +60,7 @@ from 0. With --no-peer-directories it receives founders.bundle instead of peers,
 	}
 	flags := command.Flags()
 	flags.StringVar(&archiveDirectory, "dir", "", "`directory` of the new archive")
-	flags.StringVar(&peerListPath, "peers", "", "`file` with the founding peers")
+	flags.StringVar(&peerListPath, "peers", "", "`file` with the bootstrap peers")
 	flags.BoolVar(&spec.WritesBundle, "no-peer-directories", false, "write one bundle from which each machine creates its data directories")
 	addArchiveFlags(command, &spec, admin.DefaultEpoch, admin.DefaultGroupCount)
 	requireFlags(command, "dir", "peers")

@@ -24,7 +24,7 @@ func newRevokeCommand(app *application) *cobra.Command {
 unless --drain or --force is given.`,
 		Args: cobra.ExactArgs(1),
 	}
-	isDraining := command.Flags().Bool("drain", false, "first wait until the peer has handed off its objects and witness seats")
+	isDraining := command.Flags().Bool("drain", false, "first wait until the peer has handed off its objects and witness replicas")
 	isForced := command.Flags().Bool("force", false, "revoke at once; the peer's objects are lost unless they are stored again")
 	command.MarkFlagsMutuallyExclusive("drain", "force")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {

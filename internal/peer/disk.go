@@ -88,7 +88,7 @@ func (d *disk) openStore(config Config) (stored []holder.StoredBatch, err error)
 
 // discardWitnessLog replaces a corrupt log by an empty one, which is safe because no replica ID is ever reused.
 func (d *disk) discardWitnessLog(logger *slog.Logger, cause error) (err error) {
-	logger.Error("discarding the witness log; its groups will replace this peer's seats", "error", cause)
+	logger.Error("discarding the witness log; its groups will replace this peer's replicas", "error", cause)
 	if err := logstore.Discard(d.GetWitnessPath()); err != nil {
 		return err
 	}

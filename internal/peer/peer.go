@@ -69,7 +69,7 @@ type Peer struct {
 	table                  *directory.Table
 	node                   *node.Node
 	tableSaver             *tableSaver
-	tenure, overlap        protocol.Histogram
+	holdDuration, overlap  protocol.Histogram
 	backgroundRequestCount int
 	isEvacuationLogged     bool
 	evacuationTimer        *reactor.Timer
@@ -159,7 +159,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 	created, err := node.New(config)
 	if err != nil {
 		// The records passed their checksums, so the cause is the software, and every witness of a group may share it.
-		return nil, fmt.Errorf("%s: start the release that wrote the log, or move %s away to rejoin without witness seats",
+		return nil, fmt.Errorf("%s: start the release that wrote the log, or move %s away to rejoin without witness replicas",
 			err.Error(), p.disk.GetWitnessPath())
 	}
 	return created, nil
@@ -168,7 +168,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 // updateConnectionLimit exempts a witness: every holder of its groups returns to it, and would pay a handshake each time.
 func (p *Peer) updateConnectionLimit() {
 	limit := holderConnectionLimit
-	if p.table.GetSeatCount(p.GetID()) > 0 {
+	if p.table.GetReplicaCount(p.GetID()) > 0 {
 		limit = 0
 	}
 	p.host.Endpoint.SetConnectionLimit(limit)

@@ -29,9 +29,9 @@ type readService struct {
 }
 
 type confirmedCopy struct {
-	location        protocol.Location
-	label           protocol.Label
-	remainingTenure time.Duration
+	location              protocol.Location
+	label                 protocol.Label
+	remainingHoldDuration time.Duration
 }
 
 func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
@@ -69,7 +69,7 @@ func (p *Peer) confirmRead(object protocol.ObjectID) (confirmedCopy, error) {
 // startConfirmation must run inside an event.
 func (p *Peer) startConfirmation(object protocol.ObjectID, done func(confirmedCopy, error)) {
 	p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-		done(confirmedCopy{location, label, p.node.Holder.GetRemainingTenure(location.Copy)}, err)
+		done(confirmedCopy{location, label, p.node.Holder.GetRemainingHoldDuration(location.Copy)}, err)
 	})
 }
 
@@ -87,7 +87,7 @@ func (p *Peer) sendConfirmed(exchange stream.Exchange, request *protocol.ReadReq
 		}
 	}
 	ref, group := confirmed.label.GetRef(), p.getGroup(request.Object)
-	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.label.Size, Length: length, RemainingTenure: confirmed.remainingTenure}
+	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.label.Size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
 	isAnswered, err := stream.ServeRead(exchange, header, func(destination io.Writer) error {
 		return p.disk.store.CopyRange(destination, group, ref, offset, length)
 	})

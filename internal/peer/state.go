@@ -64,7 +64,7 @@ func (p *Peer) handleDirectoryChange(change directory.Change) {
 
 // logEvacuation logs when an evacuation starts and when the disk is empty, so that a script can switch the peer off.
 func (p *Peer) logEvacuation() {
-	if p.isEvacuationLogged == p.node.IsFleeing() {
+	if p.isEvacuationLogged == p.node.IsEvacuating() {
 		return
 	}
 	if p.isEvacuationLogged = !p.isEvacuationLogged; !p.isEvacuationLogged {
@@ -72,7 +72,7 @@ func (p *Peer) logEvacuation() {
 		p.evacuationTimer.Stop()
 		return
 	}
-	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "seat_count", p.node.Witness.GetStatus().SeatCount)
+	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "seat_count", p.node.Witness.GetStatus().ReplicaCount)
 	p.evacuationTimer = p.host.Reactor.RunAfter(0, func() {
 		switch {
 		case p.tableSaver.isReductionDue():

@@ -7,7 +7,7 @@ import (
 )
 
 func (p *Peer) recordHandoff(handoff holder.CompletedHandoff) {
-	p.tenure.Record(handoff.Tenure, handoff.Count)
+	p.holdDuration.Record(handoff.HoldDuration, handoff.Count)
 	p.overlap.Record(handoff.Overlap, handoff.Count)
 }
 
@@ -25,30 +25,30 @@ func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetP
 
 // collectStatus returns the part of the status that is in memory. It must be called inside an event.
 func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
-	copies, seats := p.node.Holder.GetStatus(), p.node.Witness.GetStatus()
+	copies, memberships := p.node.Holder.GetStatus(), p.node.Witness.GetStatus()
 	status := protocol.PeerStatus{
 		Record:            p.node.Gossip.GetSelf(),
-		IsFleeing:         p.node.IsFleeing(),
+		IsEvacuating:      p.node.IsEvacuating(),
 		IsEmpty:           p.node.IsEmpty(),
 		StartedAt:         p.startedAt,
 		Time:              p.host.Reactor.Clock.GetWallTime(),
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
 		Witness: protocol.WitnessCounters{
-			SeatCount: seats.SeatCount, LeaderCount: seats.LeaderCount,
-			ElectionCount: seats.ElectionCount, ReplacementCount: seats.ReplacementCount, RetiredCount: seats.RetiredCount,
+			ReplicaCount: memberships.ReplicaCount, LeaderCount: memberships.LeaderCount,
+			ElectionCount: memberships.ElectionCount, ReplacementCount: memberships.ReplacementCount, RetiredCount: memberships.RetiredCount,
 		},
 		Holder: protocol.HolderCounters{
 			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),
 			UnconfirmedCount: copies.UnconfirmedCount, DamagedCount: len(copies.Damaged),
 			ActiveHandoffCount: copies.ActiveHandoffCount, BlockedGroupCount: copies.BlockedGroupCount,
-			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestTenure: copies.OldestTenure,
+			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,
 			SentCount: copies.SentCount, ReceivedCount: copies.ReceivedCount, SentByteCount: copies.SentByteCount,
 			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount,
 			ReadCount: p.reads.servedCount.Load(), RefusedReadCount: p.reads.refusedCount.Load(),
 		},
 	}
 	if includeHistograms {
-		status.Tenure, status.Overlap = p.tenure.Clone(), p.overlap.Clone()
+		status.HoldDuration, status.Overlap = p.holdDuration.Clone(), p.overlap.Clone()
 	}
 	return status
 }

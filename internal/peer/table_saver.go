@@ -62,7 +62,7 @@ func (s *tableSaver) runAfterSave(done func()) {
 
 // getDueRetention returns the Retention that the peer's present state demands.
 func (s *tableSaver) getDueRetention() datadir.Retention {
-	if node := s.peer.node; node.IsFleeing() && node.IsEmpty() {
+	if node := s.peer.node; node.IsEvacuating() && node.IsEmpty() {
 		return datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
 	}
 	return datadir.RetainAll

@@ -949,6 +949,96 @@ func (z *CopyCursor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CopyNotification) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsOverdue)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyNotification) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0003) {
+			z.Copies = (z.Copies)[:zb0003]
+		} else {
+			z.Copies = make([]CopyRef, zb0003)
+		}
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyNotification) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1143,6 +1233,98 @@ func (z *CopyRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRef) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CopyStatus(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyStatus) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
+	for za0001 := range z.CopyStatuses {
+		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyStatuses")
+			return
+		}
+		if cap(z.CopyStatuses) >= int(zb0002) {
+			z.CopyStatuses = (z.CopyStatuses)[:zb0002]
+		} else {
+			z.CopyStatuses = make([]CopyStatus, zb0002)
+		}
+		for za0001 := range z.CopyStatuses {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopyStatuses", za0001)
+					return
+				}
+				z.CopyStatuses[za0001] = CopyStatus(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyStatuses) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size))
 	return
 }
 
@@ -1855,6 +2037,67 @@ func (z *Envelope) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z EpochRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendInt64(o, int64(z.CommittedAt))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EpochRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommittedAt")
+				return
+			}
+			z.CommittedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EpochRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1918,9 +2161,9 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendUint64(o, z.Epoch)
-	o, err = z.Tenure.MarshalMsg(o)
+	o, err = z.EpochRecord.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Tenure")
+		err = msgp.WrapError(err, "EpochRecord")
 		return
 	}
 	return
@@ -1951,9 +2194,9 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Tenure.UnmarshalMsg(bts)
+		bts, err = z.EpochRecord.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Tenure")
+			err = msgp.WrapError(err, "EpochRecord")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1973,7 +2216,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Tenure.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.EpochRecord.Msgsize()
 	return
 }
 
@@ -2367,41 +2610,6 @@ func (z GetGroupStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GetHandoffAdvice) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GetHandoffAdvice) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GetHandoffAdvice) Msgsize() (s int) {
-	s = 1
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z GetPeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -2442,6 +2650,41 @@ func (z *GetPeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GetPeerStatus) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GetPlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GetPlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GetPlacementHints) Msgsize() (s int) {
+	s = 1
 	return
 }
 
@@ -2904,81 +3147,6 @@ func (z *GroupStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *HandoffAdvice) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendInt(o, z.FairLoad)
-	o = msgp.AppendInt(o, z.BatchLimit)
-	o = msgp.AppendUint64(o, uint64(z.Collector))
-	o = msgp.AppendInt(o, z.CollectorRoom)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HandoffAdvice) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.FairLoad, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FairLoad")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.BatchLimit, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BatchLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Collector")
-				return
-			}
-			z.Collector = PeerID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CollectorRoom, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CollectorRoom")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *HandoffAdvice) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Histogram) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3061,7 +3229,7 @@ func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.BlockedGroupCount)
 	o = msgp.AppendBool(o, z.LacksReceiver)
 	o = msgp.AppendInt64(o, z.UploadRate)
-	o = msgp.AppendDuration(o, z.OldestTenure)
+	o = msgp.AppendDuration(o, z.OldestHoldDuration)
 	o = msgp.AppendUint64(o, z.SentCount)
 	o = msgp.AppendUint64(o, z.ReceivedCount)
 	o = msgp.AppendUint64(o, z.SentByteCount)
@@ -3153,9 +3321,9 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.OldestTenure, bts, err = msgp.ReadDurationBytes(bts)
+		z.OldestHoldDuration, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OldestTenure")
+			err = msgp.WrapError(err, "OldestHoldDuration")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5121,7 +5289,7 @@ func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
-	o = msgp.AppendBool(o, z.IsFleeing)
+	o = msgp.AppendBool(o, z.IsEvacuating)
 	o = msgp.AppendBool(o, z.IsEmpty)
 	o = msgp.AppendInt64(o, int64(z.StartedAt))
 	o = msgp.AppendInt64(o, int64(z.Time))
@@ -5143,11 +5311,11 @@ func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tenure.Counts)))
-	for za0001 := range z.Tenure.Counts {
-		o = msgp.AppendUint64(o, z.Tenure.Counts[za0001])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HoldDuration.Counts)))
+	for za0001 := range z.HoldDuration.Counts {
+		o = msgp.AppendUint64(o, z.HoldDuration.Counts[za0001])
 	}
-	o = msgp.AppendFloat64(o, z.Tenure.Sum)
+	o = msgp.AppendFloat64(o, z.HoldDuration.Sum)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Overlap.Counts)))
@@ -5175,9 +5343,9 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFleeing, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsEvacuating, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsFleeing")
+			err = msgp.WrapError(err, "IsEvacuating")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5254,34 +5422,34 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Tenure")
+			err = msgp.WrapError(err, "HoldDuration")
 			return
 		}
 		for zb0005 > 0 {
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tenure", "Counts")
+				err = msgp.WrapError(err, "HoldDuration", "Counts")
 				return
 			}
-			if cap(z.Tenure.Counts) >= int(zb0006) {
-				z.Tenure.Counts = (z.Tenure.Counts)[:zb0006]
+			if cap(z.HoldDuration.Counts) >= int(zb0006) {
+				z.HoldDuration.Counts = (z.HoldDuration.Counts)[:zb0006]
 			} else {
-				z.Tenure.Counts = make([]uint64, zb0006)
+				z.HoldDuration.Counts = make([]uint64, zb0006)
 			}
-			for za0001 := range z.Tenure.Counts {
-				z.Tenure.Counts[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0001 := range z.HoldDuration.Counts {
+				z.HoldDuration.Counts[za0001], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenure", "Counts", za0001)
+					err = msgp.WrapError(err, "HoldDuration", "Counts", za0001)
 					return
 				}
 			}
 			if zb0005--; zb0005 == 0 {
 				break
 			}
-			z.Tenure.Sum, bts, err = msgp.ReadFloat64Bytes(bts)
+			z.HoldDuration.Sum, bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tenure", "Sum")
+				err = msgp.WrapError(err, "HoldDuration", "Sum")
 				return
 			}
 			if zb0005--; zb0005 == 0 {
@@ -5359,7 +5527,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerStatus) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.Tenure.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size
+	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size
 	return
 }
 
@@ -5645,6 +5813,81 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Ping) Msgsize() (s int) {
 	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt(o, z.FairLoad)
+	o = msgp.AppendInt(o, z.BatchLimit)
+	o = msgp.AppendUint64(o, uint64(z.Collector))
+	o = msgp.AppendInt(o, z.CollectorRoom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FairLoad, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FairLoad")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BatchLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BatchLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collector")
+				return
+			}
+			z.Collector = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CollectorRoom, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CollectorRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlacementHints) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -6184,7 +6427,7 @@ func (z *Prepared) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ProbeSeat) MarshalMsg(b []byte) (o []byte, err error) {
+func (z ProbeMembership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -6194,7 +6437,7 @@ func (z ProbeSeat) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ProbeSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ProbeMembership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -6239,7 +6482,7 @@ func (z *ProbeSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ProbeSeat) Msgsize() (s int) {
+func (z ProbeMembership) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
@@ -6809,7 +7052,7 @@ func (z *ReadHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendInt64(o, z.Length)
-	o = msgp.AppendDuration(o, z.RemainingTenure)
+	o = msgp.AppendDuration(o, z.RemainingHoldDuration)
 	return
 }
 
@@ -6846,9 +7089,9 @@ func (z *ReadHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RemainingTenure, bts, err = msgp.ReadDurationBytes(bts)
+		z.RemainingHoldDuration, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RemainingTenure")
+			err = msgp.WrapError(err, "RemainingHoldDuration")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7667,96 +7910,6 @@ func (z *RejectedObjects) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Remind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
-	for za0001 := range z.Copies {
-		o, err = z.Copies[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.IsOverdue)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Remind) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group")
-				return
-			}
-			z.Group = GroupID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies")
-			return
-		}
-		if cap(z.Copies) >= int(zb0003) {
-			z.Copies = (z.Copies)[:zb0003]
-		} else {
-			z.Copies = make([]CopyRef, zb0003)
-		}
-		for za0001 := range z.Copies {
-			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Copies", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsOverdue")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Remind) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Copies {
-		s += z.Copies[za0001].Msgsize()
-	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *RenewCertificate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -7797,6 +7950,59 @@ func (z *RenewCertificate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewCertificate) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Certificate)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendBool(o, z.SupportsClosedGroups)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SupportsClosedGroups, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsClosedGroups")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReplicaCount) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -8562,59 +8768,6 @@ func (z SealedName) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SeatCount) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt(o, z.Count)
-	o = msgp.AppendBool(o, z.SupportsClosedGroups)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SeatCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Count, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SupportsClosedGroups, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SupportsClosedGroups")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SeatCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *SignedOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -8991,67 +9144,6 @@ func (z *StreamHeader) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Tenure) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Holder))
-	o = msgp.AppendInt64(o, int64(z.CommittedAt))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holder")
-				return
-			}
-			z.Holder = PeerID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 int64
-			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CommittedAt")
-				return
-			}
-			z.CommittedAt = Timestamp(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Tenure) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Timestamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))
@@ -9373,98 +9465,6 @@ func (z *UnconfirmedWipe) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Verdict) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Verdict(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Verdict) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Verdicts) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
-	for za0001 := range z.Verdicts {
-		o = msgp.AppendUint8(o, uint8(z.Verdicts[za0001]))
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Verdicts) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Verdicts")
-			return
-		}
-		if cap(z.Verdicts) >= int(zb0002) {
-			z.Verdicts = (z.Verdicts)[:zb0002]
-		} else {
-			z.Verdicts = make([]Verdict, zb0002)
-		}
-		for za0001 := range z.Verdicts {
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001)
-					return
-				}
-				z.Verdicts[za0001] = Verdict(zb0003)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Verdicts) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Verdicts) * (msgp.Uint8Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *VerifiedObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9731,7 +9731,7 @@ func (z *WitnessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	o = msgp.AppendInt(o, z.SeatCount)
+	o = msgp.AppendInt(o, z.ReplicaCount)
 	o = msgp.AppendInt(o, z.LeaderCount)
 	o = msgp.AppendUint64(o, z.ElectionCount)
 	o = msgp.AppendUint64(o, z.ReplacementCount)
@@ -9748,9 +9748,9 @@ func (z *WitnessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.SeatCount, bts, err = msgp.ReadIntBytes(bts)
+		z.ReplicaCount, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SeatCount")
+			err = msgp.WrapError(err, "ReplicaCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

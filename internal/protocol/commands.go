@@ -90,7 +90,7 @@ type Outcome struct {
 	// Codes has one element per prepared object, in the order of the Prepare command.
 	// An object whose code is not CodeOK is unchanged.
 	Codes []Code
-	// KeptHolder is set if a store replaced a copy on the same peer, whose tenure therefore continues.
+	// KeptHolder is set if a store replaced a copy on the same peer, whose hold duration therefore continues.
 	KeptHolder      bool
 	EarlierVersions []Version // As in Prepared.
 }
@@ -109,7 +109,7 @@ type Delete struct {
 	Precondition Precondition
 }
 
-// ReportDamage marks current copies of the caller as unreadable. The reply is Verdicts.
+// ReportDamage marks current copies of the caller as unreadable. The reply is CopyStatuses.
 type ReportDamage struct {
 	Damage Code // CodeMissing or CodeCorrupt.
 	Copies []CopyRef

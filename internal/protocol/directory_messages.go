@@ -17,8 +17,8 @@ type PeerState uint8
 // The states of a peer.
 const (
 	PeerActive  PeerState = iota
-	PeerDanger            // Evacuating copies and seats until the report is cleared.
-	PeerLeaving           // Evacuating copies and seats permanently.
+	PeerDanger            // Evacuating copies and replicas until the report is cleared.
+	PeerLeaving           // Evacuating copies and replicas permanently.
 	PeerLeft              // Retired with an empty disk.
 )
 

@@ -21,7 +21,7 @@ const (
 	CodeUnreachable             // No connection or no reply. The request may have been executed.
 	CodeHolderUnreachable       // The object's holder did not reply.
 	CodeOverloaded              // A bounded queue is full. The request was not executed.
-	CodeIneligible              // The peer does not accept the transfer or the seat.
+	CodeIneligible              // The peer does not accept the transfer or the replica.
 	CodeNoReceiver              // No eligible receiver is known.
 	CodeSuperseded              // A later entry replaced the attempt, transfer or copy.
 	CodeOutcomeUnknown          // The write may or may not have been applied.

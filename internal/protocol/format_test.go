@@ -137,7 +137,7 @@ func TestVersion1EnumsKeepTheirValues(t *testing.T) {
 	expectConsecutiveValues(t, 0, CodeOK, CodeInternal, CodeInvalid, CodeDenied, CodeNotFound, CodePreconditionFailed, CodeNoMajority,
 		CodeNotWitness, CodeUnreachable, CodeHolderUnreachable, CodeOverloaded, CodeIneligible, CodeNoReceiver, CodeSuperseded,
 		CodeOutcomeUnknown, CodeMissing, CodeCorrupt, CodeUnrecovered, CodeNotHolder, CodeAlreadyApplied)
-	expectConsecutiveValues(t, 0, VerdictUnknown, VerdictPending, VerdictCurrent, VerdictLeaving, VerdictObsolete)
+	expectConsecutiveValues(t, 0, CopyStatusUnknown, CopyStatusPending, CopyStatusCurrent, CopyStatusLeaving, CopyStatusObsolete)
 	expectConsecutiveValues(t, 0, PurposeRotation, PurposeEvacuation, PurposeStore, PurposeBacklog)
 	expectConsecutiveValues(t, 0, ConditionNone, ConditionVersion)
 	expectConsecutiveValues(t, 0, PeerActive, PeerDanger, PeerLeaving, PeerLeft)

@@ -41,9 +41,9 @@ type Recheck struct {
 	Copies []CopyRef
 }
 
-// Remind lists copies that the group records on a holder, which reports those that it lacks.
+// CopyNotification lists copies that the group records on a holder, which reports those that it lacks.
 // The reply is Done.
-type Remind struct {
+type CopyNotification struct {
 	Group  GroupID
 	Copies []CopyRef
 	// IsOverdue makes the holder hand the copies off at once, whatever its own clock says.
@@ -73,8 +73,8 @@ type ReadHeader struct {
 	Location Location
 	Size     int64
 	Length   int64
-	// RemainingTenure is how long the holder expects to keep the copy. It limits how long the client caches the holder.
-	RemainingTenure time.Duration
+	// RemainingHoldDuration is how long the holder expects to keep the copy. It limits how long the client caches the holder.
+	RemainingHoldDuration time.Duration
 }
 
 // ReadBatchRequest opens the reads of several objects on a data connection, so that they share

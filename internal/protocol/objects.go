@@ -45,8 +45,8 @@ func (l Label) GetRef() CopyRef {
 	return CopyRef{Object: l.Object, Transfer: l.Transfer, Version: l.Version}
 }
 
-// Tenure is one custody epoch of an object.
-type Tenure struct {
+// EpochRecord is one custody epoch of an object.
+type EpochRecord struct {
 	Holder      PeerID
 	CommittedAt Timestamp
 }
@@ -61,7 +61,7 @@ type Record struct {
 	Attributes []byte     // Sealed listing attributes.
 	Epoch      uint64
 	// History[i] describes epoch Epoch-i, so History[0] names the current holder. Unused elements are zero.
-	History   [HistoryLength]Tenure
+	History   [HistoryLength]EpochRecord
 	HeldSince Timestamp // The last change of holder.
 	Damage    Code      // CodeOK, CodeMissing, CodeCorrupt or CodeUnrecovered.
 }

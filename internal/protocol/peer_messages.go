@@ -26,7 +26,7 @@ type GetPeerStatus struct {
 // PeerStatus is a peer's report about itself. Cumulative fields count from StartedAt.
 type PeerStatus struct {
 	Record            PeerRecord
-	IsFleeing         bool // Evacuating for any reason, including an alert or a drain.
+	IsEvacuating      bool // Evacuating for any reason, including an alert or a drain.
 	IsEmpty           bool // The disk has no copy and no custody log.
 	StartedAt         Timestamp
 	Time              Timestamp // The peer's clock.
@@ -34,27 +34,27 @@ type PeerStatus struct {
 	Holder            HolderCounters
 	Witness           WitnessCounters
 	Process           ProcessCounters
-	Tenure            Histogram // Cumulative, per object handed off: how long the peer held it.
+	HoldDuration      Histogram // Cumulative, per object handed off: how long the peer held it.
 	// Overlap is cumulative, per object handed off: the time from the last byte sent until the
 	// local wipe was durable. It is an upper bound of the time for which two readable copies existed.
 	Overlap Histogram
 }
 
 // IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.
-func (s *PeerStatus) IsEvacuated() bool { return s.IsFleeing && s.IsEmpty }
+func (s *PeerStatus) IsEvacuated() bool { return s.IsEvacuating && s.IsEmpty }
 
 // HolderCounters describes a peer's copies and transfers.
 type HolderCounters struct {
 	CopyCount          int
 	ByteCount          int64
 	AvailableByteCount int64 // Within the quota and the file system.
-	UnconfirmedCount   int   // Copies on which the witnesses have not yet given a verdict.
+	UnconfirmedCount   int   // Copies on which the witnesses have not yet given a copy status.
 	DamagedCount       int
 	ActiveHandoffCount int
 	BlockedGroupCount  int // Groups with copies here that do not answer.
 	LacksReceiver      bool
 	UploadRate         int64 // Bytes per second.
-	OldestTenure       time.Duration
+	OldestHoldDuration time.Duration
 	SentCount          uint64 // Cumulative, as are all following fields.
 	ReceivedCount      uint64
 	SentByteCount      uint64
@@ -64,9 +64,9 @@ type HolderCounters struct {
 	RefusedReadCount   uint64
 }
 
-// WitnessCounters describes a peer's witness seats.
+// WitnessCounters describes a peer's witness replicas.
 type WitnessCounters struct {
-	SeatCount        int
+	ReplicaCount     int
 	LeaderCount      int
 	ElectionCount    uint64 // Cumulative, as are all following fields.
 	ReplacementCount uint64
@@ -90,7 +90,7 @@ type ListCopies struct {
 	// IsSingleGroup restricts the listing to Start.Group.
 	IsSingleGroup bool
 	// Fence, unless zero, is the route of a recovering group. Before it lists, the peer saves it, and so stops
-	// accepting the verdicts of earlier generations. It omits the copies whose wipe has begun.
+	// accepting the copy statuses of earlier generations. It omits the copies whose wipe has begun.
 	// It refuses the request if it knows of a later generation.
 	Fence Route
 }

@@ -69,35 +69,35 @@ type RecordPage struct {
 	Incomplete bool
 }
 
-// CheckCopies asks for the Verdicts on copies that the caller has.
+// CheckCopies asks for the CopyStatuses on copies that the caller has.
 type CheckCopies struct {
 	Copies []CopyRef
 	// AwaitedTransfer, if not zero, delays the reply while that transfer is pending, for at most 1 s.
 	AwaitedTransfer TransferID
 }
 
-// Verdict is the status of one copy in a committed state of the ledger.
-type Verdict uint8
+// CopyStatus is the status of one copy in a committed state of the ledger.
+type CopyStatus uint8
 
-// The verdicts. Only VerdictObsolete permits a wipe; it is final within its generation, so it needs no ReadIndex round.
+// The copy statuses. Only CopyStatusObsolete permits a wipe; it is final within its generation, so it needs no ReadIndex round.
 const (
-	VerdictUnknown  Verdict = iota // The state has not reached the transfer, or recovery has not decided.
-	VerdictPending                 // The transfer that created the copy may still commit.
-	VerdictCurrent                 // The copy is the recognized one.
-	VerdictLeaving                 // The copy is the recognized one, and a handoff of it is pending.
-	VerdictObsolete                // The copy is not current and can never become current.
+	CopyStatusUnknown  CopyStatus = iota // The state has not reached the transfer, or recovery has not decided.
+	CopyStatusPending                    // The transfer that created the copy may still commit.
+	CopyStatusCurrent                    // The copy is the recognized one.
+	CopyStatusLeaving                    // The copy is the recognized one, and a handoff of it is pending.
+	CopyStatusObsolete                   // The copy is not current and can never become current.
 )
 
-// Verdicts has one element per requested copy.
-type Verdicts struct {
-	Verdicts []Verdict
+// CopyStatuses has one element per requested copy.
+type CopyStatuses struct {
+	CopyStatuses []CopyStatus
 }
 
-// GetHandoffAdvice asks the leader for HandoffAdvice.
-type GetHandoffAdvice struct{}
+// GetPlacementHints asks the leader for PlacementHints.
+type GetPlacementHints struct{}
 
-// HandoffAdvice holds hints that keep batches large and load even.
-type HandoffAdvice struct {
+// PlacementHints holds hints that keep batches large and load even.
+type PlacementHints struct {
 	FairLoad   int // Estimated mean number of objects per peer.
 	BatchLimit int // Preferred maximum number of objects in one transfer.
 	// Collector is the receiver of the group's last small batch, or zero.
@@ -157,9 +157,9 @@ type GetEvents struct {
 
 // Event is one committed epoch.
 type Event struct {
-	Object ObjectID
-	Epoch  uint64
-	Tenure Tenure
+	Object      ObjectID
+	Epoch       uint64
+	EpochRecord EpochRecord
 }
 
 // EventPage is the reply to GetEvents.

@@ -113,16 +113,16 @@ type ReplicaState struct {
 	Claim      GenerationClaim // The last one that the peer granted for the group, or zero.
 }
 
-// ProbeSeat asks whether a peer would become a witness of a group. The reply is SeatCount or a refusal.
-type ProbeSeat struct {
+// ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.
+type ProbeMembership struct {
 	Group         GroupID
 	RoutePosition Position // Of the configuration in which the caller is the leader.
 }
 
-// SeatCount is the number of replicas that a peer runs.
-type SeatCount struct {
+// ReplicaCount is the number of replicas that a peer runs.
+type ReplicaCount struct {
 	Count int
-	// SupportsClosedGroups is false for a release that cannot apply RecordProgress. It gets no seat in a recovering group.
+	// SupportsClosedGroups is false for a release that cannot apply RecordProgress. It gets no replica in a recovering group.
 	SupportsClosedGroups bool
 }
 

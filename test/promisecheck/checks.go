@@ -228,15 +228,15 @@ func checkAddresses(history *record) []string {
 	return violations
 }
 
-// tenure is a period for which one peer provably held an object.
-type tenure struct {
+// hold duration is a period for which one peer provably held an object.
+type holdDuration struct {
 	interval
 	object client.ObjectID
 	holder client.PeerID
 }
 
-// listTenures returns the periods between consecutive epochs, and those that were still open at the last listing.
-func listTenures(history *record) (tenures []tenure) {
+// listHoldDurations returns the periods between consecutive epochs, and those that were still open at the last listing.
+func listHoldDurations(history *record) (holdDurations []holdDuration) {
 	previous := map[client.ObjectID]epochEvent{}
 	held := map[client.ObjectID]time.Time{}
 	for _, event := range history.Events {
@@ -244,7 +244,7 @@ func listTenures(history *record) (tenures []tenure) {
 		isConsecutive := isKnown && event.Epoch == last.Epoch+1
 		if isConsecutive {
 			period := interval{held[event.Object].Sub(history.Origin), event.CommittedAt.Sub(history.Origin)}
-			tenures = append(tenures, tenure{period, event.Object, last.Holder})
+			holdDurations = append(holdDurations, holdDuration{period, event.Object, last.Holder})
 		}
 		if previous[event.Object] = event; !isConsecutive || event.Holder != last.Holder {
 			held[event.Object] = event.CommittedAt
@@ -254,15 +254,15 @@ func listTenures(history *record) (tenures []tenure) {
 	for _, final := range history.FinalStates {
 		for _, found := range final.Rotated {
 			if !lost[found.getCopy()] {
-				tenures = append(tenures, tenure{interval{found.HeldSince.Sub(history.Origin), final.RotatedAt}, found.Object, found.Holder})
+				holdDurations = append(holdDurations, holdDuration{interval{found.HeldSince.Sub(history.Origin), final.RotatedAt}, found.Object, found.Holder})
 			}
 		}
 	}
-	return tenures
+	return holdDurations
 }
 
-// measureUndisturbedTime returns the longest part of a tenure without a fault of the holder, or one that may cost its group the majority.
-func measureUndisturbedTime(held tenure, faultsByStart []injectedFault) (longest time.Duration) {
+// measureUndisturbedTime returns the longest part of a hold duration without a fault of the holder, or one that may cost its group the majority.
+func measureUndisturbedTime(held holdDuration, faultsByStart []injectedFault) (longest time.Duration) {
 	start := held.Start
 	for _, entry := range faultsByStart {
 		if entry.overlapsWith(held.interval) && (entry.IsWidespread || len(entry.Peers) > witnessCount/2 || slices.Contains(entry.Peers, held.holder)) {
@@ -279,7 +279,7 @@ func sortFaults(history *record) []injectedFault {
 func checkRotation(history *record) []string {
 	var violations violationList
 	faults, limit := sortFaults(history), history.Epoch+rotationGracePeriod
-	for _, held := range listTenures(history) {
+	for _, held := range listHoldDurations(history) {
 		if undisturbed := measureUndisturbedTime(held, faults); undisturbed > limit {
 			violations.addIf(true, "%s object %s stayed on %s for %s without a fault, expected at most %s", held.formatBounds(), held.object, held.holder, undisturbed, limit)
 		}

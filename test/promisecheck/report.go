@@ -38,9 +38,9 @@ func printSummary(history *record, output io.Writer) {
 	for _, entry := range faults {
 		faultCounts[entry.Kind]++
 	}
-	var longestTenure time.Duration
-	for _, held := range listTenures(history) {
-		longestTenure = max(longestTenure, measureUndisturbedTime(held, faults))
+	var longestHoldDuration time.Duration
+	for _, held := range listHoldDurations(history) {
+		longestHoldDuration = max(longestHoldDuration, measureUndisturbedTime(held, faults))
 	}
 	fmt.Fprintf(output, "%d operations: %v\n", len(history.Operations), outcomeCounts)
 	fmt.Fprintf(output, "%d faults: %v\n", len(faults), faultCounts)
@@ -48,5 +48,5 @@ func printSummary(history *record, output io.Writer) {
 		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
 	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups; group %d had %d superseded copies, survivor: %t\n",
 		len(history.RecoveryRuns), len(findRebuiltGroups(history)), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
-	fmt.Fprintf(output, "longest tenure without a fault: %.1f s of %s\n", longestTenure.Seconds(), history.Epoch+rotationGracePeriod)
+	fmt.Fprintf(output, "longest hold duration without a fault: %.1f s of %s\n", longestHoldDuration.Seconds(), history.Epoch+rotationGracePeriod)
 }

@@ -211,8 +211,8 @@ func (w *worker) performProbe(ctx context.Context) {
 	if strings.HasPrefix(name, coldPrefix) {
 		// The overwrite leaves an obsolete copy on a holder that is cut off from its witnesses.
 		w.performOperation(ctx, operation{Kind: kindPut, Name: name})
-	} else if tenures, err := w.connection.History(ctx, name); err == nil && len(tenures) > 1 {
-		result.FormerHolder = tenures[len(tenures)-2].Holder
+	} else if holdDurations, err := w.connection.History(ctx, name); err == nil && len(holdDurations) > 1 {
+		result.FormerHolder = holdDurations[len(holdDurations)-2].Holder
 	}
 	before := w.performOperation(ctx, operation{Kind: kindStat, Name: name})
 	if before.Custody == nil {

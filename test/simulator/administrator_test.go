@@ -18,11 +18,11 @@ const administratorTimeout = 5 * time.Second
 // Destroyed hosts count as revoked.
 type recoveryRun struct {
 	*client
-	acceptsStale bool
-	silentPeers  map[protocol.PeerID]bool
-	plan         *witness.GenerationPlan
-	route        protocol.Route
-	listedPeers  []protocol.PeerID
+	acceptsStale      bool
+	unresponsivePeers map[protocol.PeerID]bool
+	plan              *witness.GenerationPlan
+	route             protocol.Route
+	listedPeers       []protocol.PeerID
 	// candidates are the listed copies of earlier generations, the newest first.
 	candidates []candidate
 }
@@ -36,10 +36,10 @@ func (r *recoveryRun) getGeneration() protocol.Generation { return r.route.Posit
 
 // startRecoveryRun starts an administrator that has pulled the directory from contact.
 func (c *cluster) startRecoveryRun(contact *host) (run *recoveryRun, isStarted bool) {
-	run = &recoveryRun{client: c.startClient(protocol.RoleAdministrator), silentPeers: map[protocol.PeerID]bool{}}
+	run = &recoveryRun{client: c.startClient(protocol.RoleAdministrator), unresponsivePeers: map[protocol.PeerID]bool{}}
 	run.table.MergePeer(contact.record)
 	run.visitPeers([]protocol.PeerID{contact.record.ID}, run.pullDirectory)
-	if len(run.silentPeers) > 0 {
+	if len(run.unresponsivePeers) > 0 {
 		return nil, false
 	}
 	run.discoverPeers()
@@ -72,18 +72,18 @@ func (r *recoveryRun) listPeers() (peers []protocol.PeerID) {
 	return peers
 }
 
-// visitPeers calls the peers that are not silent concurrently, and returns when every call has ended.
+// visitPeers calls the peers that are not unresponsive concurrently, and returns when every call has ended.
 func (r *recoveryRun) visitPeers(peers []protocol.PeerID, call func(peer protocol.PeerID, done func(error))) {
 	activeCount := 0
 	for _, peer := range peers {
-		if r.silentPeers[peer] {
+		if r.unresponsivePeers[peer] {
 			continue
 		}
 		activeCount++
 		r.process.Run(func() {
 			call(peer, func(err error) {
 				if activeCount--; err != nil {
-					r.silentPeers[peer] = true
+					r.unresponsivePeers[peer] = true
 				}
 			})
 		})
@@ -101,7 +101,7 @@ func (r *recoveryRun) pollReplicas() (poll witness.GroupPoll) {
 			done(err)
 		})
 	})
-	poll.Route, poll.SilentPeers = r.table.GetRoute(0), slices.Sorted(maps.Keys(r.silentPeers))
+	poll.Route, poll.UnresponsivePeers = r.table.GetRoute(0), slices.Sorted(maps.Keys(r.unresponsivePeers))
 	return poll
 }
 
@@ -121,7 +121,7 @@ func (r *recoveryRun) requestStatus() (status *protocol.GroupStatus) {
 func (r *recoveryRun) planGeneration(poll witness.GroupPoll) bool {
 	plan, err := witness.PlanGeneration(poll, r.cluster.Random)
 	r.plan = plan
-	return err == nil && (len(plan.SilentWitnesses) == 0 || r.acceptsStale)
+	return err == nil && (len(plan.UnresponsiveWitnesses) == 0 || r.acceptsStale)
 }
 
 // claimGeneration reports whether enough peers granted the planned claim.
@@ -141,9 +141,9 @@ func (r *recoveryRun) claimGeneration() bool {
 }
 
 func (r *recoveryRun) foundGeneration() bool {
-	founder, request := r.plan.Founder, &protocol.RecoverGroup{Generation: r.plan.Claim.Generation}
-	defer r.cluster.oracle.watchSurvivor(r.cluster.hostsByID[founder])()
-	r.visitPeers([]protocol.PeerID{founder}, func(peer protocol.PeerID, done func(error)) {
+	bootstrapMember, request := r.plan.BootstrapMember, &protocol.RecoverGroup{Generation: r.plan.Claim.Generation}
+	defer r.cluster.oracle.watchSurvivor(r.cluster.hostsByID[bootstrapMember])()
+	r.visitPeers([]protocol.PeerID{bootstrapMember}, func(peer protocol.PeerID, done func(error)) {
 		reactor.Call(r.process.Reactor, peer, request, administratorTimeout, func(route *protocol.Route, err error) {
 			if err == nil {
 				r.route = *route
@@ -152,7 +152,7 @@ func (r *recoveryRun) foundGeneration() bool {
 			done(err)
 		})
 	})
-	return !r.silentPeers[founder]
+	return !r.unresponsivePeers[bootstrapMember]
 }
 
 func (r *recoveryRun) gatherCandidates() {

@@ -37,7 +37,7 @@ type versionedValue struct {
 
 func (c *cluster) startClient(role protocol.Role) *client {
 	c.counts["client"]++
-	table := c.createTable(c.founders)
+	table := c.createTable(c.bootstrapMembers)
 	process := c.startProcess(protocol.Caller{ID: protocol.PeerID(firstClientID + c.counts["client"]), Role: role}, "", table)
 	return &client{
 		cluster: c, process: process, table: table, router: routing.New(process.Reactor, table),

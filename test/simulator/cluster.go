@@ -56,9 +56,9 @@ var allSteps = []step{
 type cluster struct {
 	*simnet.World
 	shape
-	archive        directory.Archive
-	founders       []protocol.PeerRecord
-	foundingRoutes []protocol.Route
+	archive          directory.Archive
+	bootstrapMembers []protocol.PeerRecord
+	bootstrapRoutes  []protocol.Route
 
 	hosts     []*host
 	hostsByID map[protocol.PeerID]*host
@@ -90,15 +90,15 @@ func newCluster(world *simnet.World, size shape) *cluster {
 		hostsByID: map[protocol.PeerID]*host{}, history: &history{}, observeStep: func(step, *host) {}, counts: map[string]int{},
 	}
 	for range size.peerCount {
-		c.founders = append(c.founders, c.addHost().record)
+		c.bootstrapMembers = append(c.bootstrapMembers, c.addHost().record)
 	}
-	c.foundingRoutes = witness.PlanFoundingRoutes(c.founders, size.groupCount, size.witnessCount, c.Random)
+	c.bootstrapRoutes = witness.PlanBootstrapRoutes(c.bootstrapMembers, size.groupCount, size.witnessCount, c.Random)
 	c.oracle = newOracle(c)
 	c.IsCut, c.ObserveSend = c.isLinkCut, c.oracle.checkSend
-	for _, founder := range c.hosts {
-		founder.contacts = c.founders
-		founder.disk.records = witness.CreateFoundingRecords(founder.record.ID, c.foundingRoutes)
-		founder.startPeer()
+	for _, bootstrapMember := range c.hosts {
+		bootstrapMember.contacts = c.bootstrapMembers
+		bootstrapMember.disk.records = witness.CreateBootstrapRecords(bootstrapMember.record.ID, c.bootstrapRoutes)
+		bootstrapMember.startPeer()
 	}
 	for index := range size.objectCount {
 		var id protocol.ObjectID
@@ -118,7 +118,7 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 	for _, record := range contacts {
 		table.MergePeer(record)
 	}
-	for _, route := range c.foundingRoutes {
+	for _, route := range c.bootstrapRoutes {
 		table.MergeRoute(route)
 	}
 	return table

@@ -50,7 +50,7 @@ func (c *cluster) waitForRotation() {
 
 // checkGroups returns an error unless every group has all its voters, and no other peer has a replica of it.
 func (c *cluster) checkGroups() error {
-	seatCounts := map[protocol.PeerID]int{}
+	replicaCounts := map[protocol.PeerID]int{}
 	for _, state := range c.oracle.groups {
 		route := state.route
 		if len(route.Members) != c.witnessCount || route.CountVoters() != c.witnessCount {
@@ -62,26 +62,26 @@ func (c *cluster) checkGroups() error {
 			if !h.isRunning() || applied == nil || applied.GetRoute().Position != route.Position {
 				return fmt.Errorf("member %s of route %+v has not caught up", h, route)
 			}
-			seatCounts[member.Peer]++
+			replicaCounts[member.Peer]++
 		}
 	}
 	for _, h := range c.listRunningHosts() {
-		if actual, expected := h.node.Witness.GetStatus().SeatCount, seatCounts[h.record.ID]; actual != expected {
+		if actual, expected := h.node.Witness.GetStatus().ReplicaCount, replicaCounts[h.record.ID]; actual != expected {
 			return fmt.Errorf("peer %s has %d replicas, expected %d", h, actual, expected)
 		}
 	}
 	return nil
 }
 
-// checkEvacuations returns an error if a fleeing peer has a custody log or a copy that could move.
+// checkEvacuations returns an error if an evacuating peer has a custody log or a copy that could move.
 func (c *cluster) checkEvacuations() error {
 	for _, h := range c.listRunningHosts() {
-		if !h.node.IsFleeing() {
+		if !h.node.IsEvacuating() {
 			continue
 		}
 		status := h.node.Holder.GetStatus()
 		if len(h.disk.records) > 0 || len(h.disk.copies) > len(status.Damaged) || len(status.Damaged) == 0 && !h.node.IsEmpty() {
-			return fmt.Errorf("fleeing peer %s has %d log records and copies %v; status %+v", h, len(h.disk.records), h.disk.listCopyKeys(), status)
+			return fmt.Errorf("evacuating peer %s has %d log records and copies %v; status %+v", h, len(h.disk.records), h.disk.listCopyKeys(), status)
 		}
 	}
 	return nil

@@ -37,7 +37,7 @@ func TestHandoffInterruptedAtEachStepEndsWithOneHolder(t *testing.T) {
 	}
 }
 
-// startHandoff makes the holder of the first object flee, and returns when its receiver has sent a Commit that is withheld.
+// startHandoff makes the holder of the first object evacuate, and returns when its receiver has sent a Commit that is withheld.
 func (c *cluster) startHandoff() (sender, receiver *host, deliverCommit func()) {
 	sender = c.getHolder(c.objects[0])
 	deliverCommit = c.holdMessages(isGroupRequest[*protocol.Commit])
@@ -126,16 +126,16 @@ func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
 	size := spareShape
 	size.objectCount, size.unusedGroupCount = 20, 1000
 	runPausedScript(t, size, func(c *cluster) {
-		fleeing := c.getHolder(c.objects[0])
-		keys := fleeing.disk.listCopyKeys()
-		fleeing.disk.corruptCopy(keys[0])
-		image := fleeing.disk.takeImage()
+		evacuating := c.getHolder(c.objects[0])
+		keys := evacuating.disk.listCopyKeys()
+		evacuating.disk.corruptCopy(keys[0])
+		image := evacuating.disk.takeImage()
 		delete(image.copies, keys[7])
 		delete(image.copies, keys[19])
-		fleeing.disk.restoreImage(image)
-		fleeing.setState(protocol.PeerDanger)
+		evacuating.disk.restoreImage(image)
+		evacuating.setState(protocol.PeerDanger)
 		c.waitForCondition(10*time.Second, "17 copies have moved and 3 are listed as damaged", func() bool {
-			return c.counts["handoff committed"] == 17 && len(fleeing.node.Holder.GetStatus().Damaged) == 3 && len(fleeing.disk.copies) == 1
+			return c.counts["handoff committed"] == 17 && len(evacuating.node.Holder.GetStatus().Damaged) == 3 && len(evacuating.disk.copies) == 1
 		})
 		c.assertResult(c.readFirstObject(), resultRefused)
 	})
@@ -157,14 +157,14 @@ func TestLostCopyIsCountedBeforeItsDamageIsRecorded(t *testing.T) {
 
 func TestCopyMovesAgainAfterTransientReadError(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
-		fleeing := c.getHolder(c.objects[0])
-		key := fleeing.disk.listCopyKeys()[0]
-		intact := fleeing.disk.copies[key]
-		fleeing.disk.corruptCopy(key)
-		fleeing.setState(protocol.PeerDanger)
-		c.waitForCondition(10*time.Second, "the copy is listed as damaged", func() bool { return len(fleeing.node.Holder.GetStatus().Damaged) == 1 })
-		fleeing.disk.copies[key] = intact
-		c.waitForCondition(4*time.Minute, "the copy has moved", func() bool { return len(fleeing.disk.copies) == 0 })
+		evacuating := c.getHolder(c.objects[0])
+		key := evacuating.disk.listCopyKeys()[0]
+		intact := evacuating.disk.copies[key]
+		evacuating.disk.corruptCopy(key)
+		evacuating.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "the copy is listed as damaged", func() bool { return len(evacuating.node.Holder.GetStatus().Damaged) == 1 })
+		evacuating.disk.copies[key] = intact
+		c.waitForCondition(4*time.Minute, "the copy has moved", func() bool { return len(evacuating.disk.copies) == 0 })
 		c.assertFirstObjectIs(1)
 	})
 }
@@ -229,23 +229,23 @@ func TestLostCopyIsListedWhenLeaderClockIsBehind(t *testing.T) {
 			h.stepClock(-time.Hour)
 		}
 		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-			_, isReminder := message.(*protocol.Remind)
-			return isReminder && c.GetNow() < 10*time.Second
+			_, isNotification := message.(*protocol.CopyNotification)
+			return isNotification && c.GetNow() < 10*time.Second
 		})
 		emptied.restartOnImage(diskImage{})
 		c.waitUntil(time.Minute, c.checkDamageReports)
 	})
 }
 
-// With a pause no object becomes overdue, so only the reminder after the restart can reveal the loss.
-func TestLostCopyIsListedAlthoughItsReminderIsLost(t *testing.T) {
+// With a pause no object becomes overdue, so only the notification after the restart can reveal the loss.
+func TestLostCopyIsListedAlthoughItsNotificationIsLost(t *testing.T) {
 	for name, crashesLeader := range map[string]bool{"same leader": false, "new leader": true} {
 		t.Run(name, func(t *testing.T) {
 			runPausedScript(t, spareShape, func(c *cluster) {
 				leader, _ := c.getRoles()
 				c.dropMessages(func(_, _ *host, message protocol.Message) bool {
-					_, isReminder := message.(*protocol.Remind)
-					return isReminder
+					_, isNotification := message.(*protocol.CopyNotification)
+					return isNotification
 				})
 				c.getHolder(c.objects[0]).restartOnImage(diskImage{})
 				c.RunFor(10 * time.Second)

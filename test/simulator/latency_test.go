@@ -48,7 +48,7 @@ func TestForwardedRequestFailsWhenTheLeaderChanges(t *testing.T) {
 	})
 }
 
-func TestCallIsAnsweredSoonAfterASilentLeaderIsReplaced(t *testing.T) {
+func TestCallIsAnsweredSoonAfterAnUnresponsiveLeaderIsReplaced(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		c.readFirstObject()

@@ -41,7 +41,7 @@ func TestSplitDoesNotStarveObjectsThatCanMove(t *testing.T) {
 	})
 }
 
-func TestFleeingPeerGivesUpSeatsBeforeItsCopiesHaveLeft(t *testing.T) {
+func TestEvacuatingPeerGivesUpReplicasBeforeItsCopiesHaveLeft(t *testing.T) {
 	size := spareShape
 	size.groupCount, size.objectCount, size.epoch = 8, 1, time.Hour
 	runScript(t, size, func(c *cluster) {
@@ -50,12 +50,12 @@ func TestFleeingPeerGivesUpSeatsBeforeItsCopiesHaveLeft(t *testing.T) {
 		for _, h := range c.hosts {
 			h.downloadRate = 500_000
 		}
-		fleeing := c.getHolder(c.objects[0])
-		c.assertTrue(len(fleeing.disk.records) > 0, "the holder has no seat")
-		fleeing.setState(protocol.PeerDanger)
-		c.waitForCondition(15*time.Second, "the custody log is gone", func() bool { return len(fleeing.disk.records) == 0 })
-		c.assertTrue(len(fleeing.disk.copies) == 1, "the copy left before the seats")
-		c.waitForCondition(2*time.Minute, "the disk is empty", fleeing.node.IsEmpty)
+		evacuating := c.getHolder(c.objects[0])
+		c.assertTrue(len(evacuating.disk.records) > 0, "the holder has no replica")
+		evacuating.setState(protocol.PeerDanger)
+		c.waitForCondition(15*time.Second, "the custody log is gone", func() bool { return len(evacuating.disk.records) == 0 })
+		c.assertTrue(len(evacuating.disk.copies) == 1, "the copy left before the replicas")
+		c.waitForCondition(2*time.Minute, "the disk is empty", evacuating.node.IsEmpty)
 	})
 }
 
@@ -163,7 +163,7 @@ func TestNewWitnessHandsOffObjectsOfItsGroup(t *testing.T) {
 	})
 }
 
-func TestSeatsStayWhenFairShareIsBelowOne(t *testing.T) {
+func TestReplicasStayWhenFairShareIsBelowOne(t *testing.T) {
 	size := spareShape
 	size.peerCount, size.groupCount = 24, 2
 	runScript(t, size, func(c *cluster) {
@@ -192,7 +192,7 @@ func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 	})
 }
 
-func TestConcurrentOverwritesDoNotResetTenure(t *testing.T) {
+func TestConcurrentOverwritesDoNotResetHoldDuration(t *testing.T) {
 	size := minimalShape
 	size.clientCount = 3
 	runScript(t, size, func(c *cluster) {
@@ -203,7 +203,7 @@ func TestConcurrentOverwritesDoNotResetTenure(t *testing.T) {
 			object := c.oracle.objects[c.objects[0]]
 			c.assertTrue(object.heldSince > start, "three overwrites left the object on one peer")
 			recorded := object.record.HeldSince.Sub(c.hosts[0].process.GetWallTime()) + c.GetNow()
-			c.assertTrue(recorded <= object.heldSince, "the record's tenure began at %s, expected %s", recorded, object.heldSince)
+			c.assertTrue(recorded <= object.heldSince, "the record's hold duration began at %s, expected %s", recorded, object.heldSince)
 		}
 	})
 }

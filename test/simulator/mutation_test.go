@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-var runsMutations = flag.Bool("mutations", false, "run TestPlantedBugsAreCaught, which compiles the simulator once per bug")
+var runsMutations = flag.Bool("mutations", false, "run TestMutationsAreCaught, which compiles the simulator once per bug")
 
 // mutation is a bug that a build overlay plants in one production file.
 type mutation struct {
@@ -32,17 +32,17 @@ var mutations = []mutation{
 		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
 	},
 	{
-		name: "sender wipes without a verdict", file: "holder/handoff.go",
+		name: "sender wipes without a copy status", file: "holder/handoff.go",
 		original:    "h.finishHandoff(outgoing, stateUnconfirmed, true)",
 		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
 	},
 	{
 		name: "wipe on unknown", file: "holder/reconcile.go",
-		original: "case protocol.VerdictObsolete:", replacement: "case protocol.VerdictObsolete, protocol.VerdictUnknown:",
+		original: "case protocol.CopyStatusObsolete:", replacement: "case protocol.CopyStatusObsolete, protocol.CopyStatusUnknown:",
 	},
 	{
 		name: "wipe of a pending copy", file: "ledger/queries.go",
-		original: "return protocol.VerdictPending", replacement: "return protocol.VerdictObsolete",
+		original: "return protocol.CopyStatusPending", replacement: "return protocol.CopyStatusObsolete",
 	},
 	{
 		name: "second stream replaces a finished copy", file: "holder/receive.go",
@@ -118,11 +118,11 @@ var mutations = []mutation{
 		original: " || l.isAdoptable(ref, current) {", replacement: " {",
 	},
 	{
-		name: "recovery applies uncommitted entries", file: "witness/founding.go", tests: "DeposedLeaderIgnores",
+		name: "recovery applies uncommitted entries", file: "witness/bootstrap.go", tests: "DeposedLeaderIgnores",
 		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
 	},
 	{
-		name: "seat accepted from a replaced founder", file: "witness/recruitment.go", tests: "AbandonedRecovery",
+		name: "replica accepted from a replaced bootstrap member", file: "witness/recruitment.go", tests: "AbandonedRecovery",
 		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
 	},
 	{
@@ -150,12 +150,12 @@ var mutations = []mutation{
 		original: "t.claims = snapshot.Claims", replacement: "",
 	},
 	{
-		name: "earlier release seated in a closed group", file: "witness/recruitment.go", tests: "EarlierRelease",
-		original: "(seats.SupportsClosedGroups ||", replacement: "(true ||",
+		name: "earlier release recruited in a closed group", file: "witness/recruitment.go", tests: "EarlierRelease",
+		original: "(memberships.SupportsClosedGroups ||", replacement: "(true ||",
 	},
 	{
-		name: "silent witnesses ignored", file: "witness/generation_plan.go", tests: "WitnessesAreCutOff",
-		original: "if slices.Contains(poll.SilentPeers, member.Peer) {", replacement: "if false {",
+		name: "unresponsive witnesses ignored", file: "witness/generation_plan.go", tests: "WitnessesAreCutOff",
+		original: "if slices.Contains(poll.UnresponsivePeers, member.Peer) {", replacement: "if false {",
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "ledger/recovery.go", tests: "RecoverySeeds",
@@ -174,7 +174,7 @@ var mutations = []mutation{
 		original: "wiping[held.label.GetRef()] = true", replacement: "",
 	},
 	{
-		name: "listing sets no fence", file: "holder/reconcile.go", tests: "LateVerdict",
+		name: "listing sets no fence", file: "holder/reconcile.go", tests: "LateCopyStatus",
 		original: "h.table.MergeRoute(route)", replacement: "",
 	},
 	{
@@ -194,7 +194,7 @@ var mutations = []mutation{
 		original: "h.verifyDamagedCopies()", replacement: "",
 	},
 	{
-		name: "failed wipe repeated without a new verdict", file: "holder/reconcile.go", tests: "FailedWipe",
+		name: "failed wipe repeated without a new copy status", file: "holder/reconcile.go", tests: "FailedWipe",
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},
 	{
@@ -241,7 +241,7 @@ func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
 	}
 }
 
-func TestPlantedBugsAreCaught(t *testing.T) {
+func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs the flag -mutations")
 	}

@@ -18,7 +18,7 @@ import (
 const stateCheckInterval = 8
 
 // oracle knows the committed state of every group, and checks each action that could break an
-// invariant at the moment it happens. It reads ledgers' records, but trusts none of their verdicts.
+// invariant at the moment it happens. It reads ledgers' records, but trusts none of their copy statuses.
 type oracle struct {
 	cluster *cluster
 	groups  []*groupState
@@ -38,13 +38,13 @@ type oracle struct {
 // groupState is the newest state that any replica of a group has applied.
 type groupState struct {
 	// ledger belongs to the replica that applied position first. It cannot advance without the oracle seeing it.
-	ledger   *ledger.Ledger
-	position protocol.Position
-	route    protocol.Route
-	objects  []*objectState // Those that exist.
-	applied  map[protocol.Position]appliedState
-	prepared map[protocol.TransferID]protocol.PendingTransfer
-	founders map[protocol.Generation]protocol.Member
+	ledger           *ledger.Ledger
+	position         protocol.Position
+	route            protocol.Route
+	objects          []*objectState // Those that exist.
+	applied          map[protocol.Position]appliedState
+	prepared         map[protocol.TransferID]protocol.PendingTransfer
+	bootstrapMembers map[protocol.Generation]protocol.Member
 }
 
 type appliedState struct {
@@ -67,11 +67,11 @@ func newOracle(c *cluster) *oracle {
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 	}
-	for _, route := range c.foundingRoutes {
+	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{
 			ledger: ledger.New(route), position: route.Position, route: route,
 			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{},
-			founders: map[protocol.Generation]protocol.Member{},
+			bootstrapMembers: map[protocol.Generation]protocol.Member{},
 		})
 	}
 	return o
@@ -94,7 +94,7 @@ func (o *oracle) watchReplicas(h *host) {
 			o.cluster.failRun("log divergence: peer %s applied %+v at position %d of group %d, another replica %+v", h, actual, position, group, expected)
 		}
 		state.applied[position] = actual
-		o.checkFounder(state, applied.GetRoute())
+		o.checkBootstrapMember(state, applied.GetRoute())
 		o.advanceGroup(h, state, applied)
 	})
 }

@@ -59,22 +59,22 @@ func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 }
 
 func isObsolete(state *ledger.Ledger, ref protocol.CopyRef) bool {
-	return state.CheckCopies([]protocol.CopyRef{ref}).Verdicts[0] == protocol.VerdictObsolete
+	return state.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0] == protocol.CopyStatusObsolete
 }
 
-// checkFounder checks that a generation is founded only once.
-func (o *oracle) checkFounder(state *groupState, route protocol.Route) {
+// checkBootstrapMember checks that a generation is founded only once.
+func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
 	generation := route.Position.GetGeneration()
 	if generation == 0 || route.Position.GetIndex() != 1 {
 		return
 	}
-	if earlier, found := state.founders[generation]; found && earlier != route.Members[0] {
-		o.cluster.failRun("generation %d has the founders %+v and %+v", generation, earlier, route.Members[0])
+	if earlier, found := state.bootstrapMembers[generation]; found && earlier != route.Members[0] {
+		o.cluster.failRun("generation %d has the bootstrap members %+v and %+v", generation, earlier, route.Members[0])
 	}
-	state.founders[generation] = route.Members[0]
+	state.bootstrapMembers[generation] = route.Members[0]
 }
 
-// watchSurvivor returns a check that the generation which a host founds next inherits each verdict "obsolete" of its replica,
+// watchSurvivor returns a check that the generation which a host founds next inherits each copy status "obsolete" of its replica,
 // except on the copies of a recorded version, which are all alike.
 func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	survivor := h.node.Witness.GetLedger(0)
@@ -84,7 +84,7 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	previous, err := ledger.DecodeSnapshot(survivor.EncodeSnapshot())
 	o.cluster.assertNoError(err)
 	return func() {
-		// A founder converts the ledger of its replica without copying it.
+		// A bootstrap member converts the ledger of its replica without copying it.
 		if survivor.GetApplied().GetGeneration() != previous.GetApplied().GetGeneration()+1 {
 			return
 		}

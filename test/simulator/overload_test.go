@@ -9,11 +9,11 @@ import (
 	"custody/internal/protocol"
 )
 
-// delayReplies makes every answer of a group take longer than the router's base hedge delay, and counts the requests for advice.
-func (c *cluster) delayReplies(adviceRequestCount *int) {
+// delayReplies makes every answer of a group take longer than the router's base hedge delay, and counts the requests for placement hints.
+func (c *cluster) delayReplies(hintsRequestCount *int) {
 	c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
-		if isGroupRequest[*protocol.GetHandoffAdvice](nil, nil, envelope.Body.Message) {
-			*adviceRequestCount++
+		if isGroupRequest[*protocol.GetPlacementHints](nil, nil, envelope.Body.Message) {
+			*hintsRequestCount++
 		}
 		_, isResponse := envelope.Body.Message.(*protocol.GroupResponse)
 		if isResponse {
@@ -36,7 +36,7 @@ func TestSlowRepliesDoNotMultiplyRequests(t *testing.T) {
 		handoffCount := c.counts["handoff committed"] - initialCount
 		// A request that a follower forwards counts twice.
 		c.assertTrue(handoffCount >= size.objectCount && requestCount <= 2*handoffCount,
-			"%d handoffs took %d requests for advice, expected at least %d handoffs and at most 2 requests each",
+			"%d handoffs took %d requests for placement hints, expected at least %d handoffs and at most 2 requests each",
 			handoffCount, requestCount, size.objectCount)
 	})
 }
@@ -70,22 +70,22 @@ func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
 	})
 }
 
-func TestShorterEpochCausesNoWaveOfReminders(t *testing.T) {
+func TestShorterEpochCausesNoWaveOfNotifications(t *testing.T) {
 	size := shape{peerCount: 11, groupCount: 8, witnessCount: 5, objectCount: 80, clientCount: 1, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		c.RunFor(5 * time.Minute)
-		reminderCount := 0
+		notificationCount := 0
 		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, _ func()) bool {
-			if reminder, isReminder := envelope.Body.Message.(*protocol.Remind); isReminder && reminder.IsOverdue {
-				reminderCount++
+			if notification, isNotification := envelope.Body.Message.(*protocol.CopyNotification); isNotification && notification.IsOverdue {
+				notificationCount++
 			}
 			return false
 		}
 		c.epoch = time.Minute
 		c.setRotationPaused(false)
 		c.waitForRotation()
-		c.assertTrue(reminderCount == 0, "leaders sent %d overdue reminders, expected none", reminderCount)
+		c.assertTrue(notificationCount == 0, "leaders sent %d overdue notifications, expected none", notificationCount)
 	})
 }
 
@@ -118,7 +118,7 @@ func TestElectionTimeoutReturnsToNormalAfterLateHeartbeats(t *testing.T) {
 	})
 }
 
-func TestLeaderBoundsItsRemindersAfterEveryHolderRestarts(t *testing.T) {
+func TestLeaderBoundsItsNotificationsAfterEveryHolderRestarts(t *testing.T) {
 	const limit = 16
 	size := shape{peerCount: 50, groupCount: 1, witnessCount: 5, objectCount: 100, clientCount: 1, epoch: 10 * time.Second}
 	runScript(t, size, func(c *cluster) {
@@ -127,25 +127,25 @@ func TestLeaderBoundsItsRemindersAfterEveryHolderRestarts(t *testing.T) {
 		c.setRotationPaused(true)
 		c.RunFor(5 * time.Second)
 		holders := c.listHosts(func(h *host) bool { return h.node.Holder.GetStatus().CopyCount > 0 })
-		reminded, isDropping := map[*host]bool{}, true
+		notified, isDropping := map[*host]bool{}, true
 		c.holdMessages(func(_, to *host, message protocol.Message) bool {
-			_, isReminder := message.(*protocol.Remind)
-			if isReminder {
-				reminded[to] = true
+			_, isNotification := message.(*protocol.CopyNotification)
+			if isNotification {
+				notified[to] = true
 			}
-			return isReminder && isDropping
+			return isNotification && isDropping
 		})
 		for _, holder := range holders {
 			holder.restartPeer()
 		}
 		c.RunFor(4 * time.Second)
-		c.assertTrue(len(holders) > limit && len(reminded) > 0 && len(reminded) <= limit,
-			"%d of %d holders have an unanswered reminder, expected 1 to %d of more than that", len(reminded), len(holders), limit)
-		clear(reminded)
+		c.assertTrue(len(holders) > limit && len(notified) > 0 && len(notified) <= limit,
+			"%d of %d holders have an unanswered notification, expected 1 to %d of more than that", len(notified), len(holders), limit)
+		clear(notified)
 		isDropping = false
-		c.waitForCondition(30*time.Second, "every holder is reminded", func() bool {
+		c.waitForCondition(30*time.Second, "every holder is notified", func() bool {
 			// A peer whose directory file lacked the pause may have handed its copies off.
-			return !slices.ContainsFunc(holders, func(h *host) bool { return !reminded[h] && h.node.Holder.GetStatus().CopyCount > 0 })
+			return !slices.ContainsFunc(holders, func(h *host) bool { return !notified[h] && h.node.Holder.GetStatus().CopyCount > 0 })
 		})
 	})
 }
@@ -158,7 +158,7 @@ func TestHolderWithABacklogAsksOnlyAsManyGroupsAsItCanServe(t *testing.T) {
 		holder := c.findFullestHolder()
 		askedGroups := map[protocol.GroupID]bool{}
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
-			isHeld := from == holder && isGroupRequest[*protocol.GetHandoffAdvice](from, to, message)
+			isHeld := from == holder && isGroupRequest[*protocol.GetPlacementHints](from, to, message)
 			if isHeld {
 				askedGroups[message.(*protocol.GroupRequest).Group] = true
 			}

@@ -35,17 +35,17 @@ func TestPopulation(t *testing.T) {
 		alertedAt := c.GetNow()
 		c.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Domain: "domain1"})
 		c.RunFor(3 * time.Second)
-		fleeing := c.listHosts(func(h *host) bool { return h.isRunning() && h.node.IsFleeing() })
-		t.Logf("%d peers are fleeing %s after the alert", len(fleeing), c.GetNow()-alertedAt)
+		evacuating := c.listHosts(func(h *host) bool { return h.isRunning() && h.node.IsEvacuating() })
+		t.Logf("%d peers are evacuating %s after the alert", len(evacuating), c.GetNow()-alertedAt)
 
 		removeCut := c.isolateHosts(c.listHosts(func(*host) bool { return c.DrawChance(0.4) })...)
 		c.RunFor(45 * time.Second)
 		removeCut()
 		healedAt := c.GetNow()
-		c.waitForCondition(repairTimeout, "every fleeing peer is empty", func() bool {
-			return !slices.ContainsFunc(fleeing, func(h *host) bool { return !h.node.IsEmpty() })
+		c.waitForCondition(repairTimeout, "every evacuating peer is empty", func() bool {
+			return !slices.ContainsFunc(evacuating, func(h *host) bool { return !h.node.IsEmpty() })
 		})
-		t.Logf("every fleeing peer is empty %s after the heal", c.GetNow()-healedAt)
+		t.Logf("every evacuating peer is empty %s after the heal", c.GetNow()-healedAt)
 		load.stopWorkload()
 		c.checkConvergence()
 	})

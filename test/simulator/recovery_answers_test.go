@@ -126,13 +126,13 @@ func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
 	})
 }
 
-func TestRecoveringGroupSeatsNoPeerOfAnEarlierRelease(t *testing.T) {
+func TestRecoveringGroupRecruitsNoPeerOfAnEarlierRelease(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {
-			seats, isSeatCount := envelope.Body.Message.(*protocol.SeatCount)
-			if isReplaced = isSeatCount && seats.SupportsClosedGroups; isReplaced {
-				seats.SupportsClosedGroups = false
+			memberships, isReplicaCount := envelope.Body.Message.(*protocol.ReplicaCount)
+			if isReplaced = isReplicaCount && memberships.SupportsClosedGroups; isReplaced {
+				memberships.SupportsClosedGroups = false
 				c.hostsByID[from].process.Send(to, envelope)
 			}
 			return isReplaced
@@ -140,7 +140,7 @@ func TestRecoveringGroupSeatsNoPeerOfAnEarlierRelease(t *testing.T) {
 		run := c.requirePlan()
 		c.assertTrue(run.claimGeneration() && run.foundGeneration(), "the generation did not start")
 		c.RunFor(30 * time.Second)
-		c.assertTrue(len(c.listWitnesses()) == 1, "the route is %+v, expected only the founder", c.oracle.groups[0].route)
+		c.assertTrue(len(c.listWitnesses()) == 1, "the route is %+v, expected only the bootstrap member", c.oracle.groups[0].route)
 		c.passMessages()
 		run.gatherCandidates()
 		c.assertTrue(run.completeUninterrupted(), "the recovery did not finish")

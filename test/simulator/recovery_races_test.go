@@ -134,30 +134,30 @@ func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
 	})
 }
 
-func TestLateVerdictOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
+func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		sender := c.getHolder(c.objects[0])
 		sender.setState(protocol.PeerDanger)
 		receiver := c.waitForStep(stepCommitSent)
-		isVerdictSent := false
-		deliverVerdicts := c.holdMessages(func(_, to *host, message protocol.Message) bool {
+		isCopyStatusSent := false
+		deliverCopyStatuses := c.holdMessages(func(_, to *host, message protocol.Message) bool {
 			if response, isResponse := message.(*protocol.GroupResponse); isResponse && to == sender {
-				verdicts, isVerdict := response.Body.Message.(*protocol.Verdicts)
-				isVerdictSent = isVerdictSent || isVerdict && verdicts.Verdicts[0] == protocol.VerdictObsolete
+				statuses, isCopyStatus := response.Body.Message.(*protocol.CopyStatuses)
+				isCopyStatusSent = isCopyStatusSent || isCopyStatus && statuses.CopyStatuses[0] == protocol.CopyStatusObsolete
 				return true
 			}
 			return false
 		})
-		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isVerdictSent }), "the group never ordered the wipe")
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isCopyStatusSent }), "the group never ordered the wipe")
 		// Only the listing tells the sender of the new generation, within the timeout of its check.
 		fence := protocol.Route{Position: protocol.NewPosition(1, 1), Members: []protocol.Member{{Peer: receiver.record.ID, Replica: 1}}}
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })
 		sender.process.Run(func() { _, _ = sender.node.Holder.FenceGroup(fence) })
-		deliverVerdicts()
+		deliverCopyStatuses()
 		c.RunFor(time.Second)
-		c.assertTrue(len(sender.disk.copies) == 1, "a verdict of generation 0 wiped a copy that was listed for generation 1")
+		c.assertTrue(len(sender.disk.copies) == 1, "a copy status of generation 0 wiped a copy that was listed for generation 1")
 		sender.process.Crash(false)
 		removeCut()
 		c.passMessages()

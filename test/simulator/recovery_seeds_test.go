@@ -197,7 +197,7 @@ func (s *recoveryScenario) runStep(runNextStep func()) {
 	s.suspendedRuns = append(s.suspendedRuns, runNextStep)
 }
 
-// claimGeneration sometimes starts a concurrent run, whose request to its founder leaves at the same instant as that of run.
+// claimGeneration sometimes starts a concurrent run, whose request to its bootstrap member leaves at the same instant as that of run.
 func (s *recoveryScenario) claimGeneration(run *recoveryRun) {
 	var concurrent *recoveryRun
 	if !s.isStopped && s.DrawChance(0.25) {
@@ -210,12 +210,12 @@ func (s *recoveryScenario) claimGeneration(run *recoveryRun) {
 	isConcurrentGranted := concurrent != nil && concurrent.plan != nil && concurrent.claimGeneration()
 	s.runStep(func() {
 		if isConcurrentGranted {
-			s.recordEvent("generation requested concurrently", "founder", concurrent.plan.Founder, "claim", concurrent.plan.Claim)
+			s.recordEvent("generation requested concurrently", "founder", concurrent.plan.BootstrapMember, "claim", concurrent.plan.Claim)
 			concurrent.process.Run(func() {
-				concurrent.process.Reactor.Notify(concurrent.plan.Founder, &protocol.RecoverGroup{Generation: concurrent.plan.Claim.Generation})
+				concurrent.process.Reactor.Notify(concurrent.plan.BootstrapMember, &protocol.RecoverGroup{Generation: concurrent.plan.Claim.Generation})
 			})
 		}
-		s.recordEvent("generation requested", "founder", run.plan.Founder, "claim", run.plan.Claim)
+		s.recordEvent("generation requested", "founder", run.plan.BootstrapMember, "claim", run.plan.Claim)
 		if run.foundGeneration() && !s.isInterrupted() {
 			run.gatherCandidates()
 			s.completeRun(run)

@@ -10,13 +10,13 @@ import (
 )
 
 // recoverGroup starts the next generation of group 0 on a peer, and returns the administrator once the group answers.
-func (c *cluster) recoverGroup(founder *host) *client {
+func (c *cluster) recoverGroup(bootstrapMember *host) *client {
 	administrator := c.startClient(protocol.RoleAdministrator)
 	replaced := c.oracle.groups[0].position.GetGeneration()
-	c.assertTrue(founder.table.GrantClaim(protocol.GenerationClaim{Generation: replaced + 1, Replaced: replaced}) == nil, "peer %s refused the claim", founder)
+	c.assertTrue(bootstrapMember.table.GrantClaim(protocol.GenerationClaim{Generation: replaced + 1, Replaced: replaced}) == nil, "peer %s refused the claim", bootstrapMember)
 	administrator.process.Run(func() {
 		request := &protocol.RecoverGroup{Generation: replaced + 1}
-		reactor.Call(administrator.process.Reactor, founder.record.ID, request, time.Second, func(route *protocol.Route, err error) {
+		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.Route, err error) {
 			c.assertNoError(err)
 			administrator.table.MergeRoute(*route)
 		})
@@ -108,11 +108,11 @@ func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
 				}
 				removeCut()
 				c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
-				founder := c.listRunningHosts()[0]
+				bootstrapMember := c.listRunningHosts()[0]
 				if survivorCount > 0 {
-					founder = witnesses[0]
+					bootstrapMember = witnesses[0]
 				}
-				c.finishRecovery(c.recoverGroup(founder))
+				c.finishRecovery(c.recoverGroup(bootstrapMember))
 				c.checkConvergence()
 			})
 		}
@@ -175,27 +175,27 @@ func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 	})
 }
 
-func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
+func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
-		founders := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
-		// The first founder starts generation 1, but neither its reply nor its gossip arrives.
-		abandoned := founders[0]
+		bootstrapMembers := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
+		// The first bootstrap member starts generation 1, but neither its reply nor its gossip arrives.
+		abandoned := bootstrapMembers[0]
 		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
 		administrator := c.startClient(protocol.RoleAdministrator)
 		c.assertTrue(abandoned.table.GrantClaim(protocol.GenerationClaim{Generation: 1}) == nil, "peer %s refused the claim", abandoned)
 		administrator.process.Run(func() {
 			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
 		})
-		c.waitForCondition(5*time.Second, "the first founder leads", func() bool { return isLeader(abandoned) })
+		c.waitForCondition(5*time.Second, "the first bootstrap member leads", func() bool { return isLeader(abandoned) })
 		abandoned.process.Pause()
 		// The oracle follows one log per generation, so it must not know of the abandoned one.
 		c.oracle.groups[0].position, c.oracle.groups[0].applied = 0, map[protocol.Position]appliedState{}
-		clear(c.oracle.groups[0].founders)
-		c.finishRecovery(c.recoverGroup(founders[1]))
+		clear(c.oracle.groups[0].bootstrapMembers)
+		c.finishRecovery(c.recoverGroup(bootstrapMembers[1]))
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
-		clear(c.oracle.groups[0].founders)
-		// The first founder tries to recruit before a poll tells it that it was replaced.
+		clear(c.oracle.groups[0].bootstrapMembers)
+		// The first bootstrap member tries to recruit before a poll tells it that it was replaced.
 		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
 			_, isPoll := message.(*protocol.PollReplica)
 			return from == abandoned && isPoll
@@ -203,7 +203,7 @@ func TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
 		abandoned.process.Resume()
 		c.RunFor(20 * time.Second)
 		c.endFaults()
-		c.waitForCondition(time.Minute, "the first founder has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
+		c.waitForCondition(time.Minute, "the first bootstrap member has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
 		c.assertFirstObjectIs(stored.value)
 	})
 }

@@ -204,10 +204,10 @@ func TestReturningReplicaPollsNewestConfiguration(t *testing.T) {
 		leader, followers := c.getRoles()
 		absent := followers[3]
 		absent.crashPeer(false)
-		for _, fleeing := range followers[1:3] {
-			fleeing.setState(protocol.PeerDanger)
+		for _, evacuating := range followers[1:3] {
+			evacuating.setState(protocol.PeerDanger)
 		}
-		c.waitForCondition(25*time.Second, "both fleeing witnesses are replaced", func() bool {
+		c.waitForCondition(25*time.Second, "both evacuating witnesses are replaced", func() bool {
 			return followers[1].node.Witness.IsEmpty() && followers[2].node.Witness.IsEmpty()
 		})
 		c.assertTrue(c.isWitness(absent, 0), "the absent witness was replaced too")
@@ -258,10 +258,10 @@ func TestGroupSurvivesPowerFailureAtEachStepOfReplacement(t *testing.T) {
 	}
 }
 
-func TestEveryFoundingWitnessIsReplacedInTurn(t *testing.T) {
+func TestEveryBootstrapWitnessIsReplacedInTurn(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
-		for _, founder := range c.listWitnesses() {
-			founder.destroyHost()
+		for _, bootstrapMember := range c.listWitnesses() {
+			bootstrapMember.destroyHost()
 			c.joinPeer()
 			c.waitUntil(45*time.Second, c.checkGroups)
 			c.assertFirstObjectIs(1)

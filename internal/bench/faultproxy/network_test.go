@@ -83,7 +83,7 @@ func (f *fixture) expectText(connection net.Conn, expected string) {
 	}
 }
 
-func (f *fixture) expectSilence(connection net.Conn) {
+func (f *fixture) expectNoMessage(connection net.Conn) {
 	f.t.Helper()
 	_ = connection.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 	if length, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -101,8 +101,8 @@ func TestBlockDelaysBothDirectionsUntilHeal(t *testing.T) {
 	f.Block(involvesCaller)
 	f.sendText(caller, "request")
 	f.sendText(callee, "reply")
-	f.expectSilence(callee)
-	f.expectSilence(caller)
+	f.expectNoMessage(callee)
+	f.expectNoMessage(caller)
 	f.Heal()
 	f.expectText(callee, "request")
 	f.expectText(caller, "reply")
@@ -113,7 +113,7 @@ func TestBlockHidesTheEndOfAConnection(t *testing.T) {
 	caller, callee := f.connectFrom(callerHost)
 	f.Block(involvesCaller)
 	caller.Close()
-	f.expectSilence(callee)
+	f.expectNoMessage(callee)
 	f.Heal()
 	_ = callee.SetReadDeadline(time.Now().Add(time.Minute))
 	if _, err := callee.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
@@ -124,7 +124,7 @@ func TestBlockHidesTheEndOfAConnection(t *testing.T) {
 func TestBlockStopsNewConnectionsOfMatchingHostsOnly(t *testing.T) {
 	f := newFixture(t)
 	f.Block(involvesCaller)
-	f.expectSilence(f.dialFrom(callerHost))
+	f.expectNoMessage(f.dialFrom(callerHost))
 	bystander, callee := f.connectFrom(bystanderHost)
 	f.sendText(bystander, "request")
 	f.expectText(callee, "request")
@@ -138,7 +138,7 @@ func TestLimitUplinkDelaysOnlyWhatTheHostSends(t *testing.T) {
 	f.sendText(caller, burst)
 	f.expectText(callee, burst)
 	f.sendText(caller, string(make([]byte, 1000)))
-	f.expectSilence(callee)
+	f.expectNoMessage(callee)
 	f.sendText(callee, "reply")
 	f.expectText(caller, "reply")
 }

@@ -85,7 +85,7 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 		archive.filter, err = newPacketFilter(addresses.port)
 	}
 	if err == nil {
-		err = archive.createFounders(ctx, config)
+		err = archive.createBootstrapMembers(ctx, config)
 	}
 	if err != nil {
 		return nil, errors.Join(err, archive.Close())
@@ -93,7 +93,7 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 	return archive, nil
 }
 
-func (a *Archive) createFounders(ctx context.Context, config Config) (err error) {
+func (a *Archive) createBootstrapMembers(ctx context.Context, config Config) (err error) {
 	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
 	var hosts []Host
 	for range config.PeerCount {
@@ -102,7 +102,7 @@ func (a *Archive) createFounders(ctx context.Context, config Config) (err error)
 			return err
 		}
 		hosts = append(hosts, host)
-		spec.Founders = append(spec.Founders, roster.Founder{Address: host.Advertise.String(), Domain: host.Listen.Addr().String()})
+		spec.BootstrapMembers = append(spec.BootstrapMembers, roster.BootstrapMember{Address: host.Advertise.String(), Domain: host.Listen.Addr().String()})
 	}
 	ids, err := admin.CreateArchive(ctx, a.Layout, spec)
 	if err != nil {
@@ -154,7 +154,7 @@ func (a *Archive) Close() error {
 // GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
 func (a *Archive) GetCacheDirectory() string { return filepath.Join(string(a.Layout), "cache") }
 
-// GetPeers returns the founders in order, and then the peers that joined.
+// GetPeers returns the bootstrap members in order, and then the peers that joined.
 func (a *Archive) GetPeers() []*Peer {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

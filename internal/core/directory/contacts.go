@@ -8,13 +8,13 @@ import (
 )
 
 // EncodeWithContacts is like Encode, but keeps only the peer records of self and of at most contactCount others.
-// It prefers eligible witnesses, because a record does not show that its peer has vanished, but a lost seat does.
+// It prefers eligible witnesses, because a record does not show that its peer has vanished, but a lost replica does.
 func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byte {
 	getRank := func(record *protocol.PeerRecord) int {
 		switch {
 		case !t.isRecordEligible(record):
 			return 2
-		case t.GetSeatCount(record.ID) == 0:
+		case t.GetReplicaCount(record.ID) == 0:
 			return 1
 		}
 		return 0

@@ -162,7 +162,7 @@ func TestGossipSurvivesLossAndMassFailure(t *testing.T) {
 		c.peers[0].gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.State = protocol.PeerDanger })
 	})
 	c.waitForConvergence("80% crashed, 10% loss", 3*time.Minute)
-	if !c.peers[39].table.IsFleeing(c.peers[0].process.Caller.ID) {
+	if !c.peers[39].table.IsEvacuating(c.peers[0].process.Caller.ID) {
 		t.Error("the danger report did not spread")
 	}
 }

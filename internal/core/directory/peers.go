@@ -129,14 +129,14 @@ func (t *Table) IsAlerted(id protocol.PeerID) bool {
 	return t.effects.isAlerted(id, record.Domain)
 }
 
-// IsFleeing reports whether a peer is in danger, leaving, left, alerted or being drained.
-func (t *Table) IsFleeing(id protocol.PeerID) bool {
+// IsEvacuating reports whether a peer is in danger, leaving, left, alerted or being drained.
+func (t *Table) IsEvacuating(id protocol.PeerID) bool {
 	record, _ := t.GetPeer(id)
 	record.ID = id
-	return t.isRecordFleeing(&record)
+	return t.isRecordEvacuating(&record)
 }
 
-// IsEligible reports whether a peer is known, not fleeing and not revoked.
+// IsEligible reports whether a peer is known, not evacuating and not revoked.
 func (t *Table) IsEligible(id protocol.PeerID) bool {
 	index, found := t.findPeerIndex(id)
 	return found && t.isRecordEligible(&t.peers[index])
@@ -145,12 +145,12 @@ func (t *Table) IsEligible(id protocol.PeerID) bool {
 // GetEligibleCount returns the number of eligible peers.
 func (t *Table) GetEligibleCount() int { return t.eligibleCount }
 
-func (t *Table) isRecordFleeing(record *protocol.PeerRecord) bool {
+func (t *Table) isRecordEvacuating(record *protocol.PeerRecord) bool {
 	return record.State != protocol.PeerActive || t.effects.draining[record.ID] || t.effects.isAlerted(record.ID, record.Domain)
 }
 
 func (t *Table) isRecordEligible(record *protocol.PeerRecord) bool {
-	return !t.isRecordFleeing(record) && !t.effects.revoked[record.ID]
+	return !t.isRecordEvacuating(record) && !t.effects.revoked[record.ID]
 }
 
 // countEligible returns a record's contribution to the eligible count.

@@ -29,8 +29,8 @@ func (t *Table) GetRoute(group protocol.GroupID) protocol.Route {
 	return t.routes[group]
 }
 
-// GetSeatCount returns the number of known routes' members that run on a peer.
-func (t *Table) GetSeatCount(peer protocol.PeerID) int { return int(t.seatCounts[peer]) }
+// GetReplicaCount returns the number of known routes' members that run on a peer.
+func (t *Table) GetReplicaCount(peer protocol.PeerID) int { return int(t.replicaCounts[peer]) }
 
 // MergeRoute stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
 // Between different routes at one position, which concurrent recoveries can produce, the higher digest wins.
@@ -51,8 +51,8 @@ func (t *Table) MergeRoute(route protocol.Route) bool {
 	route.Members = slices.Clone(route.Members)
 	t.routes[route.Group] = route
 	t.replaceDigest(b, previousDigest, nextDigest)
-	t.addSeats(route, 1)
-	t.addSeats(previous, -1)
+	t.addReplicas(route, 1)
+	t.addReplicas(previous, -1)
 	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, int32(route.Group)}, false)
 	return true
 }
@@ -61,10 +61,10 @@ func (t *Table) isRouteValid(route protocol.Route) bool {
 	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !route.HasPeer(0)
 }
 
-func (t *Table) addSeats(route protocol.Route, delta int32) {
+func (t *Table) addReplicas(route protocol.Route, delta int32) {
 	for _, member := range route.Members {
-		if t.seatCounts[member.Peer] += delta; t.seatCounts[member.Peer] == 0 {
-			delete(t.seatCounts, member.Peer)
+		if t.replicaCounts[member.Peer] += delta; t.replicaCounts[member.Peer] == 0 {
+			delete(t.replicaCounts, member.Peer)
 		}
 	}
 }

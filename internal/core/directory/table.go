@@ -51,7 +51,7 @@ type Table struct {
 	peers         []protocol.PeerRecord // In order of arrival.
 	eligibleCount int
 	routes        []protocol.Route // Indexed by group.
-	seatCounts    map[protocol.PeerID]int32
+	replicaCounts map[protocol.PeerID]int32
 	orders        []storedOrder // In order of arrival.
 	effects       orderEffects
 	claims        []protocol.GenerationClaim // In group order. They are local, and outside the digests.
@@ -69,7 +69,7 @@ func NewTable(archive Archive) *Table {
 	t := &Table{
 		archive:       archive,
 		routes:        make([]protocol.Route, archive.GroupCount),
-		seatCounts:    map[protocol.PeerID]int32{},
+		replicaCounts: map[protocol.PeerID]int32{},
 		effects:       newOrderEffects(Settings{Epoch: archive.Epoch}),
 		entryObserver: func(entryKey, bool) {},
 	}

@@ -71,7 +71,7 @@ func TestMergePeerKeepsHighestRevision(t *testing.T) {
 	if expected := []bool{true, true, false, false}; !slices.Equal(results, expected) {
 		t.Errorf("MergePeer results = %v, expected %v", results, expected)
 	}
-	if actual, _ := table.GetPeer(7); actual != newer || table.GetEligibleCount() != 0 || !table.IsFleeing(7) {
+	if actual, _ := table.GetPeer(7); actual != newer || table.GetEligibleCount() != 0 || !table.IsEvacuating(7) {
 		t.Errorf("record = %+v with eligible count %d, expected %+v with 0", actual, table.GetEligibleCount(), newer)
 	}
 	if expected := slices.Repeat([]Change{{Kind: ChangePeer, Peer: 7}}, 2); !slices.Equal(changes, expected) {
@@ -106,15 +106,15 @@ func TestMalformedEntriesAreRejected(t *testing.T) {
 	}
 }
 
-func TestSeatCountsFollowNewestRoutes(t *testing.T) {
+func TestReplicaCountsFollowNewestRoutes(t *testing.T) {
 	table := NewTable(testArchive)
 	table.MergeRoute(createRoute(0, 1, 1, 2))
 	table.MergeRoute(createRoute(1, 1, 1, 2))
 	table.MergeRoute(createRoute(1, protocol.NewPosition(1, 1), 1, 3))
 	table.MergeRoute(createRoute(1, 9, 4))
 	for peer, expected := range map[protocol.PeerID]int{1: 2, 2: 1, 3: 1, 4: 0} {
-		if actual := table.GetSeatCount(peer); actual != expected {
-			t.Errorf("GetSeatCount(%d) = %d, expected %d", peer, actual, expected)
+		if actual := table.GetReplicaCount(peer); actual != expected {
+			t.Errorf("GetReplicaCount(%d) = %d, expected %d", peer, actual, expected)
 		}
 	}
 }
@@ -188,7 +188,7 @@ func checkFoldedOrders(t *testing.T, table *Table) {
 	}{
 		"IsAlerted":  {table.IsAlerted, []protocol.PeerID{2, 3, 5}},
 		"IsDraining": {table.IsDraining, []protocol.PeerID{6}},
-		"IsFleeing":  {table.IsFleeing, []protocol.PeerID{2, 3, 5, 6}},
+		"IsFleeing":  {table.IsEvacuating, []protocol.PeerID{2, 3, 5, 6}},
 		"IsRevoked":  {table.IsRevoked, []protocol.PeerID{7, 99}},
 		"IsEligible": {table.IsEligible, []protocol.PeerID{1, 4}},
 	} {

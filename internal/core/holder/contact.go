@@ -6,7 +6,7 @@ const (
 	// A group that answered within connectedPeriod can be reached over an open connection.
 	connectedPeriod     = 30 * time.Second
 	maxContactSlotCount = 4
-	// contactSlotTimeout frees the slot of a request that is unanswered, so that silent groups do not block the rest.
+	// contactSlotTimeout frees the slot of a request that is unanswered, so that unresponsive groups do not block the rest.
 	contactSlotTimeout = 500 * time.Millisecond
 )
 
@@ -14,7 +14,7 @@ const (
 // power failure every holder contacts all of its groups at once, and each handshake
 // costs a leader about a millisecond.
 type contactQueue struct {
-	// A group has at most two waiting requests: one check and one for advice. Those of blocked groups start last.
+	// A group has at most two waiting requests: one check and one for placement hints. Those of blocked groups start last.
 	waiting, blocked []func(done func())
 	activeCount      int
 }

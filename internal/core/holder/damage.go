@@ -25,20 +25,20 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 		if len(selected) == 0 {
 			continue
 		}
-		h.requestVerdicts(g, &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected)}, selected, func(verdicts []protocol.Verdict) {
-			if verdicts == nil {
+		h.requestCopyStatuses(g, &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected)}, selected, func(statuses []protocol.CopyStatus) {
+			if statuses == nil {
 				return
 			}
 			reportedCount := 0
 			for index, held := range selected {
-				if held.isReported = verdicts[index] == protocol.VerdictCurrent || verdicts[index] == protocol.VerdictLeaving; held.isReported {
+				if held.isReported = statuses[index] == protocol.CopyStatusCurrent || statuses[index] == protocol.CopyStatusLeaving; held.isReported {
 					reportedCount++
 				}
 			}
 			if reportedCount > 0 {
 				h.reactor.Logger.Error("current copies are unreadable", "group", g.id, "copy_count", reportedCount, "damage", damage)
 			}
-			h.applyVerdicts(g, selected, verdicts)
+			h.applyCopyStatuses(g, selected, statuses)
 		})
 	}
 }

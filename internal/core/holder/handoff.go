@@ -18,26 +18,26 @@ type handoff struct {
 	deadline reactor.Instant
 	receiver protocol.PeerID
 
-	isAwaitingVerdicts bool
+	isAwaitingCopyStatuses bool
 }
 
 // startHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
 func (h *Holder) startHandoff(head *batch) {
-	now, advice := h.reactor.GetNow(), head.group.advice
+	now, hints := h.reactor.GetNow(), head.group.hints
 	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
 	if h.isEvacuating() {
 		outgoing.purpose, outgoing.deadline = protocol.PurposeEvacuation, now
 	} else if now-head.deadline > h.scheduler.epoch/2 {
 		outgoing.purpose = protocol.PurposeBacklog
 	}
-	outgoing.copies, outgoing.size = selectCopies(head, advice.BatchLimit, now)
+	outgoing.copies, outgoing.size = selectCopies(head, hints.BatchLimit, now)
 	for _, held := range outgoing.copies {
 		held.setState(stateSending)
 	}
 	h.scheduler.handoffCount++
 	h.scheduler.handoffBytes += outgoing.size
 	h.requestScheduling()
-	h.findReceiver(outgoing, advice, func(receiver protocol.PeerID) {
+	h.findReceiver(outgoing, hints, func(receiver protocol.PeerID) {
 		if h.counters.LacksReceiver = receiver == 0; receiver == 0 {
 			h.finishHandoff(outgoing, stateCurrent, false)
 			return
@@ -71,7 +71,7 @@ func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 			Group: outgoing.group.id, Transfer: prepared.Transfer, Purpose: outgoing.purpose, Labels: make([]protocol.Label, 0, len(outgoing.copies)),
 			Leader: h.router.GetLeader(outgoing.group.id),
 		},
-		OnLastByte: func() { h.awaitVerdicts(outgoing, prepared.Transfer) },
+		OnLastByte: func() { h.awaitCopyStatuses(outgoing, prepared.Transfer) },
 	}
 	for index, held := range outgoing.copies {
 		if prepared.Codes[index] == protocol.CodeOK {
@@ -91,24 +91,24 @@ func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 			h.abortTransfer(outgoing.group.id, prepared.Transfer, func() { h.finishHandoff(outgoing, stateUnconfirmed, false) })
 			return
 		}
-		// The receiver's reply is only a hint. The group's verdict decides each copy.
+		// The receiver's reply is only a hint. The group's copy status decides each copy.
 		h.finishHandoff(outgoing, stateUnconfirmed, true)
 	})
 	monitor = h.monitorStream(outgoing, handle)
 }
 
-// awaitVerdicts asks the group to answer when the transfer ends. Asking only after the
+// awaitCopyStatuses asks the group to answer when the transfer ends. Asking only after the
 // receiver's reply would leave two readable copies for one and a half round trips longer.
-func (h *Holder) awaitVerdicts(outgoing *handoff, transfer protocol.TransferID) {
+func (h *Holder) awaitCopyStatuses(outgoing *handoff, transfer protocol.TransferID) {
 	now := h.reactor.GetNow()
 	for _, held := range outgoing.copies {
 		held.sentAt = now
 	}
-	outgoing.isAwaitingVerdicts = true
+	outgoing.isAwaitingCopyStatuses = true
 	check := &protocol.CheckCopies{Copies: getRefs(outgoing.copies), AwaitedTransfer: transfer}
-	h.requestVerdicts(outgoing.group, check, outgoing.copies, func(verdicts []protocol.Verdict) {
-		if outgoing.isAwaitingVerdicts = false; verdicts != nil {
-			h.applyVerdicts(outgoing.group, outgoing.copies, verdicts)
+	h.requestCopyStatuses(outgoing.group, check, outgoing.copies, func(statuses []protocol.CopyStatus) {
+		if outgoing.isAwaitingCopyStatuses = false; statuses != nil {
+			h.applyCopyStatuses(outgoing.group, outgoing.copies, statuses)
 		}
 	})
 }
@@ -126,7 +126,7 @@ func (h *Holder) finishHandoff(outgoing *handoff, next copyState, isSuccess bool
 		}
 	}
 	var checkDelay time.Duration
-	if isSuccess && outgoing.isAwaitingVerdicts {
+	if isSuccess && outgoing.isAwaitingCopyStatuses {
 		checkDelay = recheckInterval
 	}
 	for _, b := range getBatches(outgoing.copies) {

@@ -2,7 +2,7 @@
 //
 // The witnesses own all protocol state; the disk has only labelled copies. One
 // rule (reconcile.go) covers every interruption: ask the group about each copy,
-// keep it while it is current or pending, and wipe it on the verdict obsolete.
+// keep it while it is current or pending, and wipe it on the copy status obsolete.
 //
 // One handoff, in the order of the code:
 //
@@ -75,7 +75,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	for _, found := range stored {
 		// The wall clock may have been stepped, so the age is only a hint; the leader reports overdue copies.
 		age := min(max(h.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*h.scheduler.epoch)
-		restored := h.addBatch(found.Group, found.Transfer, found.Labels, h.drawTenure()-age)
+		restored := h.addBatch(found.Group, found.Transfer, found.Labels, h.drawHoldDuration()-age)
 		restored.acquiredAt -= age
 		h.requestCheck(restored, 0)
 	}
@@ -83,7 +83,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	reactor.Handle(h.reactor, h.handleOffer)
 	reactor.Handle(h.reactor, h.handleProbeTransfer)
 	reactor.Handle(h.reactor, h.handleRecheck)
-	reactor.Handle(h.reactor, h.handleRemind)
+	reactor.Handle(h.reactor, h.handleCopyNotification)
 	h.table.Observe(h.handleDirectoryChange)
 	return h
 }
@@ -94,7 +94,7 @@ func (h *Holder) BeginStop() {
 	h.requestScheduling()
 }
 
-func (h *Holder) isEvacuating() bool { return h.isStopping || h.table.IsFleeing(h.reactor.Self) }
+func (h *Holder) isEvacuating() bool { return h.isStopping || h.table.IsEvacuating(h.reactor.Self) }
 
 func (h *Holder) isWitness(id protocol.GroupID) bool {
 	return h.table.GetRoute(id).HasPeer(h.reactor.Self)
@@ -119,7 +119,7 @@ func (h *Holder) handleDirectoryChange(change directory.Change) {
 	}
 }
 
-// abortTransfer asks the group to close a transfer, and then runs done. Only a later verdict tells the outcome.
+// abortTransfer asks the group to close a transfer, and then runs done. Only a later copy status tells the outcome.
 func (h *Holder) abortTransfer(id protocol.GroupID, transfer protocol.TransferID, done func()) {
 	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, h.reactor.ScaleTimeout(queryTimeout), func(*protocol.Done, error) { done() })
 }

@@ -13,7 +13,7 @@ import (
 type copyState uint8
 
 const (
-	stateUnconfirmed copyState = iota // Waiting for a verdict.
+	stateUnconfirmed copyState = iota // Waiting for a copy status.
 	stateCurrent                      // Ready for a handoff.
 	stateSending                      // Part of a running handoff.
 	stateDamaged                      // Unreadable, so it cannot move.
@@ -50,7 +50,7 @@ type batch struct {
 	failureCount int
 
 	needsCheck bool
-	// isCommitting is set from the write of the keys until the reply to Commit. No verdict is requested meanwhile.
+	// isCommitting is set from the write of the keys until the reply to Commit. No copy status is requested meanwhile.
 	isCommitting bool
 }
 
@@ -62,13 +62,13 @@ type group struct {
 	checkTimer *reactor.Timer
 	isChecking bool
 
-	advice         *protocol.HandoffAdvice // Nil unless the group answered recently.
-	advisedAt      reactor.Instant
-	askedAt        reactor.Instant // The start of the last request for advice.
-	isAskingAdvice bool
-	answeredAt     reactor.Instant
-	isBlocked      bool // The last request found no majority.
-	probeAt        reactor.Instant
+	hints             *protocol.PlacementHints // Nil unless the group answered recently.
+	hintsReceivedAt   reactor.Instant
+	askedAt           reactor.Instant // The start of the last request for placement hints.
+	isRequestingHints bool
+	answeredAt        reactor.Instant
+	isBlocked         bool // The last request found no majority.
+	probeAt           reactor.Instant
 }
 
 type inventory struct {
@@ -108,8 +108,8 @@ func getBatches(copies []*heldCopy) []*batch {
 	return batches
 }
 
-// addBatch records copies that are, or may be, on the disk. They are due after tenure.
-func (h *Holder) addBatch(id protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label, tenure time.Duration) *batch {
+// addBatch records copies that are, or may be, on the disk. They are due after hold duration.
+func (h *Holder) addBatch(id protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label, holdDuration time.Duration) *batch {
 	owner := h.inventory.groups[id]
 	if owner == nil {
 		owner = &group{id: id}
@@ -117,7 +117,7 @@ func (h *Holder) addBatch(id protocol.GroupID, transfer protocol.TransferID, lab
 		h.inventory.groups[id] = owner
 	}
 	now := h.reactor.GetNow()
-	added := &batch{group: owner, transfer: transfer, acquiredAt: now, deadline: now + tenure, copies: make([]*heldCopy, len(labels))}
+	added := &batch{group: owner, transfer: transfer, acquiredAt: now, deadline: now + holdDuration, copies: make([]*heldCopy, len(labels))}
 	copies := make([]heldCopy, len(labels))
 	for index, label := range labels {
 		copies[index] = heldCopy{label: label, batch: added}

@@ -8,7 +8,7 @@ import (
 )
 
 // findReceiver passes a peer that has reserved capacity for the handoff to done, or zero.
-func (h *Holder) findReceiver(outgoing *handoff, advice *protocol.HandoffAdvice, done func(receiver protocol.PeerID)) {
+func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints, done func(receiver protocol.PeerID)) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
 	previousHolder := outgoing.copies[0].batch.sender
 	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(outgoing.group.id), placement.CandidateCount,
@@ -25,14 +25,14 @@ func (h *Holder) findReceiver(outgoing *handoff, advice *protocol.HandoffAdvice,
 			}
 			return penalty
 		})
-	count, collector := len(outgoing.copies), advice.Collector
-	if count <= advice.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
+	count, collector := len(outgoing.copies), hints.Collector
+	if count <= hints.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
 		candidates = slices.Insert(candidates, 0, collector)
-		advice.CollectorRoom -= count
+		hints.CollectorRoom -= count
 	}
 	offer := protocol.Offer{
 		Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size,
-		LoadLimit: max(advice.FairLoad*5/4, advice.FairLoad+2*count),
+		LoadLimit: max(hints.FairLoad*5/4, hints.FairLoad+2*count),
 	}
 	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}
 	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })

@@ -40,8 +40,8 @@ func (h *Holder) runConfirmationRound(object protocol.ObjectID, absent protocol.
 	})
 }
 
-// GetRemainingTenure returns the time until the handoff of a copy is due, or 0 if it is due or absent.
-func (h *Holder) GetRemainingTenure(ref protocol.CopyRef) time.Duration {
+// GetRemainingHoldDuration returns the time until the handoff of a copy is due, or 0 if it is due or absent.
+func (h *Holder) GetRemainingHoldDuration(ref protocol.CopyRef) time.Duration {
 	b := h.inventory.findBatch(ref.Object.GetGroup(h.table.GetArchive().GroupCount), ref.Transfer)
 	switch {
 	case b == nil || h.isEvacuating():

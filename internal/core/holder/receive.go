@@ -91,13 +91,13 @@ func (h *Holder) validateLabels(header *protocol.StreamHeader) (load, *protocol.
 	return total, nil
 }
 
-// writeKeysAndCommit turns the received bytes into copies, and commits the transfer. From here on only a verdict removes them.
+// writeKeysAndCommit turns the received bytes into copies, and commits the transfer. From here on only a copy status removes them.
 func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []protocol.Label) {
-	tenure := h.drawTenure()
+	holdDuration := h.drawHoldDuration()
 	if incoming.purpose != protocol.PurposeRotation {
-		tenure = h.drawFirstTenure(incoming.group)
+		holdDuration = h.drawFirstHoldDuration(incoming.group)
 	}
-	b := h.addBatch(incoming.group, incoming.transfer, verified, tenure)
+	b := h.addBatch(incoming.group, incoming.transfer, verified, holdDuration)
 	b.sender, b.isCommitting = incoming.sender, true
 	incoming.stream.WriteKeys(func(err error) {
 		if err != nil {

@@ -27,7 +27,7 @@ func (h *Holder) scheduleSweep() {
 	})
 }
 
-// requestCheck makes the holder ask for verdicts on a batch within delay.
+// requestCheck makes the holder ask for copy statuses on a batch within delay.
 func (h *Holder) requestCheck(b *batch, delay time.Duration) {
 	b.needsCheck = true
 	b.group.checkTimer.RunWithin(delay)
@@ -62,10 +62,10 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		done()
 		return
 	}
-	h.requestVerdicts(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(verdicts []protocol.Verdict) {
+	h.requestCopyStatuses(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(statuses []protocol.CopyStatus) {
 		g.isChecking = false
 		done()
-		if verdicts == nil {
+		if statuses == nil {
 			return
 		}
 		for _, b := range g.batches {
@@ -73,15 +73,15 @@ func (h *Holder) sendCheck(g *group, done func()) {
 				g.checkTimer.RunWithin(0) // It was requested during this check, or did not fit.
 			}
 		}
-		h.applyVerdicts(g, copies, verdicts)
+		h.applyCopyStatuses(g, copies, statuses)
 	})
 }
 
-// requestVerdicts sends a request whose reply is Verdicts. On failure it schedules a new check and passes nil to done.
-func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.Verdict)) {
-	routing.Call(h.router, g.id, request, h.reactor.ScaleTimeout(queryTimeout), func(reply *protocol.Verdicts, err error) {
-		if h.recordGroupResult(g, err); err == nil && len(reply.Verdicts) == len(copies) {
-			done(reply.Verdicts)
+// requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
+func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
+	routing.Call(h.router, g.id, request, h.reactor.ScaleTimeout(queryTimeout), func(reply *protocol.CopyStatuses, err error) {
+		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) {
+			done(reply.CopyStatuses)
 			return
 		}
 		for _, b := range getBatches(copies) {
@@ -91,19 +91,19 @@ func (h *Holder) requestVerdicts(g *group, request protocol.Message, copies []*h
 	})
 }
 
-// applyVerdicts is the only code that decides to wipe a copy.
-func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol.Verdict) {
+// applyCopyStatuses is the only code that decides to wipe a copy.
+func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
 	var obsolete, undecided, pending, unreported, unrecoverable []*heldCopy
 	generation := h.table.GetRoute(g.id).Position.GetGeneration()
 	for index, held := range copies {
 		if held.isObsolete() {
 			continue
 		}
-		switch verdict := verdicts[index]; verdict {
-		case protocol.VerdictObsolete:
+		switch copyStatus := statuses[index]; copyStatus {
+		case protocol.CopyStatusObsolete:
 			obsolete = append(obsolete, held)
-		case protocol.VerdictCurrent, protocol.VerdictLeaving:
-			// If another check is already requested, this verdict may predate the end of a handoff.
+		case protocol.CopyStatusCurrent, protocol.CopyStatusLeaving:
+			// If another check is already requested, this copy status may predate the end of a handoff.
 			if held.state == stateUnconfirmed && !held.batch.needsCheck {
 				held.setState(stateCurrent)
 				held.sentAt = 0
@@ -111,13 +111,13 @@ func (h *Holder) applyVerdicts(g *group, copies []*heldCopy, verdicts []protocol
 			if held.state == stateDamaged && !held.isReported {
 				unreported = append(unreported, held)
 			}
-			if verdict == protocol.VerdictLeaving && held.state != stateSending {
+			if copyStatus == protocol.CopyStatusLeaving && held.state != stateSending {
 				undecided = append(undecided, held)
 			}
-		case protocol.VerdictPending:
+		case protocol.CopyStatusPending:
 			pending, undecided = append(pending, held), append(undecided, held)
 		default:
-			// A recovery cannot adopt a copy that is not on the disk, so its verdict would stay unknown for good.
+			// A recovery cannot adopt a copy that is not on the disk, so its copy status would stay unknown for good.
 			if held.isAbsent && protocol.Position(held.label.Transfer).GetGeneration() < generation {
 				unrecoverable = append(unrecoverable, held)
 			} else {
@@ -156,7 +156,7 @@ func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {
 	})
 }
 
-// reopenCopies asks again about copies whose wipe failed. A verdict is final only within its
+// reopenCopies asks again about copies whose wipe failed. A copy status is final only within its
 // generation, and a recovery may adopt any copy that is still on the disk.
 func (h *Holder) reopenCopies(copies []*heldCopy) {
 	for _, held := range copies {
@@ -171,7 +171,7 @@ func (h *Holder) reopenCopies(copies []*heldCopy) {
 	}
 }
 
-// FenceGroup adds the route of a recovering group to the directory, after which the router discards the verdicts
+// FenceGroup adds the route of a recovering group to the directory, after which the router discards the copy statuses
 // of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
 // It refuses the route of a generation that has been replaced.
 func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool, refusal *protocol.Error) {

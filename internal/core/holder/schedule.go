@@ -21,10 +21,10 @@ const (
 	// bandwidth-delay product at evacuationRate bytes per second. Further ones would only queue ahead of reads.
 	minEvacuationCount = 2
 	evacuationRate     = 50e6
-	// adviceLifetime is how recently a group must have answered for its batches to start.
-	adviceLifetime = 3 * time.Second
-	minRetryDelay  = 100 * time.Millisecond
-	maxRetryDelay  = 2 * time.Second
+	// hintsLifetime is how recently a group must have answered for its batches to start.
+	hintsLifetime = 3 * time.Second
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
 )
 
 // scheduler starts handoffs, earliest deadline first.
@@ -36,14 +36,14 @@ type scheduler struct {
 	handoffBytes int64
 }
 
-// drawTenure returns the time until a handoff should start: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
-func (h *Holder) drawTenure() time.Duration {
+// drawHoldDuration returns the time until a handoff should start: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
+func (h *Holder) drawHoldDuration() time.Duration {
 	return time.Duration(float64(h.scheduler.epoch) * (0.98 - 0.02*h.reactor.Random.Float64()))
 }
 
-// drawFirstTenure returns a tenure that is uniform over the epoch, for copies that arrive in a
+// drawFirstHoldDuration returns a hold duration that is uniform over the epoch, for copies that arrive in a
 // wave. It follows a fixed phase per peer and group, so that separate stores leave together.
-func (h *Holder) drawFirstTenure(id protocol.GroupID) time.Duration {
+func (h *Holder) drawFirstHoldDuration(id protocol.GroupID) time.Duration {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	period := h.scheduler.epoch * 96 / 100
 	phase := time.Duration(float64((uint64(h.reactor.Self)+uint64(id))*goldenRatio) / math.MaxUint64 * float64(period))
@@ -90,10 +90,10 @@ func (h *Holder) startDueHandoffs() {
 	if !isEvacuating {
 		dueCount = h.countDueBatches(now)
 	}
-	adviceBudget := h.getAdviceBudget()
+	hintsBudget := h.getHintsBudget()
 	for _, b := range h.inventory.batches[:dueCount] {
 		g := b.group
-		for b.currentCount > 0 && b.retryAt <= now && g.advice != nil && now-g.advisedAt < h.reactor.ScaleTimeout(adviceLifetime) && h.hasFreeSlot() {
+		for b.currentCount > 0 && b.retryAt <= now && g.hints != nil && now-g.hintsReceivedAt < h.reactor.ScaleTimeout(hintsLifetime) && h.hasFreeSlot() {
 			h.startHandoff(b)
 		}
 		switch {
@@ -104,12 +104,12 @@ func (h *Holder) startDueHandoffs() {
 			h.scheduler.timer.RunWithin(b.retryAt - now)
 		case g.isBlocked && g.probeAt > now:
 			h.scheduler.timer.RunWithin(g.probeAt - now)
-		case g.isAskingAdvice:
+		case g.isRequestingHints:
 		case g.isBlocked:
-			h.requestAdvice(g)
-		case adviceBudget > 0:
-			adviceBudget--
-			h.requestAdvice(g)
+			h.requestHints(g)
+		case hintsBudget > 0:
+			hintsBudget--
+			h.requestHints(g)
 		default:
 			h.scheduler.timer.RunWithin(h.reactor.ScaleTimeout(contactSlotTimeout))
 		}
@@ -148,27 +148,27 @@ func (h *Holder) countDueBatches(now reactor.Instant) int {
 	return dueCount
 }
 
-// getAdviceBudget returns how many more groups may be asked for advice. With a backlog nearly every group is due,
-// and advice beyond the handoffs that can start would expire unused. A silent group counts only for contactSlotTimeout.
-func (h *Holder) getAdviceBudget() int {
+// getHintsBudget returns how many more groups may be asked for placement hints. With a backlog nearly every group is due,
+// and placement hints beyond the handoffs that can start would expire unused. An unresponsive group counts only for contactSlotTimeout.
+func (h *Holder) getHintsBudget() int {
 	budget := h.reactor.ScaleConcurrency(maxHandoffCount)
 	for _, g := range h.inventory.groups {
-		if g.isAskingAdvice && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
+		if g.isRequestingHints && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
 			budget--
 		}
 	}
 	return budget
 }
 
-// requestAdvice asks a group for HandoffAdvice. The answer also shows that the group has a
+// requestHints asks a group for PlacementHints. The answer also shows that the group has a
 // leader, so that the batches of a group without a majority never occupy a handoff slot.
-func (h *Holder) requestAdvice(g *group) {
-	g.isAskingAdvice, g.askedAt = true, h.reactor.GetNow()
+func (h *Holder) requestHints(g *group) {
+	g.isRequestingHints, g.askedAt = true, h.reactor.GetNow()
 	h.contactGroup(g, func(done func()) {
-		routing.Call(h.router, g.id, &protocol.GetHandoffAdvice{}, h.reactor.ScaleTimeout(queryTimeout), func(advice *protocol.HandoffAdvice, err error) {
+		routing.Call(h.router, g.id, &protocol.GetPlacementHints{}, h.reactor.ScaleTimeout(queryTimeout), func(hints *protocol.PlacementHints, err error) {
 			done()
 			h.recordGroupResult(g, err)
-			g.advice, g.advisedAt, g.isAskingAdvice = advice, h.reactor.GetNow(), false
+			g.hints, g.hintsReceivedAt, g.isRequestingHints = hints, h.reactor.GetNow(), false
 			h.requestScheduling()
 		})
 	})
@@ -177,7 +177,7 @@ func (h *Holder) requestAdvice(g *group) {
 // recordGroupResult tracks whether a group is answering.
 func (h *Holder) recordGroupResult(g *group, err error) {
 	if g.isBlocked = err != nil; g.isBlocked {
-		g.advice, g.probeAt = nil, h.reactor.GetNow()+h.getProbeDelay()
+		g.hints, g.probeAt = nil, h.reactor.GetNow()+h.getProbeDelay()
 	} else {
 		g.answeredAt = h.reactor.GetNow()
 	}

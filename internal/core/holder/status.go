@@ -16,7 +16,7 @@ type Status struct {
 	Damaged            []DamagedCopy // Current copies that cannot move.
 	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
-	OldestTenure       time.Duration
+	OldestHoldDuration time.Duration
 
 	SentCount          uint64
 	SentByteCount      uint64
@@ -33,8 +33,8 @@ type DamagedCopy struct {
 
 // CompletedHandoff describes copies of one batch that were sent and then wiped.
 type CompletedHandoff struct {
-	Count  int
-	Tenure time.Duration
+	Count        int
+	HoldDuration time.Duration
 	// Overlap is the time from the last byte sent until the wipe was durable.
 	// It is an upper bound of the time for which two readable copies existed.
 	Overlap time.Duration
@@ -46,7 +46,7 @@ func (h *Holder) GetStatus() Status {
 	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
 	status.ActiveHandoffCount, status.BlockedGroupCount, status.UploadRate = h.scheduler.handoffCount, h.countBlockedGroups(), h.uplink.rate
 	for _, b := range h.inventory.batches {
-		status.OldestTenure = max(status.OldestTenure, now-b.acquiredAt)
+		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)
 		if b.currentCount == len(b.copies) {
 			continue
 		}
@@ -98,7 +98,7 @@ func (h *Holder) recordWipes(copies []*heldCopy) {
 		if held.sentAt != 0 {
 			h.counters.SentCount++
 			h.counters.SentByteCount += uint64(held.label.Size)
-			completed = CompletedHandoff{Count: completed.Count + 1, Tenure: now - held.batch.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
+			completed = CompletedHandoff{Count: completed.Count + 1, HoldDuration: now - held.batch.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
 		}
 		if isLast := index+1 == len(copies) || copies[index+1].batch != held.batch; isLast && completed.Count > 0 {
 			if h.handoffObserver != nil {

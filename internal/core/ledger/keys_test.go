@@ -33,7 +33,7 @@ func TestKeyAppliesOnceAcrossRequests(t *testing.T) {
 	if !slices.Equal(prepared.EarlierVersions, expected) || !slices.Equal(outcome.EarlierVersions, expected) {
 		t.Errorf("earlier versions are %v and %v, expected %v", prepared.EarlierVersions, outcome.EarlierVersions, expected)
 	}
-	f.expectVerdict("a", latest, latest, current)
+	f.expectCopyStatus("a", latest, latest, current)
 }
 
 func TestKeyCancelsItsPendingItemOnly(t *testing.T) {
@@ -41,7 +41,7 @@ func TestKeyCancelsItsPendingItemOnly(t *testing.T) {
 	abandoned := f.prepareStore(f.newKeyedStore(peerA, "a", "b"))
 	retry := f.prepareStore(f.newKeyedStore(peerB, "a"))
 	f.expectCodes(f.commitObjects(peerA, abandoned, "a", "b"), protocol.CodeSuperseded, protocol.CodeOK)
-	f.expectVerdict("a", abandoned, abandoned, obsolete)
+	f.expectCopyStatus("a", abandoned, abandoned, obsolete)
 	f.expectCodes(f.commitObjects(peerB, retry, "a"), protocol.CodeOK)
 }
 

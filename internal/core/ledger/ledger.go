@@ -144,7 +144,7 @@ func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protoco
 		target.HeldSince = now
 	}
 	copy(target.History[1:], target.History[:])
-	target.History[0] = protocol.Tenure{Holder: holder, CommittedAt: now}
+	target.History[0] = protocol.EpochRecord{Holder: holder, CommittedAt: now}
 	target.Epoch++
 	l.byteCount += label.Size - target.Label.Size
 	target.Label = label

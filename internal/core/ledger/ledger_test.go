@@ -19,11 +19,11 @@ const (
 )
 
 const (
-	current  = protocol.VerdictCurrent
-	leaving  = protocol.VerdictLeaving
-	pending  = protocol.VerdictPending
-	obsolete = protocol.VerdictObsolete
-	unknown  = protocol.VerdictUnknown
+	current  = protocol.CopyStatusCurrent
+	leaving  = protocol.CopyStatusLeaving
+	pending  = protocol.CopyStatusPending
+	obsolete = protocol.CopyStatusObsolete
+	unknown  = protocol.CopyStatusUnknown
 )
 
 // fixture applies each command to a ledger and to a twin restored from its snapshot, and requires equal results.
@@ -132,11 +132,11 @@ func (f *fixture) expectCodes(reply protocol.Message, expected ...protocol.Code)
 	}
 }
 
-func (f *fixture) expectVerdict(name string, transfer, version protocol.TransferID, expected protocol.Verdict) {
+func (f *fixture) expectCopyStatus(name string, transfer, version protocol.TransferID, expected protocol.CopyStatus) {
 	f.t.Helper()
 	ref := protocol.CopyRef{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
-	if verdict := f.CheckCopies([]protocol.CopyRef{ref}).Verdicts[0]; verdict != expected {
-		f.t.Fatalf("verdict on %q of transfer %d is %d, expected %d", name, transfer, verdict, expected)
+	if copyStatus := f.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0]; copyStatus != expected {
+		f.t.Fatalf("copy status on %q of transfer %d is %d, expected %d", name, transfer, copyStatus, expected)
 	}
 }
 
@@ -152,14 +152,14 @@ func (f *fixture) expectLookup(name string, expected protocol.Code) protocol.Rec
 func TestHandoffChangesHolderAtCommit(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
-	f.expectVerdict("a", first+2, first, unknown)
+	f.expectCopyStatus("a", first+2, first, unknown)
 	second := f.prepareHandoff(peerB, 1, first, "a").Transfer
-	f.expectVerdict("a", first, first, leaving)
-	f.expectVerdict("a", second, first, pending)
+	f.expectCopyStatus("a", first, first, leaving)
+	f.expectCopyStatus("a", second, first, pending)
 	f.expectCodes(f.commitObjects(peerC, second, "a"), protocol.CodeDenied)
 	f.expectCodes(f.commitObjects(peerB, second, "a"), protocol.CodeOK)
-	f.expectVerdict("a", first, first, obsolete)
-	f.expectVerdict("a", second, first, current)
+	f.expectCopyStatus("a", first, first, obsolete)
+	f.expectCopyStatus("a", second, first, current)
 	record := f.expectLookup("a", protocol.CodeOK)
 	if record.GetHolder() != peerB || record.History[1].Holder != peerA || record.Epoch != 2 ||
 		record.HeldSince != f.now || record.Label.Version != protocol.Version(first) {
@@ -176,13 +176,13 @@ func TestFirstOfAbortAndCommitWins(t *testing.T) {
 	f.expectCodes(f.applyCommand(peerC, &protocol.Abort{Transfer: aborted}), protocol.CodeDenied)
 	f.applyCommand(witnessPeer, &protocol.Abort{Transfer: aborted})
 	f.expectCodes(f.commitObjects(peerB, aborted, "a"), protocol.CodeSuperseded)
-	f.expectVerdict("a", first, first, current)
-	f.expectVerdict("a", aborted, first, obsolete)
+	f.expectCopyStatus("a", first, first, current)
+	f.expectCopyStatus("a", aborted, first, obsolete)
 
 	committed := f.prepareHandoff(peerB, 2, first, "a").Transfer
 	f.commitObjects(peerB, committed, "a")
 	f.applyCommand(peerA, &protocol.Abort{Transfer: committed})
-	f.expectVerdict("a", committed, first, current)
+	f.expectCopyStatus("a", committed, first, current)
 }
 
 func TestEachObjectOfBatchHasItsOwnOutcome(t *testing.T) {
@@ -192,10 +192,10 @@ func TestEachObjectOfBatchHasItsOwnOutcome(t *testing.T) {
 	f.expectCodes(f.applyCommand(peerB, &protocol.Commit{Transfer: second, Objects: []protocol.VerifiedObject{
 		{Object: getObjectID("altered")}, {Object: getObjectID("moved"), Digest: protocol.Digest(getDigest("moved"))},
 	}}), protocol.CodeOK, protocol.CodeCorrupt, protocol.CodeCorrupt)
-	f.expectVerdict("moved", first, first, obsolete)
+	f.expectCopyStatus("moved", first, first, obsolete)
 	for _, name := range []string{"omitted", "altered"} {
-		f.expectVerdict(name, first, first, current)
-		f.expectVerdict(name, second, first, obsolete)
+		f.expectCopyStatus(name, first, first, current)
+		f.expectCopyStatus(name, second, first, obsolete)
 	}
 }
 
@@ -207,9 +207,9 @@ func TestRepeatedPrepareDoesNotCancelItself(t *testing.T) {
 		t.Fatalf("repeated Prepare returned transfer %d, expected %d", repeated, second)
 	}
 	f.expectCodes(f.prepareHandoff(peerC, 4, first, "a"), protocol.CodeSuperseded)
-	f.expectVerdict("a", second, first, pending)
+	f.expectCopyStatus("a", second, first, pending)
 	third := f.prepareHandoff(peerC, 6, first, "a").Transfer
-	f.expectVerdict("a", second, first, obsolete)
+	f.expectCopyStatus("a", second, first, obsolete)
 	f.expectCodes(f.commitObjects(peerB, second, "a"), protocol.CodeSuperseded)
 	f.expectCodes(f.commitObjects(peerC, third, "a"), protocol.CodeOK)
 }
@@ -220,10 +220,10 @@ func TestDeleteAndStoreCancelPendingHandoff(t *testing.T) {
 	second := f.prepareHandoff(peerB, 1, first, "deleted", "overwritten", "kept").Transfer
 	f.expectCodes(f.deleteObject("deleted"), protocol.CodeOK)
 	overwrite := f.storeObjects(peerC, "overwritten")
-	f.expectVerdict("deleted", second, first, obsolete)
+	f.expectCopyStatus("deleted", second, first, obsolete)
 	f.expectCodes(f.commitObjects(peerB, second, "deleted", "overwritten", "kept"), protocol.CodeSuperseded, protocol.CodeSuperseded, protocol.CodeOK)
 	f.expectLookup("deleted", protocol.CodeNotFound)
-	f.expectVerdict("overwritten", overwrite, overwrite, current)
+	f.expectCopyStatus("overwritten", overwrite, overwrite, current)
 
 	wipes := f.GetUnconfirmedWipes()
 	if len(wipes) != 2 || wipes[0].Holder != peerA {
@@ -252,14 +252,14 @@ func TestRetriedWriteAppliesOnce(t *testing.T) {
 	if outcome := f.applyCommand(writer, store).(*protocol.Outcome); outcome.Transfer != committed {
 		t.Fatalf("repeated store returned version %d, expected %d", outcome.Transfer, committed)
 	}
-	f.expectVerdict("a", latest, latest, current)
+	f.expectCopyStatus("a", latest, latest, current)
 
 	for range maxOutcomeCount {
 		f.Apply(f.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: protocol.Operation{Message: &protocol.Delete{Token: f.newToken()}}})
 	}
 	f.expectCodes(f.applyCommand(writer, deletion), protocol.CodeOutcomeUnknown)
 	f.expectCodes(f.applyCommand(writer, store), protocol.CodeOutcomeUnknown)
-	f.expectVerdict("a", latest, latest, current)
+	f.expectCopyStatus("a", latest, latest, current)
 }
 
 func TestPreconditionIsCheckedAtCommit(t *testing.T) {
@@ -274,7 +274,7 @@ func TestPreconditionIsCheckedAtCommit(t *testing.T) {
 	winner, loser := f.prepareStore(newConditionalStore(first)), f.prepareStore(newConditionalStore(first))
 	f.expectCodes(f.commitObjects(peerB, winner, "a"), protocol.CodeOK)
 	f.expectCodes(f.commitObjects(peerB, loser, "a"), protocol.CodePreconditionFailed)
-	f.expectVerdict("a", loser, loser, obsolete)
+	f.expectCopyStatus("a", loser, loser, obsolete)
 }
 
 func TestVersionsIncrease(t *testing.T) {
@@ -310,9 +310,9 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 	for range 10 {
 		f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
 	}
-	f.expectVerdict("moved", lostHandoff, first, unknown)
-	f.expectVerdict("created", lostStore, lostStore, unknown)
-	f.expectVerdict("deleted", first, first, obsolete)
+	f.expectCopyStatus("moved", lostHandoff, first, unknown)
+	f.expectCopyStatus("created", lostStore, lostStore, unknown)
+	f.expectCopyStatus("deleted", first, first, obsolete)
 	f.expectLookup("moved", protocol.CodeUnrecovered)
 	f.expectLookup("created", protocol.CodeUnrecovered)
 
@@ -321,8 +321,8 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 		newLabel("moved", lostHandoff, first), newLabel("overwritten", lostStore, lostStore), newLabel("created", lostStore, lostStore),
 		newLabel("deleted", first, first), newLabel("removed", lostStore, lostStore),
 	}}), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK, protocol.CodeSuperseded, protocol.CodeSuperseded)
-	f.expectVerdict("moved", lostHandoff, first, current)
-	f.expectVerdict("overwritten", first, first, obsolete)
+	f.expectCopyStatus("moved", lostHandoff, first, current)
+	f.expectCopyStatus("overwritten", first, first, obsolete)
 	if record := f.expectLookup("overwritten", protocol.CodeOK); len(record.Name) != 0 || record.GetHolder() != peerB {
 		t.Fatalf("adopted record is %+v, expected holder B and no stale details", record)
 	}
@@ -382,11 +382,11 @@ func TestBatchLookupFindsAnObjectThatWasDeletedAndStoredAgain(t *testing.T) {
 	f.expectCodes(f.prepareHandoff(peerB, 1, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK)
 	f.deleteObject("b")
 	second := f.storeObjects(peerA, "b")
-	verdicts := f.CheckCopies([]protocol.CopyRef{
+	statuses := f.CheckCopies([]protocol.CopyRef{
 		{Object: getObjectID("a"), Transfer: first}, {Object: getObjectID("b"), Transfer: second}, {Object: getObjectID("c"), Transfer: first},
-	}).Verdicts
-	if expected := []protocol.Verdict{leaving, current, leaving}; !slices.Equal(verdicts, expected) {
-		t.Fatalf("verdicts are %v, expected %v", verdicts, expected)
+	}).CopyStatuses
+	if expected := []protocol.CopyStatus{leaving, current, leaving}; !slices.Equal(statuses, expected) {
+		t.Fatalf("copy statuses are %v, expected %v", statuses, expected)
 	}
 	f.expectCodes(f.prepareHandoff(peerB, 2, first, "a", "b", "c"), protocol.CodeOK, protocol.CodeNotHolder, protocol.CodeOK)
 }
@@ -402,7 +402,7 @@ func TestSecondRecoveryKeepsObjectStoredAfterItsDelete(t *testing.T) {
 	f.beginGeneration()
 	f.openGroup()
 	f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
-	f.expectVerdict("object", lostStore, lostStore, unknown)
-	f.expectVerdict("object", lostStore-2, first, obsolete)
+	f.expectCopyStatus("object", lostStore, lostStore, unknown)
+	f.expectCopyStatus("object", lostStore-2, first, obsolete)
 	f.expectLookup("object", protocol.CodeUnrecovered)
 }

@@ -73,33 +73,33 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	}
 }
 
-// CheckCopies returns the verdict on each copy.
-func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.Verdicts {
-	verdicts := make([]protocol.Verdict, len(copies))
+// CheckCopies returns the copy status on each copy.
+func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
+	statuses := make([]protocol.CopyStatus, len(copies))
 	cursor := objectCursor{ledger: l}
 	for index, ref := range copies {
-		verdicts[index] = l.getVerdict(ref, cursor.findObject(ref.Object))
+		statuses[index] = l.getCopyStatus(ref, cursor.findObject(ref.Object))
 	}
-	return &protocol.Verdicts{Verdicts: verdicts}
+	return &protocol.CopyStatuses{CopyStatuses: statuses}
 }
 
-// getVerdict compares ref with its object, which is nil if it has no record.
-func (l *Ledger) getVerdict(ref protocol.CopyRef, current *object) protocol.Verdict {
+// getCopyStatus compares ref with its object, which is nil if it has no record.
+func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.CopyStatus {
 	if protocol.Position(ref.Transfer) > l.applied || l.isAdoptable(ref, current) {
-		return protocol.VerdictUnknown
+		return protocol.CopyStatusUnknown
 	}
 	if current != nil && current.Label.Transfer == ref.Transfer {
 		if current.handoff != nil {
-			return protocol.VerdictLeaving
+			return protocol.CopyStatusLeaving
 		}
-		return protocol.VerdictCurrent
+		return protocol.CopyStatusCurrent
 	}
 	if pending := l.findTransfer(ref.Transfer); pending != nil {
 		if pending.isStore() || current != nil && current.handoff == pending {
-			return protocol.VerdictPending
+			return protocol.CopyStatusPending
 		}
 	}
-	return protocol.VerdictObsolete
+	return protocol.CopyStatusObsolete
 }
 
 // ListRecords returns one page of a listing.

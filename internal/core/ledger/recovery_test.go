@@ -81,9 +81,9 @@ func TestRecoveryKeepsOutcomesThatFollowAPendingTransfer(t *testing.T) {
 		f.deleteObject("deleted")
 		f.beginGeneration()
 		f.openGroup()
-		f.expectVerdict("undecided", undecided, undecided, unknown)
-		f.expectVerdict("aborted", aborted, aborted, obsolete)
-		f.expectVerdict("deleted", deleted, deleted, obsolete)
+		f.expectCopyStatus("undecided", undecided, undecided, unknown)
+		f.expectCopyStatus("aborted", aborted, aborted, obsolete)
+		f.expectCopyStatus("deleted", deleted, deleted, obsolete)
 	}
 }
 
@@ -95,11 +95,11 @@ func TestUnconfirmedDeleteRemovesOnlyTheRecordedVersion(t *testing.T) {
 	lost := protocol.TransferID(f.GetApplied() + 1)
 	f.beginGeneration(repeated, &protocol.Delete{Token: f.newToken(), Object: getObjectID("deleted")},
 		&protocol.Delete{Token: f.newToken(), Object: getObjectID("guarded"), Precondition: protocol.Precondition{Condition: protocol.ConditionVersion}})
-	f.expectVerdict("deleted", first, first, obsolete)
-	f.expectVerdict("deleted", lost, first, obsolete)
-	f.expectVerdict("deleted", lost, lost, unknown)
-	f.expectVerdict("guarded", first, first, unknown)
-	f.expectVerdict("repeated", first, first, unknown)
+	f.expectCopyStatus("deleted", first, first, obsolete)
+	f.expectCopyStatus("deleted", lost, first, obsolete)
+	f.expectCopyStatus("deleted", lost, lost, unknown)
+	f.expectCopyStatus("guarded", first, first, unknown)
+	f.expectCopyStatus("repeated", first, first, unknown)
 }
 
 func TestUnreadableCopyOutranksOnlyOlderVersions(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// GetStatus summarizes the ledger. An object is overdue once it has had one holder for longer than maxTenure.
-func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestamp, maxTenure time.Duration) *protocol.GroupStatus {
+// GetStatus summarizes the ledger. An object is overdue once it has had one holder for longer than maxHoldDuration.
+func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
 	status := &protocol.GroupStatus{
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		PendingTransferCount: int64(len(l.transfers)), UnconfirmedWipeCount: int64(len(l.wipes)),
@@ -16,7 +16,7 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	var total protocol.HolderLoad
 	holderIndexes := map[protocol.PeerID]int{}
 	for record := range l.IterateRecords() {
-		isOverdue := now.Sub(record.HeldSince) > maxTenure
+		isOverdue := now.Sub(record.HeldSince) > maxHoldDuration
 		addRecordLoad(&total, record, isOverdue)
 		if status.OldestHeldSince == 0 || record.HeldSince < status.OldestHeldSince {
 			status.OldestHeldSince = record.HeldSince

@@ -65,8 +65,8 @@ func (n *Node) SetState(state protocol.PeerState) {
 	n.Gossip.UpdateSelf(func(record *protocol.PeerRecord) { record.State = state })
 }
 
-// IsFleeing reports whether the peer is evacuating, on its own report or the administrator's order.
-func (n *Node) IsFleeing() bool { return n.table.IsFleeing(n.reactor.Self) }
+// IsEvacuating reports whether the peer is evacuating, on its own report or the administrator's order.
+func (n *Node) IsEvacuating() bool { return n.table.IsEvacuating(n.reactor.Self) }
 
 // IsEmpty reports whether the disk has no copy and no custody log.
 func (n *Node) IsEmpty() bool { return n.Holder.IsEmpty() && n.Witness.IsEmpty() }

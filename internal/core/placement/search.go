@@ -15,7 +15,7 @@ const (
 	UnknownLoad = math.MaxInt
 	// offerHedgeDelay is the wait for an answer before the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
-	// searchTimeout is the wait for silent candidates, from the start of the search. A late offer gets minOfferTimeout.
+	// searchTimeout is the wait for unresponsive candidates, from the start of the search. A late offer gets minOfferTimeout.
 	searchTimeout   = 5 * time.Second
 	minOfferTimeout = 2 * time.Second
 	// Only the first limitedOfferCount offers carry the LoadLimit.

@@ -58,8 +58,8 @@ func (l *leadership) recordPoll(id protocol.ReplicaID) {
 	l.getContact(id).lastPollTime = l.reactor.GetNow()
 }
 
-// getSilence returns the time since a member's last Raft message.
-func (l *leadership) getSilence(member protocol.Member) time.Duration {
+// getIdleDuration returns the time since a member's last Raft message.
+func (l *leadership) getIdleDuration(member protocol.Member) time.Duration {
 	if member.Replica == l.id {
 		return 0
 	}
@@ -67,20 +67,20 @@ func (l *leadership) getSilence(member protocol.Member) time.Duration {
 }
 
 func (l *leadership) isResponsive(member protocol.Member) bool {
-	return l.getSilence(member) < electionTickCount*tickInterval && !l.getContact(member.Replica).isGone
+	return l.getIdleDuration(member) < electionTickCount*tickInterval && !l.getContact(member.Replica).isGone
 }
 
-// isUnreachable reports whether a member has been silent for long enough to be replaced.
+// isUnreachable reports whether a member has been unresponsive for long enough to be replaced.
 func (l *leadership) isUnreachable(member protocol.Member) bool {
-	silence := l.getSilence(member)
+	silence := l.getIdleDuration(member)
 	isPolling := l.reactor.GetNow()-l.getContact(member.Replica).lastPollTime < 2*pollTimeout
 	return silence >= unreachableTimeout && (!isPolling || silence >= unreachableTimeout+restartTimeout)
 }
 
 func (s *Service) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {
-	if seat := s.replicas[message.Group]; seat != nil && seat.leadership != nil {
-		if member, found := seat.getRoute().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
-			seat.leadership.getContact(member.Replica).isGone = true
+	if membership := s.replicas[message.Group]; membership != nil && membership.leadership != nil {
+		if member, found := membership.getRoute().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
+			membership.leadership.getContact(member.Replica).isGone = true
 		}
 	}
 }

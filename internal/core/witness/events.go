@@ -40,7 +40,7 @@ func (l *leadership) recordEvent(record *protocol.Record) {
 	if len(buffer.events) == maxEventCount {
 		buffer.horizon, buffer.events, buffer.positions = buffer.positions[0], buffer.events[1:], buffer.positions[1:]
 	}
-	buffer.events = append(buffer.events, protocol.Event{Object: record.Label.Object, Epoch: record.Epoch, Tenure: record.History[0]})
+	buffer.events = append(buffer.events, protocol.Event{Object: record.Label.Object, Epoch: record.Epoch, EpochRecord: record.History[0]})
 	buffer.positions = append(buffer.positions, l.ledger.GetApplied())
 }
 

@@ -21,25 +21,25 @@ type PolledReplica struct {
 
 // GroupPoll is the result of asking every peer that is neither revoked nor retired about a group.
 type GroupPoll struct {
-	Route       protocol.Route  // The newest known.
-	Answers     []PolledReplica // In the order of preference for a founder, if no replica has survived.
-	SilentPeers []protocol.PeerID
+	Route             protocol.Route  // The newest known.
+	Answers           []PolledReplica // In the order of preference for a bootstrap member, if no replica has survived.
+	UnresponsivePeers []protocol.PeerID
 }
 
 // GenerationPlan describes the generation that would succeed a lost one.
 type GenerationPlan struct {
-	Claim     protocol.GenerationClaim
-	Founder   protocol.PeerID
-	Survivors []protocol.PeerID // The freshest first.
-	// SilentWitnesses may have a fresher replica than the founder, or may form a majority elsewhere.
-	SilentWitnesses []protocol.PeerID
+	Claim           protocol.GenerationClaim
+	BootstrapMember protocol.PeerID
+	Survivors       []protocol.PeerID // The freshest first.
+	// UnresponsiveWitnesses may have a fresher replica than the bootstrap member, or may form a majority elsewhere.
+	UnresponsiveWitnesses []protocol.PeerID
 	// RequiredGrantCount is more than half of all peers, so that no two claimants get one generation.
 	RequiredGrantCount int
 }
 
-// PlanGeneration chooses the founder and the number of the next generation, or returns the reason why none may start.
+// PlanGeneration chooses the bootstrap member and the number of the next generation, or returns the reason why none may start.
 func PlanGeneration(poll GroupPoll, random *rand.Rand) (*GenerationPlan, error) {
-	route, peerCount := poll.Route, len(poll.Answers)+len(poll.SilentPeers)
+	route, peerCount := poll.Route, len(poll.Answers)+len(poll.UnresponsivePeers)
 	plan := &GenerationPlan{RequiredGrantCount: peerCount/2 + 1}
 	if liveCount := countLiveVoters(route, poll.Answers); liveCount > route.CountVoters()/2 {
 		return nil, fmt.Errorf("%w: %d of the %d voters of group %d are alive, so wait for their election, and check that they reach each other",
@@ -51,12 +51,12 @@ func PlanGeneration(poll GroupPoll, random *rand.Rand) (*GenerationPlan, error) 
 			len(poll.Answers), peerCount, route.Group)
 	}
 	for _, member := range route.Members {
-		if slices.Contains(poll.SilentPeers, member.Peer) {
-			plan.SilentWitnesses = append(plan.SilentWitnesses, member.Peer)
+		if slices.Contains(poll.UnresponsivePeers, member.Peer) {
+			plan.UnresponsiveWitnesses = append(plan.UnresponsiveWitnesses, member.Peer)
 		}
 	}
 	replaced := route.Position.GetGeneration()
-	plan.Founder = poll.Answers[0].Peer
+	plan.BootstrapMember = poll.Answers[0].Peer
 	plan.Claim = protocol.GenerationClaim{Group: route.Group, Generation: replaced + 1, Replaced: replaced, Claimant: newReplicaID(random)}
 	survivors := slices.DeleteFunc(slices.Clone(poll.Answers), func(answer PolledReplica) bool { return answer.Replica == 0 })
 	slices.SortFunc(survivors, compareFreshness)
@@ -65,7 +65,7 @@ func PlanGeneration(poll GroupPoll, random *rand.Rand) (*GenerationPlan, error) 
 	}
 	if len(survivors) > 0 {
 		// Repeated and concurrent runs make the same claim, so they skip no number, which would discard what the survivor knows.
-		plan.Founder, plan.Claim.Claimant = survivors[0].Peer, survivors[0].Replica
+		plan.BootstrapMember, plan.Claim.Claimant = survivors[0].Peer, survivors[0].Replica
 	}
 	plan.Claim.Generation = findClaimableGeneration(plan.Claim, poll.Answers)
 	return plan, nil

@@ -39,7 +39,7 @@ type leadership struct {
 	lastChangeIndex    uint64 // No later entry is a configuration change.
 	repair             repairState
 	supervision        supervisionState
-	reminders          reminderState
+	notifications      notificationState
 	reportedWatermarks []protocol.Watermark
 }
 
@@ -50,8 +50,8 @@ func newLeadership(r *replica, term uint64) *leadership {
 		storeDelays: map[protocol.ObjectID]*storeDelay{}, contacts: map[protocol.ReplicaID]*contact{},
 	}
 	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
-	l.reminders = newReminderState(l.reactor, r.service.table.GetSettings().Epoch)
-	l.reactor.RunAfter(reminderRetryDelay, l.inheritReminders)
+	l.notifications = newNotificationState(l.reactor, r.service.table.GetSettings().Epoch)
+	l.reactor.RunAfter(notificationRetryDelay, l.inheritNotifications)
 	l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
 	return l
 }
@@ -105,7 +105,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 }
 
 // checkReleases refuses a command that a member without support for closed groups would crash on or apply differently.
-// Such a member has a seat if its release founded the generation. Its watermarks name no boot.
+// Such a member has a replica if its release founded the generation. Its watermarks name no boot.
 func (l *leadership) checkReleases(command protocol.Command) *protocol.Error {
 	_, isProgress := command.(*protocol.RecordProgress)
 	if adopt, isAdopt := command.(*protocol.Adopt); !isProgress && (!isAdopt || !adopt.LacksBytes) {

@@ -110,7 +110,7 @@ func (w *logWriter) runOperation(operation func(done func(error)), callbacks []f
 	operation(func(err error) {
 		if err != nil {
 			if !w.hasFailed {
-				w.reactor.Logger.Error("witness log write failed; replicas are silent until it succeeds", "error", err)
+				w.reactor.Logger.Error("witness log write failed; replicas are unresponsive until it succeeds", "error", err)
 			}
 			w.hasFailed = true
 			w.reactor.RunAfter(writeRetryDelay, func() { w.runOperation(operation, callbacks) })

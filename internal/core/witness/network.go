@@ -96,14 +96,14 @@ func (s *Service) handleRaftBatch(request reactor.Request, batch *protocol.RaftB
 			continue
 		}
 		target := protocol.ReplicaID(message.GetTo())
-		seat := s.replicas[packet.Group]
-		if seat != nil && seat.id == target {
-			if !seat.acceptsPeer(request.Caller.ID) {
+		membership := s.replicas[packet.Group]
+		if membership != nil && membership.id == target {
+			if !membership.acceptsPeer(request.Caller.ID) {
 				continue
 			}
-			seat.mergeWatermarks(packet.Watermarks)
-			if !seat.isRetired {
-				seat.stepMessage(request.Caller.ID, message)
+			membership.mergeWatermarks(packet.Watermarks)
+			if !membership.isRetired {
+				membership.stepMessage(request.Caller.ID, message)
 				continue
 			}
 		}

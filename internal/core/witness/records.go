@@ -40,9 +40,9 @@ func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
 // encodeCheckpoint returns the records that replace the whole witness log.
 func (s *Service) encodeCheckpoint() [][]byte {
 	var records [][]byte
-	for _, seat := range s.ordered {
-		if seat.ledger != nil {
-			records = append(records, encodeRecord(seat.newCompleteWrite()))
+	for _, membership := range s.ordered {
+		if membership.ledger != nil {
+			records = append(records, encodeRecord(membership.newCompleteWrite()))
 		}
 	}
 	return records

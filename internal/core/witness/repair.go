@@ -18,16 +18,16 @@ import (
 
 const (
 	unreachableTimeout = 30 * time.Second
-	// learnerTimeout is how long a learner may be silent before another candidate takes its place.
+	// learnerTimeout is how long a learner may be unresponsive before another candidate takes its place.
 	learnerTimeout = 10 * time.Second
 	// maxLearnerLag is how many entries behind the commit index a learner may be when it is promoted.
 	maxLearnerLag = 32
 	// changeTimeout is the wait for a proposed change, which Raft may drop silently.
 	changeTimeout         = 3 * time.Second
 	leaderTransferBackoff = 6 * time.Second
-	// balanceInterval is the mean time between two attempts of one group to even out seats.
+	// balanceInterval is the mean time between two attempts of one group to even out replicas.
 	balanceInterval = 20 * time.Second
-	// maxFailedRecruitmentCount is the number of failures after which a fleeing witness is released without a successor.
+	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
 	maxFailedRecruitmentCount = 3
 )
 
@@ -37,42 +37,42 @@ type repairState struct {
 	nextBalanceTime        reactor.Instant
 	isRecruiting           bool
 	failedRecruitmentCount int
-	// overloaded is the healthy voter whose seat is being moved to a peer with fewer.
+	// overloaded is the healthy voter whose replica is being moved to a peer with fewer.
 	overloaded protocol.ReplicaID
 }
 
-// defect ranks the reasons to remove a voter. Removing silent voters first keeps a majority available.
-type defect int
+// removal reason ranks the reasons to remove a voter. Removing unresponsive voters first keeps a majority available.
+type removalReason int
 
 const (
-	defectNone defect = iota
-	defectOverloaded
-	defectFleeing
-	defectUnreachable
-	defectGone
+	removalReasonNone removalReason = iota
+	removalReasonOverloaded
+	removalReasonEvacuating
+	removalReasonUnreachable
+	removalReasonGone
 )
 
-func (l *leadership) getDefect(member protocol.Member) defect {
+func (l *leadership) getRemovalReason(member protocol.Member) removalReason {
 	switch table := l.service.table; {
 	case l.getContact(member.Replica).isGone || table.IsRevoked(member.Peer):
-		return defectGone
+		return removalReasonGone
 	case l.isUnreachable(member):
-		return defectUnreachable
-	case table.IsFleeing(member.Peer):
-		return defectFleeing
+		return removalReasonUnreachable
+	case table.IsEvacuating(member.Peer):
+		return removalReasonEvacuating
 	case member.Replica == l.repair.overloaded:
-		return defectOverloaded
+		return removalReasonOverloaded
 	default:
-		return defectNone
+		return removalReasonNone
 	}
 }
 
-// findWorstVoter returns the voter to remove next. Among equals it prefers a silent one, and never the leader.
-func (l *leadership) findWorstVoter() (protocol.Member, defect) {
+// findWorstVoter returns the voter to remove next. Among equals it prefers an unresponsive one, and never the leader.
+func (l *leadership) findWorstVoter() (protocol.Member, removalReason) {
 	var worst protocol.Member
 	worstRank := -1
 	for _, member := range l.getRoute().Members {
-		rank := 4 * int(l.getDefect(member))
+		rank := 4 * int(l.getRemovalReason(member))
 		if !l.isResponsive(member) {
 			rank += 2
 		}
@@ -83,14 +83,14 @@ func (l *leadership) findWorstVoter() (protocol.Member, defect) {
 			worst, worstRank = member, rank
 		}
 	}
-	return worst, l.getDefect(worst)
+	return worst, l.getRemovalReason(worst)
 }
 
 func (l *leadership) repairGroup() {
 	if !l.isCurrent() || l.repair.isRecruiting || l.reactor.GetNow() < l.repair.nextStepTime {
 		return
 	}
-	if (l.service.isStopping || l.service.table.IsFleeing(l.reactor.Self)) && l.transferLeadership() {
+	if (l.service.isStopping || l.service.table.IsEvacuating(l.reactor.Self)) && l.transferLeadership() {
 		return
 	}
 	route, targetCount := l.getRoute(), l.service.table.GetArchive().WitnessCount
@@ -102,22 +102,22 @@ func (l *leadership) repairGroup() {
 	switch voterCount := route.CountVoters(); {
 	case voterCount > targetCount:
 		l.removeVoter(worst)
-	case reason == defectFleeing && voterCount > protocol.MinVoterCount && l.repair.failedRecruitmentCount >= maxFailedRecruitmentCount:
+	case reason == removalReasonEvacuating && voterCount > protocol.MinVoterCount && l.repair.failedRecruitmentCount >= maxFailedRecruitmentCount:
 		l.removeVoter(worst)
-	case reason > defectOverloaded:
+	case reason > removalReasonOverloaded:
 		l.recruitWitness(worst, reason)
 	case voterCount < targetCount:
-		l.recruitWitness(protocol.Member{}, defectNone)
+		l.recruitWitness(protocol.Member{}, removalReasonNone)
 	case l.reactor.GetNow() >= l.repair.nextBalanceTime:
 		l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
-		l.balanceSeats()
+		l.balanceReplicas()
 	}
 }
 
 func (l *leadership) advanceLearner(learner protocol.Member) {
 	progress := l.getProgress(learner.Replica)
 	switch {
-	case l.getDefect(learner) != defectNone || l.getSilence(learner) > learnerTimeout:
+	case l.getRemovalReason(learner) != removalReasonNone || l.getIdleDuration(learner) > learnerTimeout:
 		l.proposeChange(raftpb.ConfChangeRemoveNode, learner)
 	case l.isResponsive(learner) && progress.State == tracker.StateReplicate &&
 		progress.Match >= l.getRoute().Position.GetIndex() && progress.Match+maxLearnerLag >= l.commit:
@@ -126,30 +126,30 @@ func (l *leadership) advanceLearner(learner protocol.Member) {
 	}
 }
 
-// removeVoter removes a voter if the rest still have a responsive majority, and otherwise a silent voter instead.
+// removeVoter removes a voter if the rest still have a responsive majority, and otherwise an unresponsive voter instead.
 func (l *leadership) removeVoter(removed protocol.Member) {
-	responsiveCount, silent := 0, protocol.Member{}
+	responsiveCount, unresponsive := 0, protocol.Member{}
 	for _, member := range l.getRoute().Members {
 		switch {
 		case member.IsLearner || member == removed:
 		case l.isResponsive(member):
 			responsiveCount++
 		default:
-			silent = member
+			unresponsive = member
 		}
 	}
 	if voterCount := l.getRoute().CountVoters(); responsiveCount <= (voterCount-1)/2 {
-		if voterCount <= l.service.table.GetArchive().WitnessCount || silent.Replica == 0 {
+		if voterCount <= l.service.table.GetArchive().WitnessCount || unresponsive.Replica == 0 {
 			l.repair.failedRecruitmentCount = 0
 			return
 		}
-		removed = silent
+		removed = unresponsive
 	}
 	if removed.Replica == l.id {
 		l.transferLeadership()
 		return
 	}
-	l.reactor.Logger.Info("removing a witness", "group", l.group, "peer", removed.Peer, "silence", l.getSilence(removed))
+	l.reactor.Logger.Info("removing a witness", "group", l.group, "peer", removed.Peer, "silence", l.getIdleDuration(removed))
 	l.service.counters.ReplacementCount++
 	l.proposeChange(raftpb.ConfChangeRemoveNode, removed)
 }
@@ -185,7 +185,7 @@ func (l *leadership) transferLeadership() bool {
 	}
 	var successor protocol.ReplicaID
 	for _, member := range l.getRoute().Members {
-		if member.IsLearner || member.Replica == l.id || l.getDefect(member) != defectNone || l.getSilence(member) > 2*tickInterval {
+		if member.IsLearner || member.Replica == l.id || l.getRemovalReason(member) != removalReasonNone || l.getIdleDuration(member) > 2*tickInterval {
 			continue
 		}
 		if successor == 0 || l.getProgress(member.Replica).Match > l.getProgress(successor).Match {

@@ -21,7 +21,7 @@ const (
 	maxRetainedLogSize = 16 << 20
 )
 
-// replica is one seat in a group.
+// replica is one replica in a group.
 type replica struct {
 	*replicaState
 	service *Service
@@ -116,7 +116,7 @@ func (r *replica) tickReplica() {
 		r.service.markDirty(r)
 		r.compactLog()
 		if r.leadership != nil {
-			// The founder of a generation keeps polling until it has voters, because another recovery may have replaced it.
+			// The bootstrap member of a generation keeps polling until it has voters, because another recovery may have replaced it.
 			if r.getRoute().CountVoters() > 1 {
 				r.lastLeaderTime = now
 			}

@@ -18,21 +18,21 @@ const (
 type replyFunc func(protocol.Message)
 
 func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.GroupRequest) {
-	seat := s.replicas[message.Group]
+	membership := s.replicas[message.Group]
 	reply := func(body protocol.Message) {
 		response := &protocol.GroupResponse{Route: s.table.GetRoute(message.Group), Body: protocol.Operation{Message: body}}
-		if seat != nil && seat.ledger != nil {
-			response.Leader, response.Applied = seat.findPeer(seat.leader), seat.ledger.GetApplied()
+		if membership != nil && membership.ledger != nil {
+			response.Leader, response.Applied = membership.findPeer(membership.leader), membership.ledger.GetApplied()
 		}
 		request.Reply(response)
 	}
 	caller, isForwarded := request.Caller, message.Origin != protocol.Caller{}
-	if seat == nil || seat.ledger == nil || !seat.isActive() {
+	if membership == nil || membership.ledger == nil || !membership.isActive() {
 		reply(protocol.NewError(protocol.CodeNotWitness, "peer %s has no active replica of group %d", s.reactor.Self, message.Group))
 		return
 	}
 	if isForwarded {
-		if !seat.getRoute().HasPeer(caller.ID) || caller.Role != protocol.RolePeer {
+		if !membership.getRoute().HasPeer(caller.ID) || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}
@@ -42,17 +42,17 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		reply(denial)
 		return
 	}
-	switch leader := seat.findPeer(seat.leader); {
+	switch leader := membership.findPeer(membership.leader); {
 	case s.table.IsRevoked(caller.ID):
 		reply(protocol.NewError(protocol.CodeDenied, "certificate %s is revoked", caller.ID))
-	case seat.leadership != nil:
-		seat.leadership.executeRequest(caller, message.Body.Message, reply)
+	case membership.leadership != nil:
+		membership.leadership.executeRequest(caller, message.Body.Message, reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:
 		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s knows no leader", s.reactor.Self))
 	case s.forwardCount == maxForwardCount:
 		reply(protocol.NewError(protocol.CodeOverloaded, "witness %s is forwarding %d requests", s.reactor.Self, s.forwardCount))
 	default:
-		seat.forwardRequest(leader, &protocol.GroupRequest{Group: message.Group, Origin: caller, Body: message.Body}, request, reply)
+		membership.forwardRequest(leader, &protocol.GroupRequest{Group: message.Group, Origin: caller, Body: message.Body}, request, reply)
 	}
 }
 
@@ -96,8 +96,8 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.executeCommand(caller, request, reply)
 	case *protocol.CheckCopies:
 		l.checkCopies(request, reply)
-	case *protocol.GetHandoffAdvice:
-		reply(l.getAdvice())
+	case *protocol.GetPlacementHints:
+		reply(l.getHints())
 	case *protocol.GetEvents:
 		reply(l.getEvents(request.After))
 	case *protocol.Locate:

@@ -175,18 +175,18 @@ func (r *replica) retireReplica(reason string) {
 }
 
 func (s *Service) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	seat, claim := s.replicas[query.Group], s.table.GetClaim(query.Group)
-	if seat == nil || seat.ledger == nil {
+	membership, claim := s.replicas[query.Group], s.table.GetClaim(query.Group)
+	if membership == nil || membership.ledger == nil {
 		request.Reply(&protocol.ReplicaState{Route: s.table.GetRoute(query.Group), Watermarks: slices.Clone(s.monitored[query.Group]), Claim: claim})
 		return
 	}
-	tail := seat.getTail()
+	tail := membership.getTail()
 	request.Reply(&protocol.ReplicaState{
-		Replica: seat.id, Route: seat.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: seat.isRetired, Leader: seat.findPeer(seat.leader), Watermarks: slices.Clone(seat.watermarks), Term: seat.term, Claim: claim,
+		Replica: membership.id, Route: membership.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
+		IsRetired: membership.isRetired, Leader: membership.findPeer(membership.leader), Watermarks: slices.Clone(membership.watermarks), Term: membership.term, Claim: claim,
 	})
-	member, isMember := seat.getRoute().FindPeer(request.Caller.ID)
-	if isMember && seat.leadership != nil {
-		seat.leadership.recordPoll(member.Replica)
+	member, isMember := membership.getRoute().FindPeer(request.Caller.ID)
+	if isMember && membership.leadership != nil {
+		membership.leadership.recordPoll(member.Replica)
 	}
 }

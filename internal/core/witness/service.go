@@ -1,6 +1,6 @@
-// Package witness replicates the ledgers of the groups in which a peer has a seat.
+// Package witness replicates the ledgers of the groups in which a peer has a replica.
 //
-// Each seat is a replica: an etcd Raft RawNode and a ledger. All replicas of a
+// Each replica is a replica: an etcd Raft RawNode and a ledger. All replicas of a
 // peer share one tick and one log, so one fsync serves them all. The package is
 // deterministic; it reaches the network through a Reactor and the disk through Log.
 package witness
@@ -42,9 +42,9 @@ type Service struct {
 	appliedObserver func(group protocol.GroupID, position protocol.Position, term uint64)
 }
 
-// Status describes a peer's seats. The uint64 fields are cumulative since the peer started.
+// Status describes a peer's replicas. The uint64 fields are cumulative since the peer started.
 type Status struct {
-	SeatCount        int
+	ReplicaCount     int
 	LeaderCount      int
 	ElectionCount    uint64 // Elections won.
 	ReplacementCount uint64 // Voters removed while this peer was the leader.
@@ -75,7 +75,7 @@ func New(r *reactor.Reactor, table *directory.Table, log Log, records [][]byte) 
 	reactor.Handle(r, s.handleReplicaGone)
 	reactor.Handle(r, s.handleRecordWatermarks)
 	reactor.Handle(r, s.handlePoll)
-	reactor.Handle(r, s.handleProbeSeat)
+	reactor.Handle(r, s.handleProbeMembership)
 	reactor.Handle(r, s.handleCreateReplica)
 	reactor.Handle(r, s.handleRecoverGroup)
 	r.ObserveDisconnects(s.handleDisconnect)
@@ -86,9 +86,9 @@ func New(r *reactor.Reactor, table *directory.Table, log Log, records [][]byte) 
 // GetStatus returns the current counts.
 func (s *Service) GetStatus() Status {
 	status := s.counters
-	status.SeatCount = len(s.ordered)
-	for _, seat := range s.ordered {
-		if seat.leadership != nil {
+	status.ReplicaCount = len(s.ordered)
+	for _, membership := range s.ordered {
+		if membership.leadership != nil {
 			status.LeaderCount++
 		}
 	}
@@ -100,8 +100,8 @@ func (s *Service) IsEmpty() bool { return len(s.ordered) == 0 && s.writer.isEmpt
 
 // GetLedger returns the local ledger of a group, or nil. The caller must not modify it.
 func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
-	if seat := s.replicas[group]; seat != nil {
-		return seat.ledger
+	if membership := s.replicas[group]; membership != nil {
+		return membership.ledger
 	}
 	return nil
 }
@@ -111,12 +111,12 @@ func (s *Service) ObserveApplied(observer func(group protocol.GroupID, position 
 	s.appliedObserver = observer
 }
 
-// BeginStop makes the peer transfer its leaderships and refuse new seats.
+// BeginStop makes the peer transfer its leaderships and refuse new replicas.
 func (s *Service) BeginStop() {
 	s.isStopping = true
-	for _, seat := range s.ordered {
-		if seat.leadership != nil {
-			seat.leadership.transferLeadership()
+	for _, membership := range s.ordered {
+		if membership.leadership != nil {
+			membership.leadership.transferLeadership()
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (s *Service) deleteReplica(deleted *replica) {
 	deleted.pollTimer.Stop()
 	deleted.isDeleted = true
 	delete(s.replicas, deleted.group)
-	s.ordered = slices.DeleteFunc(slices.Clone(s.ordered), func(seat *replica) bool { return seat == deleted })
+	s.ordered = slices.DeleteFunc(slices.Clone(s.ordered), func(membership *replica) bool { return membership == deleted })
 	if deleted.ledger != nil {
 		s.writer.scheduleCheckpoint(len(s.ordered) == 0)
 	}
@@ -147,26 +147,26 @@ func (s *Service) tickReplicas() {
 		return
 	}
 	s.tickTimer.Reset(tickInterval)
-	for _, seat := range s.ordered {
-		seat.tickReplica()
+	for _, membership := range s.ordered {
+		membership.tickReplica()
 	}
 }
 
-func (s *Service) markDirty(seat *replica) {
-	if seat.isDirty {
+func (s *Service) markDirty(membership *replica) {
+	if membership.isDirty {
 		return
 	}
 	if len(s.dirty) == 0 {
 		s.reactor.Defer(s.processReadies)
 	}
-	seat.isDirty, s.dirty = true, append(s.dirty, seat)
+	membership.isDirty, s.dirty = true, append(s.dirty, membership)
 }
 
 // processReadies handles the Raft output of one event, then sends and writes it in batches.
 func (s *Service) processReadies() {
-	for _, seat := range s.dirty {
-		seat.processReadies() // It marks no other replica dirty.
-		seat.isDirty = false
+	for _, membership := range s.dirty {
+		membership.processReadies() // It marks no other replica dirty.
+		membership.isDirty = false
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
@@ -175,8 +175,8 @@ func (s *Service) processReadies() {
 }
 
 func (s *Service) handleDisconnect(peer protocol.PeerID) {
-	for _, seat := range s.ordered {
-		seat.handleDisconnect(peer)
+	for _, membership := range s.ordered {
+		membership.handleDisconnect(peer)
 	}
 }
 
@@ -185,9 +185,9 @@ func (s *Service) handleDirectoryChange(change directory.Change) {
 		return
 	}
 	s.changeTimes[change.Peer] = s.reactor.GetNow()
-	for _, seat := range s.ordered {
-		if seat.leadership != nil {
-			seat.leadership.reminders.changedHolders[change.Peer] = true
+	for _, membership := range s.ordered {
+		if membership.leadership != nil {
+			membership.leadership.notifications.changedHolders[change.Peer] = true
 		}
 	}
 }

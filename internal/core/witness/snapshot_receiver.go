@@ -22,12 +22,12 @@ type incomingSnapshot struct {
 }
 
 func (s *Service) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
-	seat := s.replicas[chunk.Group]
-	if seat != nil && !seat.acceptsPeer(request.Caller.ID) {
+	membership := s.replicas[chunk.Group]
+	if membership != nil && !membership.acceptsPeer(request.Caller.ID) {
 		request.Reply(newNonWitnessError(request.Caller.ID, chunk.Group))
-	} else if seat == nil || seat.id != chunk.Replica || !seat.isActive() {
+	} else if membership == nil || membership.id != chunk.Replica || !membership.isActive() {
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "replica %d of group %d is not active", chunk.Replica, chunk.Group))
-	} else if err := seat.receiveSnapshotChunk(request.Caller.ID, chunk); err != nil {
+	} else if err := membership.receiveSnapshotChunk(request.Caller.ID, chunk); err != nil {
 		request.Reply(protocol.ConvertError(err))
 	} else {
 		request.Reply(&protocol.Done{})

@@ -32,12 +32,12 @@ func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaStat
 	return &replicaState{MemoryStorage: raft.NewMemoryStorage(), group: group, id: id}
 }
 
-// newFoundingState returns the state of a replica that starts from a ledger instead of joining a leader.
-func newFoundingState(id protocol.ReplicaID, initial *ledger.Ledger) *replicaState {
-	const foundingTerm = 1
+// newBootstrapState returns the state of a replica that starts from a ledger instead of joining a leader.
+func newBootstrapState(id protocol.ReplicaID, initial *ledger.Ledger) *replicaState {
+	const bootstrapTerm = 1
 	state := newReplicaState(initial.GetRoute().Group, id)
-	state.installLedger(initial, foundingTerm)
-	state.term = foundingTerm
+	state.installLedger(initial, bootstrapTerm)
+	state.term = bootstrapTerm
 	return state
 }
 

@@ -116,9 +116,9 @@ func (l *leadership) planSearch(request *protocol.PrepareStore) (search placemen
 		}
 		return 0
 	}
-	advice := l.getAdvice()
-	if len(request.Items) <= advice.CollectorRoom && getPenalty(advice.Collector) == 0 && !l.reactor.IsSuspect(advice.Collector) {
-		collector = advice.Collector
+	hints := l.getHints()
+	if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !l.reactor.IsSuspect(hints.Collector) {
+		collector = hints.Collector
 	}
 	search.Candidates = placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), placement.CandidateCount,
 		func(peer protocol.PeerID) bool { return peer != collector },
@@ -129,7 +129,7 @@ func (l *leadership) planSearch(request *protocol.PrepareStore) (search placemen
 		return search, collector
 	}
 	// Load decides only among the candidates that are preferred alike.
-	choiceLimit := min(1+max(len(request.Items), advice.BatchLimit)/objectsPerChoice, maxChoiceCount, len(search.Candidates))
+	choiceLimit := min(1+max(len(request.Items), hints.BatchLimit)/objectsPerChoice, maxChoiceCount, len(search.Candidates))
 	for search.ChoiceCount < choiceLimit && getPenalty(search.Candidates[search.ChoiceCount]) == getPenalty(search.Candidates[0]) {
 		search.ChoiceCount++
 	}

@@ -33,7 +33,7 @@ func (l *leadership) superviseHolders() {
 	}
 	l.sendWipeNotices()
 	l.probeTransfers()
-	l.remindHolders()
+	l.notifyHolders()
 }
 
 // scheduleWipeNotices notifies the former holder at once if the applied entry released a copy.

@@ -75,10 +75,10 @@ func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
 }
 
 func (s *Service) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
-	switch seat := s.replicas[message.Group]; {
-	case seat != nil && seat.acceptsPeer(request.Caller.ID):
-		seat.mergeWatermarks(message.Watermarks)
-	case seat == nil && s.isValidGroup(message.Group):
+	switch membership := s.replicas[message.Group]; {
+	case membership != nil && membership.acceptsPeer(request.Caller.ID):
+		membership.mergeWatermarks(message.Watermarks)
+	case membership == nil && s.isValidGroup(message.Group):
 		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
 		known := s.monitored[message.Group]
 		known.mergeMarks(message.Watermarks)
@@ -90,7 +90,7 @@ func (s *Service) handleRecordWatermarks(request reactor.Request, message *proto
 // Without that, a rollback could go unnoticed whenever the few witnesses that saw a write are unreachable.
 func (l *leadership) reportWatermarks() {
 	isDegraded := slices.ContainsFunc(l.getRoute().Members, func(member protocol.Member) bool {
-		return !member.IsLearner && l.getSilence(member) > 2*tickInterval
+		return !member.IsLearner && l.getIdleDuration(member) > 2*tickInterval
 	})
 	marks := l.getWatermarks()
 	if !isDegraded || slices.Equal(marks, l.reportedWatermarks) {

@@ -148,8 +148,8 @@ func TestEvacuationIsCompleteOnlyWhenTheDiskIsEmpty(t *testing.T) {
 		peer             admin.Peer
 		expectedProgress float64
 	}{
-		{admin.Peer{State: admin.StateActive, ObjectCount: 98, SeatCount: 2}, 0},
-		{admin.Peer{State: admin.StateDanger, ObjectCount: 24, SeatCount: 1}, 0.75},
+		{admin.Peer{State: admin.StateActive, ObjectCount: 98, ReplicaCount: 2}, 0},
+		{admin.Peer{State: admin.StateDanger, ObjectCount: 24, ReplicaCount: 1}, 0.75},
 		{admin.Peer{State: admin.StateDanger}, maxIncompleteProgress},
 		{admin.Peer{State: admin.StateDanger, IsEmpty: true}, 1},
 	} {

@@ -69,7 +69,7 @@ func (p *poller) pollArchive() time.Duration {
 	startedAt := time.Now()
 	survey, err := p.surveyor.SurveyArchive(ctx)
 	if err == nil {
-		survey.Status.Time = startedAt // Most groups answer at once, while one silent peer delays the end by seconds.
+		survey.Status.Time = startedAt // Most groups answer at once, while one unresponsive peer delays the end by seconds.
 		latest = newSnapshot(survey, p.surveyor.GetArchive().WitnessCount, &p.trends)
 		interval = max(interval, time.Duration(len(survey.Peers))*pollIntervalPerPeer)
 	}

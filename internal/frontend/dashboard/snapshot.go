@@ -83,7 +83,7 @@ func (s *snapshot) addPeers(peers []admin.Peer, history *trends) {
 		if !peer.IsReachable && peer.ObjectCount > 0 {
 			s.strandedHolders = append(s.strandedHolders, peer)
 		}
-		if progress := history.trackEvacuation(peer); peer.State.IsFleeing() {
+		if progress := history.trackEvacuation(peer); peer.State.IsEvacuating() {
 			s.evacuations = append(s.evacuations, evacuationRow{peer, progress})
 		}
 	}

@@ -11,29 +11,29 @@ import (
 const (
 	maxSampleCount = 180
 	rateWindow     = 10 * time.Second // The handoff rate is a mean over at least this period, once it has passed.
-	// maxIncompleteProgress is shown for a peer that has no recorded object or seat, but whose disk is not yet empty.
+	// maxIncompleteProgress is shown for a peer that has no recorded object or replica, but whose disk is not yet empty.
 	maxIncompleteProgress = 0.99
 )
 
 // sample is one point of the charts.
 type sample struct {
-	Time          protocol.Timestamp `json:"time_ms"`
-	HandoffRate   float64            `json:"handoff_rate"`
-	TenureSeconds float64            `json:"tenure_seconds"`
+	Time                protocol.Timestamp `json:"time_ms"`
+	HandoffRate         float64            `json:"handoff_rate"`
+	HoldDurationSeconds float64            `json:"tenure_seconds"`
 }
 
 // counterReading is the sum of the handoff counters of the groups that answered one survey.
 type counterReading struct {
-	time         time.Time
-	handoffCount uint64
-	silentGroups []protocol.GroupID
+	time               time.Time
+	handoffCount       uint64
+	unresponsiveGroups []protocol.GroupID
 }
 
 // trends holds what the dashboard derives from successive surveys. The zero value is ready for use.
 type trends struct {
 	samples  []sample
-	readings []counterReading // Oldest first. All have the same silentGroups.
-	// evacuationSizes has the objects and seats of each peer when it began to flee, or when it was first seen fleeing.
+	readings []counterReading // Oldest first. All have the same unresponsiveGroups.
+	// evacuationSizes has the objects and replicas of each peer when it began to evacuate, or when it was first seen evacuating.
 	evacuationSizes map[protocol.PeerID]int64
 }
 
@@ -44,7 +44,7 @@ func (t *trends) clearSeries() { t.samples, t.readings = nil, nil }
 func (t *trends) addSample(survey *admin.Survey) []sample {
 	if rate, isKnown := t.addReading(survey); isKnown {
 		t.samples = append(t.samples[max(0, len(t.samples)+1-maxSampleCount):], sample{
-			Time: protocol.NewTimestamp(survey.Status.Time), HandoffRate: rate, TenureSeconds: survey.Status.LongestTenureSeconds,
+			Time: protocol.NewTimestamp(survey.Status.Time), HandoffRate: rate, HoldDurationSeconds: survey.Status.LongestHoldDurationSeconds,
 		})
 	}
 	return append([]sample{}, t.samples...)
@@ -56,7 +56,7 @@ func (t *trends) addReading(survey *admin.Survey) (rate float64, isKnown bool) {
 	reading := counterReading{time: survey.Status.Time, handoffCount: survey.Status.HandoffCount}
 	for _, group := range survey.Groups {
 		if !group.HasMajority {
-			reading.silentGroups = append(reading.silentGroups, group.ID)
+			reading.unresponsiveGroups = append(reading.unresponsiveGroups, group.ID)
 		}
 	}
 	if count := len(t.readings); count > 0 && !reading.isSuccessorOf(t.readings[count-1]) {
@@ -74,16 +74,16 @@ func (t *trends) addReading(survey *admin.Survey) (rate float64, isKnown bool) {
 }
 
 func (r counterReading) isSuccessorOf(previous counterReading) bool {
-	return r.time.After(previous.time) && r.handoffCount >= previous.handoffCount && slices.Equal(r.silentGroups, previous.silentGroups)
+	return r.time.After(previous.time) && r.handoffCount >= previous.handoffCount && slices.Equal(r.unresponsiveGroups, previous.unresponsiveGroups)
 }
 
-// trackEvacuation records the load of any peer, and returns the progress of a fleeing one.
+// trackEvacuation records the load of any peer, and returns the progress of an evacuating one.
 func (t *trends) trackEvacuation(peer *admin.Peer) (progress float64) {
 	if t.evacuationSizes == nil {
 		t.evacuationSizes = map[protocol.PeerID]int64{}
 	}
-	remainingCount := peer.ObjectCount + int64(peer.SeatCount)
-	if !peer.State.IsFleeing() || remainingCount > t.evacuationSizes[peer.ID] {
+	remainingCount := peer.ObjectCount + int64(peer.ReplicaCount)
+	if !peer.State.IsEvacuating() || remainingCount > t.evacuationSizes[peer.ID] {
 		t.evacuationSizes[peer.ID] = remainingCount
 	}
 	if peer.IsEmpty && remainingCount == 0 {

@@ -23,7 +23,7 @@ var errClosed = protocol.NewError(protocol.CodeUnreachable, "the connection to t
 // Call sends a request to a peer once and waits for the reply, until ctx ends or, if it has no deadline, for 30 s.
 // Without a reply the error has CodeUnreachable, and also matches the error of ctx if that has ended.
 func Call[Reply protocol.Message](ctx context.Context, s *Session, peer protocol.PeerID, request protocol.Message) (Reply, error) {
-	return awaitResult(ctx, s, func() *protocol.Error { return newSilentPeerError(peer) }, func(done func(Reply, error)) {
+	return awaitResult(ctx, s, func() *protocol.Error { return newUnresponsivePeerError(peer) }, func(done func(Reply, error)) {
 		s.refresher.ensurePeerIsKnown(peer, func() {
 			if ctx.Err() != nil {
 				return
@@ -41,7 +41,7 @@ func Call[Reply protocol.Message](ctx context.Context, s *Session, peer protocol
 // A command may then still take effect.
 func CallGroup[Reply protocol.Message](ctx context.Context, s *Session, group protocol.GroupID, body protocol.Message) (Reply, error) {
 	for {
-		reply, err := awaitResult(ctx, s, func() *protocol.Error { return newSilentGroupError(group) }, func(done func(Reply, error)) {
+		reply, err := awaitResult(ctx, s, func() *protocol.Error { return newUnresponsiveGroupError(group) }, func(done func(Reply, error)) {
 			var timer *reactor.Timer
 			timer = s.host.Reactor.RunAfter(slowGroupDelay, func() {
 				s.refresher.refreshSoon()
@@ -125,11 +125,11 @@ func getTimeout(ctx context.Context) time.Duration {
 	return defaultCallTimeout
 }
 
-func newSilentPeerError(peer protocol.PeerID) *protocol.Error {
+func newUnresponsivePeerError(peer protocol.PeerID) *protocol.Error {
 	return protocol.NewError(protocol.CodeUnreachable, "peer %s did not reply", peer)
 }
 
-func newSilentGroupError(group protocol.GroupID) *protocol.Error {
+func newUnresponsiveGroupError(group protocol.GroupID) *protocol.Error {
 	return protocol.NewError(protocol.CodeNoMajority, "group %d has no reachable witness majority", group)
 }
 

@@ -105,8 +105,8 @@ func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, er
 	return s, err
 }
 
-// createSilentContact returns an address that accepts connections and never answers.
-func createSilentContact(t *testing.T, id protocol.PeerID) protocol.PeerRecord {
+// createUnresponsiveContact returns an address that accepts connections and never answers.
+func createUnresponsiveContact(t *testing.T, id protocol.PeerID) protocol.PeerRecord {
 	listener := testassert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	return protocol.PeerRecord{ID: id, Revision: 1, Address: listener.Addr().String()}
@@ -117,28 +117,28 @@ func pingPeer(ctx context.Context, s *Session, peer protocol.PeerID) error {
 	return err
 }
 
-func TestOpenSkipsDeadAndSilentContacts(t *testing.T) {
+func TestOpenSkipsDeadAndUnresponsiveContacts(t *testing.T) {
 	archive := newTestArchive(t)
 	archive.options.Transport.DialTimeout = time.Hour
 	dead, live := archive.startPeer(1), archive.startPeer(2)
 	dead.Close()
 	_, err := archive.openSession(dead.record)
 	testassert.RequireCode(t, err, protocol.CodeUnreachable)
-	s := testassert.RequireValue(archive.openSession(dead.record, createSilentContact(t, 3), createSilentContact(t, 4), live.record))
+	s := testassert.RequireValue(archive.openSession(dead.record, createUnresponsiveContact(t, 3), createUnresponsiveContact(t, 4), live.record))
 	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
 }
 
 func TestProfileOutlivesItsContacts(t *testing.T) {
 	archive := newTestArchive(t)
-	founder := archive.startPeer(1)
-	previous := founder
+	bootstrapMember := archive.startPeer(1)
+	previous := bootstrapMember
 	for id := protocol.PeerID(2); id < 5; id++ {
 		next := archive.startPeer(id)
-		testassert.RequireValue(archive.openSession(founder.record)).Close()
+		testassert.RequireValue(archive.openSession(bootstrapMember.record)).Close()
 		previous.Close()
 		previous = next
 	}
-	testassert.RequireCode(t, pingPeer(t.Context(), testassert.RequireValue(archive.openSession(founder.record)), 4), protocol.CodeOK)
+	testassert.RequireCode(t, pingPeer(t.Context(), testassert.RequireValue(archive.openSession(bootstrapMember.record)), 4), protocol.CodeOK)
 }
 
 func TestContactOverridesStaleCachedAddress(t *testing.T) {
@@ -182,8 +182,8 @@ func TestGroupCallFollowsReplacedWitnesses(t *testing.T) {
 func TestCallsEndWithContextOrSession(t *testing.T) {
 	archive := newTestArchive(t)
 	s := testassert.RequireValue(archive.openSession(archive.startPeer(1).record))
-	silent := createSilentContact(t, 2)
-	s.AccessTable(func(table *directory.Table) { table.MergePeer(silent) })
+	unresponsive := createUnresponsiveContact(t, 2)
+	s.AccessTable(func(table *directory.Table) { table.MergePeer(unresponsive) })
 	callGroup := func(ctx context.Context) error {
 		_, err := CallGroup[*protocol.Done](ctx, s, 0, &protocol.Ping{})
 		return err

@@ -214,9 +214,9 @@ func TestInboundLimitsRefuseConnections(t *testing.T) {
 	for _, options := range []Options{{MaxInboundCount: 1}, {MaxHandshakeCount: 1}} {
 		archive := newTestArchive(t)
 		peer, client := archive.startPeer(1, options), archive.createClient(Options{})
-		silent := testassert.RequireValue(net.Dial("tcp", peer.getAddress()))
+		unresponsive := testassert.RequireValue(net.Dial("tcp", peer.getAddress()))
 		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeUnreachable)
-		silent.Close()
+		unresponsive.Close()
 		waitUntil(t, "both connections are refused", func() bool { return peer.GetStatistics().RefusedCount == 2 })
 		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeOK)
 	}

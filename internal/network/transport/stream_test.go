@@ -99,7 +99,7 @@ func TestStreamRequestIsAuthorized(t *testing.T) {
 	testassert.RequireCode(t, archive.startPeer(2, Options{}).exchangeEcho(t, 1, 1), protocol.CodeDenied)
 }
 
-func TestSilentPeerEndsExchange(t *testing.T) {
+func TestUnresponsivePeerEndsExchange(t *testing.T) {
 	archive := newTestArchive(t)
 	requests := make(chan protocol.Message, 3)
 	archive.createEndpoint(1, protocol.RolePeer, Options{}).startServing(func(_ *Stream, request protocol.Message) {

@@ -94,15 +94,15 @@ func (a *Admin) listPeersInScope(scope AlertScope) (ids []protocol.PeerID) {
 	return ids
 }
 
-// Evacuation is the progress of some fleeing peers, by their own reports.
+// Evacuation is the progress of some evacuating peers, by their own reports.
 type Evacuation struct {
 	RemainingPeers       []protocol.PeerID `json:"remaining_peers"` // Those that have not reported an empty disk.
 	UnreachablePeerCount int               `json:"unreachable_peer_count"`
-	CopyCount            int               `json:"copy_count"` // On the remaining peers that replied, as is SeatCount.
-	SeatCount            int               `json:"seat_count"`
+	CopyCount            int               `json:"copy_count"` // On the remaining peers that replied, as is ReplicaCount.
+	ReplicaCount         int               `json:"seat_count"`
 }
 
-// WaitUntilEmpty polls fleeing peers until each has reported a disk without copies and custody logs.
+// WaitUntilEmpty polls evacuating peers until each has reported a disk without copies and custody logs.
 // It calls observe after each round, and returns the last complete round's progress even if ctx ends.
 func (a *Admin) WaitUntilEmpty(ctx context.Context, peers []protocol.PeerID, observe func(Evacuation)) (Evacuation, error) {
 	progress := Evacuation{RemainingPeers: peers}
@@ -134,7 +134,7 @@ func summarizeEvacuation(peers []protocol.PeerID, statuses []*protocol.PeerStatu
 			continue
 		default:
 			progress.CopyCount += status.Holder.CopyCount
-			progress.SeatCount += status.Witness.SeatCount
+			progress.ReplicaCount += status.Witness.ReplicaCount
 		}
 		progress.RemainingPeers = append(progress.RemainingPeers, peers[index])
 	}

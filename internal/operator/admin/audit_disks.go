@@ -13,8 +13,8 @@ import (
 const (
 	// auditedDiskConcurrency times protocol.MaxCopyRefCount bounds the labels in memory.
 	auditedDiskConcurrency = 256
-	// verdictConcurrency bounds the groups that are asked at once about one page of one disk.
-	verdictConcurrency = 16
+	// copyCheckConcurrency bounds the groups that are asked at once about one page of one disk.
+	copyCheckConcurrency = 16
 )
 
 // checkDisks asks the witnesses about every copy on the peers' disks.
@@ -83,18 +83,18 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 		copiesByGroup[group] = append(copiesByGroup[group], ref)
 	}
 	groups := slices.Collect(maps.Keys(copiesByGroup))
-	verdicts := make([][]protocol.Verdict, len(groups))
-	err := concurrency.VisitItems(ctx, groups, verdictConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
-		verdicts[index], err = r.getVerdicts(ctx, group, peer, copiesByGroup[group])
+	statuses := make([][]protocol.CopyStatus, len(groups))
+	err := concurrency.VisitItems(ctx, groups, copyCheckConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
+		statuses[index], err = r.getCopyStatuses(ctx, group, peer, copiesByGroup[group])
 		return r.recordMajorityLoss(group, err)
 	})
 	suspects := map[protocol.CopyRef]FindingKind{}
 	for groupIndex, group := range groups {
-		for index, verdict := range verdicts[groupIndex] {
-			switch verdict {
-			case protocol.VerdictObsolete:
+		for index, copyStatus := range statuses[groupIndex] {
+			switch copyStatus {
+			case protocol.CopyStatusObsolete:
 				suspects[copiesByGroup[group][index]] = FindingDuplicate
-			case protocol.VerdictUnknown:
+			case protocol.CopyStatusUnknown:
 				suspects[copiesByGroup[group][index]] = FindingUndecided
 			}
 		}
@@ -102,19 +102,19 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 	return suspects, err
 }
 
-// getVerdicts returns the group's verdicts on copies that a peer has. A verdict ignores where a copy is, so a clone of
+// getCopyStatuses returns the group's copy statuses on copies that a peer has. A copy status ignores where a copy is, so a clone of
 // another peer's current copy would pass. A transfer has one receiver, so one record per transfer exposes such clones.
-func (r *audit) getVerdicts(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.Verdict, error) {
-	reply, err := callGroup[*protocol.Verdicts](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
+func (r *audit) getCopyStatuses(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.CopyStatus, error) {
+	reply, err := callGroup[*protocol.CopyStatuses](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Verdicts) != len(copies) {
-		return nil, protocol.NewError(protocol.CodeInternal, "group %d gave %d verdicts on %d copies", group, len(reply.Verdicts), len(copies))
+	if len(reply.CopyStatuses) != len(copies) {
+		return nil, protocol.NewError(protocol.CodeInternal, "group %d gave %d copy statuses on %d copies", group, len(reply.CopyStatuses), len(copies))
 	}
 	isClone := map[protocol.TransferID]bool{}
 	for index, ref := range copies {
-		if verdict := reply.Verdicts[index]; verdict != protocol.VerdictCurrent && verdict != protocol.VerdictLeaving {
+		if copyStatus := reply.CopyStatuses[index]; copyStatus != protocol.CopyStatusCurrent && copyStatus != protocol.CopyStatusLeaving {
 			continue
 		}
 		if _, isKnown := isClone[ref.Transfer]; !isKnown {
@@ -125,8 +125,8 @@ func (r *audit) getVerdicts(ctx context.Context, group protocol.GroupID, peer pr
 			isClone[ref.Transfer] = record != nil && record.Label.Transfer == ref.Transfer && record.GetHolder() != peer
 		}
 		if isClone[ref.Transfer] {
-			reply.Verdicts[index] = protocol.VerdictObsolete
+			reply.CopyStatuses[index] = protocol.CopyStatusObsolete
 		}
 	}
-	return reply.Verdicts, nil
+	return reply.CopyStatuses, nil
 }

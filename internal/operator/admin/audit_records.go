@@ -47,7 +47,7 @@ func (r *audit) recordMajorityLoss(group protocol.GroupID, err error) error {
 	return err
 }
 
-// checkGroup checks every record of a group. It measures tenure on the leader's clock, as read before the listing.
+// checkGroup checks every record of a group. It measures hold duration on the leader's clock, as read before the listing.
 func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
 	if err != nil {

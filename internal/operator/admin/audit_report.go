@@ -14,7 +14,7 @@ const (
 	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
 	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
 	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply, or its disk failed a read.
-	FindingUndecided FindingKind = "undecided" // The copy's group has no verdict on it, as during a recovery.
+	FindingUndecided FindingKind = "undecided" // The copy's group has no copy status on it, as during a recovery.
 )
 
 // Finding is one copy that an audit reports.

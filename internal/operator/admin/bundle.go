@@ -24,13 +24,13 @@ import (
 
 const (
 	bundleVersion = 1
-	// maxBundleSize bounds the decompressed contents. It fits directory.MaxPeerCount founders.
+	// maxBundleSize bounds the decompressed contents. It fits directory.MaxPeerCount bootstrap members.
 	maxBundleSize = 512 << 20
 	// creationConcurrency lets the file system merge the fsyncs of many data directories into one journal commit.
 	creationConcurrency = 128
 )
 
-// Bundle holds what the data directories of the founding peers are made from, including their private keys.
+// Bundle holds what the data directories of the bootstrap peers are made from, including their private keys.
 // It has no CA key and no sealing key.
 type Bundle struct {
 	contents bundleContents
@@ -39,15 +39,15 @@ type Bundle struct {
 
 // bundleContents is stored as gzipped JSON.
 type bundleContents struct {
-	Version   int               `json:"version"`
-	Archive   profile.Archive   `json:"archive"`
-	Contacts  []profile.Contact `json:"contacts"`
-	Authority string            `json:"authority"` // PEM certificate.
-	Table     []byte            `json:"directory"`
-	Founders  []bundledFounder  `json:"founders"`
+	Version          int                      `json:"version"`
+	Archive          profile.Archive          `json:"archive"`
+	Contacts         []profile.Contact        `json:"contacts"`
+	Authority        string                   `json:"authority"` // PEM certificate.
+	Table            []byte                   `json:"directory"`
+	BootstrapMembers []bundledBootstrapMember `json:"founders"`
 }
 
-type bundledFounder struct {
+type bundledBootstrapMember struct {
 	ID          protocol.PeerID `json:"id"`
 	Certificate string          `json:"certificate"`
 	PrivateKey  string          `json:"private_key"`
@@ -90,8 +90,8 @@ func parseBundle(reader io.Reader) (*Bundle, error) {
 	if contents.Version != bundleVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", contents.Version, bundleVersion)
 	}
-	if len(contents.Founders) == 0 {
-		return nil, errors.New("it has no founder")
+	if len(contents.BootstrapMembers) == 0 {
+		return nil, errors.New("it has no bootstrap member")
 	}
 	membership := contents.getMembership(0)
 	if _, err := membership.LoadIdentity(); err != nil {
@@ -102,46 +102,46 @@ func parseBundle(reader io.Reader) (*Bundle, error) {
 }
 
 func (c *bundleContents) getMembership(index int) profile.Membership {
-	founder := c.Founders[index]
-	credentials := identity.Credentials{Authority: c.Authority, Certificate: founder.Certificate, PrivateKey: founder.PrivateKey}
+	bootstrapMember := c.BootstrapMembers[index]
+	credentials := identity.Credentials{Authority: c.Authority, Certificate: bootstrapMember.Certificate, PrivateKey: bootstrapMember.PrivateKey}
 	return profile.Membership{Archive: c.Archive, Credentials: credentials, Contacts: c.Contacts}
 }
 
 func (b *Bundle) getRecord(index int) protocol.PeerRecord {
-	record, _ := b.table.GetPeer(b.contents.Founders[index].ID)
+	record, _ := b.table.GetPeer(b.contents.BootstrapMembers[index].ID)
 	return record
 }
 
-// ListIndexes returns the index of every founder, from 0.
+// ListIndexes returns the index of every bootstrap member, from 0.
 func (b *Bundle) ListIndexes() []int {
-	indexes := make([]int, len(b.contents.Founders))
+	indexes := make([]int, len(b.contents.BootstrapMembers))
 	for index := range indexes {
 		indexes[index] = index
 	}
 	return indexes
 }
 
-// ListIndexesOnHost returns the indexes of the founders whose address has a host, as roster.ParseHost returns it.
+// ListIndexesOnHost returns the indexes of the bootstrap members whose address has a host, as roster.ParseHost returns it.
 func (b *Bundle) ListIndexesOnHost(host string) []int {
 	return slices.DeleteFunc(b.ListIndexes(), func(index int) bool {
-		founderHost, _, _ := net.SplitHostPort(b.getRecord(index).Address)
-		return founderHost != host
+		bootstrapMemberHost, _, _ := net.SplitHostPort(b.getRecord(index).Address)
+		return bootstrapMemberHost != host
 	})
 }
 
 func (b *Bundle) listIDs() []protocol.PeerID {
-	ids := make([]protocol.PeerID, len(b.contents.Founders))
-	for index, founder := range b.contents.Founders {
-		ids[index] = founder.ID
+	ids := make([]protocol.PeerID, len(b.contents.BootstrapMembers))
+	for index, bootstrapMember := range b.contents.BootstrapMembers {
+		ids[index] = bootstrapMember.ID
 	}
 	return ids
 }
 
-// ProvideDataDirectories creates those data directories of the founders with the given indexes that do not exist.
+// ProvideDataDirectories creates those data directories of the bootstrap members with the given indexes that do not exist.
 //
-// A founder's seats must be created only once, because a second copy would vote under the same replica IDs from an
+// A bootstrap member's replicas must be created only once, because a second copy would vote under the same replica IDs from an
 // empty log. A directory that was created here and then vanished is therefore an error, unless isRejoining is set.
-// With it, the new directories have no seats, and their peers rejoin as after the loss of a disk.
+// With it, the new directories have no replicas, and their peers rejoin as after the loss of a disk.
 func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, indexes []int, isRejoining bool) error {
 	var absent []int
 	for _, index := range indexes {
@@ -168,8 +168,8 @@ func (b *Bundle) checkDataDirectory(path string, index int) error {
 	if err != nil {
 		return err
 	}
-	if actual, expected := existing.Identity.ID, b.contents.Founders[index].ID; actual != expected {
-		return fmt.Errorf("%s belongs to peer %s, but founder %d of the bundle is %s: pass another --dir", path, actual, index, expected)
+	if actual, expected := existing.Identity.ID, b.contents.BootstrapMembers[index].ID; actual != expected {
+		return fmt.Errorf("%s belongs to peer %s, but bootstrap member %d of the bundle is %s: pass another --dir", path, actual, index, expected)
 	}
 	return nil
 }
@@ -187,21 +187,21 @@ func (l Layout) writeFoundedMarkers(indexes []int) error {
 	return errors.Join(fsutil.SyncDirectory(markerDirectory), fsutil.SyncDirectory(string(l)))
 }
 
-func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, indexes []int, includesSeats bool) error {
+func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, indexes []int, includesReplicas bool) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	seats := map[protocol.PeerID][]protocol.Route{}
-	if includesSeats {
-		seats = b.indexRoutesByMember()
+	memberships := map[protocol.PeerID][]protocol.Route{}
+	if includesReplicas {
+		memberships = b.indexRoutesByMember()
 	}
 	createDirectory := func(index int, sibling *datadir.Directory) (*datadir.Directory, error) {
 		record := b.getRecord(index)
 		return datadir.Create(layout.GetPeerDirectory(index), datadir.Spec{
 			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: b.contents.getMembership(index)},
 			Table:          b.contents.Table,
-			Config:         datadir.NewFoundingConfig(record.Address),
-			WitnessRecords: witness.CreateFoundingRecords(record.ID, seats[record.ID]),
+			Config:         datadir.NewBootstrapConfig(record.Address),
+			WitnessRecords: witness.CreateBootstrapRecords(record.ID, memberships[record.ID]),
 			Sibling:        sibling,
 		})
 	}

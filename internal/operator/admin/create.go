@@ -33,10 +33,10 @@ const minHolderCount = 2
 
 // ArchiveSpec describes a new archive.
 type ArchiveSpec struct {
-	Founders     []roster.Founder
-	Epoch        time.Duration
-	GroupCount   int
-	WitnessCount int
+	BootstrapMembers []roster.BootstrapMember
+	Epoch            time.Duration
+	GroupCount       int
+	WitnessCount     int
 	// WritesBundle replaces the data directories by one Bundle, from which each machine creates its own.
 	WritesBundle bool
 }
@@ -47,18 +47,18 @@ func (s ArchiveSpec) validateFields() error {
 		return protocol.NewError(protocol.CodeInvalid, "the witness count is %d, expected 3, 5 or 7", s.WitnessCount)
 	case s.GroupCount < 1 || s.GroupCount > protocol.MaxGroupCount:
 		return protocol.NewError(protocol.CodeInvalid, "the group count is %d, expected 1 to %d", s.GroupCount, protocol.MaxGroupCount)
-	case len(s.Founders) < s.WitnessCount+minHolderCount:
+	case len(s.BootstrapMembers) < s.WitnessCount+minHolderCount:
 		return protocol.NewError(protocol.CodeInvalid,
 			"%d peers are too few for groups of %d witnesses, expected at least %d: a group's witnesses do not hold its objects",
-			len(s.Founders), s.WitnessCount, s.WitnessCount+minHolderCount)
-	case len(s.Founders) > directory.MaxPeerCount:
-		return protocol.NewError(protocol.CodeInvalid, "there are %d peers, expected at most %d", len(s.Founders), directory.MaxPeerCount)
+			len(s.BootstrapMembers), s.WitnessCount, s.WitnessCount+minHolderCount)
+	case len(s.BootstrapMembers) > directory.MaxPeerCount:
+		return protocol.NewError(protocol.CodeInvalid, "there are %d peers, expected at most %d", len(s.BootstrapMembers), directory.MaxPeerCount)
 	}
 	return validateEpoch(s.Epoch)
 }
 
-// CreateArchive creates the keys, profiles and founding peers of an archive in a directory that is absent or empty.
-// It returns the IDs of the founders. After an error the directory is empty again.
+// CreateArchive creates the keys, profiles and bootstrap peers of an archive in a directory that is absent or empty.
+// It returns the IDs of the bootstrap members. After an error the directory is empty again.
 func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]protocol.PeerID, error) {
 	spec.Epoch, spec.GroupCount = cmp.Or(spec.Epoch, DefaultEpoch), cmp.Or(spec.GroupCount, DefaultGroupCount)
 	spec.WitnessCount = cmp.Or(spec.WitnessCount, DefaultWitnessCount)
@@ -74,7 +74,7 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := issuer.createBundle(ctx, spec.Founders)
+	bundle, err := issuer.createBundle(ctx, spec.BootstrapMembers)
 	if err != nil {
 		return nil, err
 	}
@@ -120,17 +120,17 @@ func createIssuer(spec ArchiveSpec) (*Issuer, error) {
 	return issuer, err
 }
 
-// createBundle issues the founders' credentials and assigns their seats.
-func (i *Issuer) createBundle(ctx context.Context, founders []roster.Founder) (*Bundle, error) {
+// createBundle issues the bootstrap members' credentials and assigns their replicas.
+func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.BootstrapMember) (*Bundle, error) {
 	contents := bundleContents{
 		Version: bundleVersion, Archive: i.operator.Archive, Authority: i.operator.Credentials.Authority,
-		Founders: make([]bundledFounder, len(founders)),
+		BootstrapMembers: make([]bundledBootstrapMember, len(bootstrapMembers)),
 	}
-	records := make([]protocol.PeerRecord, len(founders))
-	err := concurrency.VisitItems(ctx, founders, runtime.NumCPU(), func(_ context.Context, index int, founder roster.Founder) error {
+	records := make([]protocol.PeerRecord, len(bootstrapMembers))
+	err := concurrency.VisitItems(ctx, bootstrapMembers, runtime.NumCPU(), func(_ context.Context, index int, bootstrapMember roster.BootstrapMember) error {
 		id, credentials, err := i.issueCredentials(protocol.RolePeer)
-		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: founder.Address, Domain: founder.Domain}
-		contents.Founders[index] = bundledFounder{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}
+		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: bootstrapMember.Address, Domain: bootstrapMember.Domain}
+		contents.BootstrapMembers[index] = bundledBootstrapMember{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}
 		return errors.Join(err, directory.ValidatePeer(records[index]))
 	})
 	if err != nil {
@@ -141,7 +141,7 @@ func (i *Issuer) createBundle(ctx context.Context, founders []roster.Founder) (*
 		table.MergePeer(record)
 	}
 	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))
-	for _, route := range witness.PlanFoundingRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
+	for _, route := range witness.PlanBootstrapRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
 		table.MergeRoute(route)
 	}
 	for _, index := range random.Perm(len(records))[:min(len(records), contactCount)] {

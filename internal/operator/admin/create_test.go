@@ -24,7 +24,7 @@ import (
 func newTestSpec() ArchiveSpec {
 	spec := ArchiveSpec{GroupCount: 7}
 	for index := range 7 {
-		spec.Founders = append(spec.Founders, roster.Founder{Address: fmt.Sprintf("host%d:%d", index/2, 7100+index), Domain: "north"})
+		spec.BootstrapMembers = append(spec.BootstrapMembers, roster.BootstrapMember{Address: fmt.Sprintf("host%d:%d", index/2, 7100+index), Domain: "north"})
 	}
 	return spec
 }
@@ -39,7 +39,7 @@ func createTestBundle(t testing.TB) (Layout, *Bundle) {
 	return layout, bundle
 }
 
-func countSeats(t *testing.T, path string) int {
+func countReplicas(t *testing.T, path string) int {
 	t.Helper()
 	directory, err := datadir.Open(path)
 	testassert.RequireNoError(t, err)
@@ -49,15 +49,15 @@ func countSeats(t *testing.T, path string) int {
 	return len(records)
 }
 
-func TestCreateArchiveWritesSeatsAndPrivateFiles(t *testing.T) {
+func TestCreateArchiveWritesReplicasAndPrivateFiles(t *testing.T) {
 	layout := Layout(filepath.Join(t.TempDir(), "archive"))
 	ids, err := CreateArchive(t.Context(), layout, newTestSpec())
 	testassert.RequireNoError(t, err)
 	for index, id := range ids {
 		directory, err := datadir.Open(layout.GetPeerDirectory(index))
 		testassert.RequireNoError(t, err)
-		if seatCount := countSeats(t, directory.Path); directory.Identity.ID != id || seatCount != DefaultWitnessCount {
-			t.Errorf("peer %d has ID %s and %d seats, expected %s and %d", index, directory.Identity.ID, seatCount, id, DefaultWitnessCount)
+		if replicaCount := countReplicas(t, directory.Path); directory.Identity.ID != id || replicaCount != DefaultWitnessCount {
+			t.Errorf("peer %d has ID %s and %d replicas, expected %s and %d", index, directory.Identity.ID, replicaCount, id, DefaultWitnessCount)
 		}
 	}
 	for _, path := range []string{layout.GetAdminProfilePath(), layout.GetClientProfilePath(), layout.GetAuthorityPath()} {
@@ -128,7 +128,7 @@ func TestRenewPathKeepsKeysAtTheTargetOfASymbolicLink(t *testing.T) {
 
 func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {
 	for expected, change := range map[string]func(*ArchiveSpec){
-		"6 peers are too few":      func(spec *ArchiveSpec) { spec.Founders = spec.Founders[1:] },
+		"6 peers are too few":      func(spec *ArchiveSpec) { spec.BootstrapMembers = spec.BootstrapMembers[1:] },
 		"witness count is 4":       func(spec *ArchiveSpec) { spec.WitnessCount = 4 },
 		"group count is 100000":    func(spec *ArchiveSpec) { spec.GroupCount = 100000 },
 		"epoch is -1ns, expected ": func(spec *ArchiveSpec) { spec.Epoch = -1 },
@@ -140,7 +140,7 @@ func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {
 	}
 }
 
-func TestBundleCreatesSeatsOnlyOnce(t *testing.T) {
+func TestBundleCreatesReplicasOnlyOnce(t *testing.T) {
 	_, bundle := createTestBundle(t)
 	machine, indexes := Layout(t.TempDir()), bundle.ListIndexesOnHost("host0")
 	for range 2 {
@@ -152,8 +152,8 @@ func TestBundleCreatesSeatsOnlyOnce(t *testing.T) {
 	testassert.RequireNoError(t, os.RemoveAll(machine.GetPeerDirectory(1)))
 	testassert.RequireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false), "has vanished")
 	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, true))
-	if kept, rejoined := countSeats(t, machine.GetPeerDirectory(0)), countSeats(t, machine.GetPeerDirectory(1)); kept == 0 || rejoined != 0 {
-		t.Errorf("the kept directory has %d seats and the recreated one %d, expected some and none", kept, rejoined)
+	if kept, rejoined := countReplicas(t, machine.GetPeerDirectory(0)), countReplicas(t, machine.GetPeerDirectory(1)); kept == 0 || rejoined != 0 {
+		t.Errorf("the kept directory has %d replicas and the recreated one %d, expected some and none", kept, rejoined)
 	}
 	_, foreign := createTestBundle(t)
 	testassert.RequireErrorText(t, foreign.ProvideDataDirectories(t.Context(), machine, indexes, false), "belongs to peer")
@@ -176,7 +176,7 @@ func FuzzParseBundle(f *testing.F) {
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if bundle, err := parseBundle(bytes.NewReader(input)); err == nil && len(bundle.ListIndexes()) == 0 {
-			t.Error("a bundle without founders was accepted")
+			t.Error("a bundle without bootstrap members was accepted")
 		}
 	})
 }

@@ -60,7 +60,7 @@ func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle 
 		}
 		for _, event := range page.Events {
 			events = append(events, Event{
-				CommittedAt: event.Tenure.CommittedAt.GetTime(), Group: group, Object: event.Object, Epoch: event.Epoch, Holder: event.Tenure.Holder,
+				CommittedAt: event.EpochRecord.CommittedAt.GetTime(), Group: group, Object: event.Object, Epoch: event.Epoch, Holder: event.EpochRecord.Holder,
 			})
 		}
 		if after, hasMissedStart = page.Next, false; len(events) == 0 {

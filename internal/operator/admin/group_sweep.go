@@ -68,7 +68,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	totals.DamagedCount += status.DamagedCount
 	totals.PendingTransferCount += status.PendingTransferCount
 	totals.UnconfirmedWipeCount += status.UnconfirmedWipeCount
-	totals.LongestTenureSeconds = max(totals.LongestTenureSeconds, group.LongestTenureSeconds)
+	totals.LongestHoldDurationSeconds = max(totals.LongestHoldDurationSeconds, group.LongestHoldDurationSeconds)
 	totals.DegradedGroupCount += countIf(status.ReachableVoterCount < s.witnessCount)
 	totals.RecoveringGroupCount += countIf(status.Recovering)
 	for _, load := range status.Holders {
@@ -105,7 +105,7 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	group.ReachableVoterCount, group.IsRecovering = status.ReachableVoterCount, status.Recovering
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
 	if status.ObjectCount > 0 {
-		group.LongestTenureSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
+		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}
 	return group, status, nil
 }

@@ -110,7 +110,7 @@ func (i *Issuer) createMembership(credentials identity.Credentials) profile.Memb
 	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: i.Contacts}
 }
 
-// ChooseContacts returns a random sample of the peers that are not retired, preferring those that are not fleeing.
+// ChooseContacts returns a random sample of the peers that are not retired, preferring those that are not evacuating.
 func (a *Admin) ChooseContacts() []profile.Contact {
 	peers := a.listShuffledPeers()
 	contacts := make([]profile.Contact, min(len(peers), contactCount))

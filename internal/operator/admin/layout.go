@@ -31,18 +31,18 @@ func (l Layout) GetClientProfilePath() string { return filepath.Join(string(l), 
 // GetAuthorityPath returns the path of the CA's certificate and key.
 func (l Layout) GetAuthorityPath() string { return filepath.Join(string(l), "ca.key") }
 
-// GetBundlePath returns the path of the founding bundle, which exists only if no data directories were created.
+// GetBundlePath returns the path of the bootstrap bundle, which exists only if no data directories were created.
 func (l Layout) GetBundlePath() string { return filepath.Join(string(l), "founders.bundle") }
 
-// GetPeerDirectory returns the data directory of the founding peer with an index.
+// GetPeerDirectory returns the data directory of the bootstrap peer with an index.
 func (l Layout) GetPeerDirectory(index int) string {
 	return filepath.Join(string(l), "peers", strconv.Itoa(index))
 }
 
-// GetLogDirectory returns the directory of the founding peers' log files.
+// GetLogDirectory returns the directory of the bootstrap peers' log files.
 func (l Layout) GetLogDirectory() string { return filepath.Join(string(l), "logs") }
 
-// GetPeerLogPath returns the log file of the founding peer with an index.
+// GetPeerLogPath returns the log file of the bootstrap peer with an index.
 func (l Layout) GetPeerLogPath(index int) string {
 	return filepath.Join(l.GetLogDirectory(), strconv.Itoa(index)+".log")
 }

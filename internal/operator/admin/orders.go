@@ -87,10 +87,12 @@ func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed prot
 	return err
 }
 
-// listShuffledPeers returns the peers that are not retired in random order, with the fleeing ones last.
+// listShuffledPeers returns the peers that are not retired in random order, with the evacuating ones last.
 func (a *Admin) listShuffledPeers() []Peer {
 	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool { return peer.State.IsRetired() })
 	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
-	slices.SortStableFunc(peers, func(left, right Peer) int { return countIf(left.State.IsFleeing()) - countIf(right.State.IsFleeing()) })
+	slices.SortStableFunc(peers, func(left, right Peer) int {
+		return countIf(left.State.IsEvacuating()) - countIf(right.State.IsEvacuating())
+	})
 	return peers
 }

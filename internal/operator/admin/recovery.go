@@ -79,9 +79,9 @@ type recovery struct {
 	options RecoveryOptions
 	report  RecoveryReport
 	route   protocol.Route // Of report.Generation, unless this is a dry run.
-	// silentPeers are asked only once, so that each costs one timeout.
-	silentPeers concurrentSet[protocol.PeerID]
-	listedPeers concurrentSet[protocol.PeerID] // They have listed all their copies.
+	// unresponsivePeers are asked only once, so that each costs one timeout.
+	unresponsivePeers concurrentSet[protocol.PeerID]
+	listedPeers       concurrentSet[protocol.PeerID] // They have listed all their copies.
 }
 
 // discoverPeers pulls the directory from every peer, including those that it learns of on the way.
@@ -131,9 +131,9 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 	switch {
 	case r.options.IsDryRun:
 		return nil
-	case len(plan.SilentWitnesses) > 0 && !r.options.AcceptsStale:
+	case len(plan.UnresponsiveWitnesses) > 0 && !r.options.AcceptsStale:
 		return protocol.NewError(protocol.CodeUnreachable,
-			"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", plan.SilentWitnesses, group)
+			"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", plan.UnresponsiveWitnesses, group)
 	default:
 		return r.foundGeneration(ctx, plan)
 	}
@@ -152,16 +152,16 @@ func (r *recovery) pollReplicas(ctx context.Context) (witness.GroupPoll, error) 
 		return err
 	})
 	return witness.GroupPoll{
-		Route: r.admin.getRoute(r.report.Group), SilentPeers: r.silentPeers.listSorted(),
+		Route: r.admin.getRoute(r.report.Group), UnresponsivePeers: r.unresponsivePeers.listSorted(),
 		Answers: slices.DeleteFunc(answers, func(answer witness.PolledReplica) bool { return answer.Peer == 0 }),
 	}, err
 }
 
-// visitPeers calls visit for each of peers that is not silent. A peer for which visit fails becomes silent.
+// visitPeers calls visit for each of peers that is not unresponsive. A peer for which visit fails becomes unresponsive.
 func (r *recovery) visitPeers(ctx context.Context, peers []Peer, visit func(ctx context.Context, index int, peer protocol.PeerID) error) error {
 	return concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
-		if !r.silentPeers.hasElement(peer.ID) && visit(ctx, index, peer.ID) != nil {
-			r.silentPeers.addElement(peer.ID)
+		if !r.unresponsivePeers.hasElement(peer.ID) && visit(ctx, index, peer.ID) != nil {
+			r.unresponsivePeers.addElement(peer.ID)
 		}
 		return nil
 	})
@@ -188,14 +188,14 @@ func (r *recovery) foundGeneration(ctx context.Context, plan *witness.Generation
 			"%d peers granted generation %d of group %d, expected at least %d: another recovery is running, or the others need an upgrade; the command is safe to repeat",
 			count, generation, group, plan.RequiredGrantCount)
 	}
-	if r.silentPeers.hasElement(plan.Founder) {
+	if r.unresponsivePeers.hasElement(plan.BootstrapMember) {
 		// A release without claims would found a group that is open from the start.
 		return protocol.NewError(protocol.CodeUnreachable,
-			"peer %s did not answer the claim for generation %d, so check that it is upgraded, and repeat the command", plan.Founder, generation)
+			"peer %s did not answer the claim for generation %d, so check that it is upgraded, and repeat the command", plan.BootstrapMember, generation)
 	}
-	founded, err := callPeer[*protocol.Route](ctx, r.admin, plan.Founder, &protocol.RecoverGroup{Group: group, Generation: generation})
+	founded, err := callPeer[*protocol.Route](ctx, r.admin, plan.BootstrapMember, &protocol.RecoverGroup{Group: group, Generation: generation})
 	if err != nil {
-		return fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", generation, plan.Founder, err)
+		return fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", generation, plan.BootstrapMember, err)
 	}
 	r.route = *founded
 	r.admin.mergeRoute(r.route)
@@ -263,7 +263,7 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 			return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), cmp.Compare(left.state, right.state), cmp.Compare(right.label.Transfer, left.label.Transfer))
 		})
 	}
-	r.report.FoundObjectCount, r.report.UnreachablePeers = len(candidates), r.silentPeers.listSorted()
+	r.report.FoundObjectCount, r.report.UnreachablePeers = len(candidates), r.unresponsivePeers.listSorted()
 	if len(r.report.UnreachablePeers) > 0 {
 		r.postponeReadErrors(candidates)
 	}
@@ -271,7 +271,7 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 }
 
 // postponeReadErrors leaves the copies with a read error, and their holders, to a later run. The error
-// may be permanent, and adopting such a copy would make an intact one on a silent peer obsolete.
+// may be permanent, and adopting such a copy would make an intact one on an unresponsive peer obsolete.
 func (r *recovery) postponeReadErrors(candidates map[protocol.ObjectID][]candidate) {
 	for _, copies := range candidates {
 		for index := range copies {

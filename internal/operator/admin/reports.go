@@ -16,44 +16,44 @@ type Survey struct {
 
 // Status holds the totals of an archive. Object counts omit the groups without a majority.
 type Status struct {
-	ObjectCount           int64     `json:"object_count"`
-	ByteCount             int64     `json:"byte_count" table:"size"`
-	HandoffCount          uint64    `json:"handoff_count"` // Cumulative, per object.
-	HandoffByteCount      uint64    `json:"handoff_byte_count" table:"size"`
-	OverdueCount          int64     `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
-	StrandedCount         int64     `json:"stranded_count"` // On a holder that did not reply.
-	DamagedCount          int64     `json:"damaged_count"`
-	PendingTransferCount  int64     `json:"pending_transfer_count"`
-	UnconfirmedWipeCount  int64     `json:"unconfirmed_wipe_count"`
-	LongestTenureSeconds  float64   `json:"longest_tenure_seconds"`
-	GroupCount            int       `json:"group_count"`
-	GroupsWithoutMajority int       `json:"groups_without_majority"`
-	DegradedGroupCount    int       `json:"degraded_group_count"` // With a majority, but fewer reachable voters than configured.
-	RecoveringGroupCount  int       `json:"recovering_group_count"`
-	PeerCount             int       `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
-	UnreachablePeerCount  int       `json:"unreachable_peer_count"`
-	UnpolledPeerCount     int       `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
-	FleeingPeerCount      int       `json:"fleeing_peer_count"`
-	Settings                        // In effect at Time.
-	Time                  time.Time `json:"time"`
-	Warnings              []string  `json:"warnings,omitempty" table:"-"`
+	ObjectCount                int64     `json:"object_count"`
+	ByteCount                  int64     `json:"byte_count" table:"size"`
+	HandoffCount               uint64    `json:"handoff_count"` // Cumulative, per object.
+	HandoffByteCount           uint64    `json:"handoff_byte_count" table:"size"`
+	OverdueCount               int64     `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
+	StrandedCount              int64     `json:"stranded_count"` // On a holder that did not reply.
+	DamagedCount               int64     `json:"damaged_count"`
+	PendingTransferCount       int64     `json:"pending_transfer_count"`
+	UnconfirmedWipeCount       int64     `json:"unconfirmed_wipe_count"`
+	LongestHoldDurationSeconds float64   `json:"longest_tenure_seconds"`
+	GroupCount                 int       `json:"group_count"`
+	GroupsWithoutMajority      int       `json:"groups_without_majority"`
+	DegradedGroupCount         int       `json:"degraded_group_count"` // With a majority, but fewer reachable voters than configured.
+	RecoveringGroupCount       int       `json:"recovering_group_count"`
+	PeerCount                  int       `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
+	UnreachablePeerCount       int       `json:"unreachable_peer_count"`
+	UnpolledPeerCount          int       `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
+	EvacuatingPeerCount        int       `json:"fleeing_peer_count"`
+	Settings                             // In effect at Time.
+	Time                       time.Time `json:"time"`
+	Warnings                   []string  `json:"warnings,omitempty" table:"-"`
 }
 
 // Group describes one witness group. Without a majority, only ID and Witnesses are set.
 type Group struct {
-	ID                   protocol.GroupID    `json:"id"`
-	Leader               *protocol.PeerID    `json:"leader"`
-	HasMajority          bool                `json:"has_majority"`
-	ReachableVoterCount  int                 `json:"reachable_voter_count"`
-	IsRecovering         bool                `json:"is_recovering"`
-	Generation           protocol.Generation `json:"generation" table:"-"`
-	Term                 uint64              `json:"term" table:"-"`
-	ObjectCount          int64               `json:"object_count"`
-	OverdueCount         int64               `json:"overdue_count"`
-	PendingTransferCount int64               `json:"pending_transfer_count" table:"-"`
-	LongestTenureSeconds float64             `json:"longest_tenure_seconds" table:"-"`
-	Witnesses            []protocol.PeerID   `json:"witnesses"` // The voters.
-	Learners             []protocol.PeerID   `json:"learners,omitempty" table:"-"`
+	ID                         protocol.GroupID    `json:"id"`
+	Leader                     *protocol.PeerID    `json:"leader"`
+	HasMajority                bool                `json:"has_majority"`
+	ReachableVoterCount        int                 `json:"reachable_voter_count"`
+	IsRecovering               bool                `json:"is_recovering"`
+	Generation                 protocol.Generation `json:"generation" table:"-"`
+	Term                       uint64              `json:"term" table:"-"`
+	ObjectCount                int64               `json:"object_count"`
+	OverdueCount               int64               `json:"overdue_count"`
+	PendingTransferCount       int64               `json:"pending_transfer_count" table:"-"`
+	LongestHoldDurationSeconds float64             `json:"longest_tenure_seconds" table:"-"`
+	Witnesses                  []protocol.PeerID   `json:"witnesses"` // The voters.
+	Learners                   []protocol.PeerID   `json:"learners,omitempty" table:"-"`
 }
 
 // PeerState combines a peer's own announcement, the administrator's orders, and reachability.
@@ -72,8 +72,8 @@ const (
 // IsRetired reports whether the peer is no longer part of the archive.
 func (s PeerState) IsRetired() bool { return s == StateLeft || s == StateRevoked }
 
-// IsFleeing reports whether the peer has to give up its objects and seats.
-func (s PeerState) IsFleeing() bool { return s == StateDanger || s == StateLeaving }
+// IsEvacuating reports whether the peer has to give up its objects and replicas.
+func (s PeerState) IsEvacuating() bool { return s == StateDanger || s == StateLeaving }
 
 // Peer describes one peer. Its object counts come from the custody records, so they are known even if it is unreachable.
 type Peer struct {
@@ -88,7 +88,7 @@ type Peer struct {
 	ByteCount         int64           `json:"byte_count" table:"size"`
 	OverdueCount      int64           `json:"overdue_count" table:"-"`
 	DamagedCount      int64           `json:"damaged_count" table:"-"`
-	SeatCount         int             `json:"seat_count"`
+	ReplicaCount      int             `json:"seat_count"`
 	SoftwareVersion   string          `json:"software_version"`
 	CertificateExpiry time.Time       `json:"certificate_expiry,omitzero" table:"-"`
 

@@ -16,7 +16,7 @@ type RevokeMode uint8
 // The modes of RevokeID.
 const (
 	RevokeIfUnused RevokeMode = iota // Refuse a peer that holds objects.
-	RevokeDrained                    // First wait until the peer has handed off its objects and seats.
+	RevokeDrained                    // First wait until the peer has handed off its objects and replicas.
 	RevokeForced                     // Revoke at once. The peer's objects stay stranded until they are stored again.
 )
 
@@ -89,7 +89,7 @@ func (a *Admin) drainPeer(ctx context.Context, id protocol.PeerID, mode RevokeMo
 func (a *Admin) describePeerUse(ctx context.Context, id protocol.PeerID, requiresEmptyDisk bool) (string, error) {
 	status, _ := a.GetPeerStatus(ctx, id, protocol.GetPeerStatus{}) // Nil if the peer is unreachable.
 	if status != nil && requiresEmptyDisk && !status.IsEvacuated() {
-		return fmt.Sprintf("it has %d copies and %d witness seats", status.Holder.CopyCount, status.Witness.SeatCount), nil
+		return fmt.Sprintf("it has %d copies and %d witness replicas", status.Holder.CopyCount, status.Witness.ReplicaCount), nil
 	}
 	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
 	switch {

@@ -34,8 +34,8 @@ type Settings struct {
 // GetEpoch returns Epoch as a time.Duration.
 func (s Settings) GetEpoch() time.Duration { return time.Duration(s.Epoch) }
 
-func (s Settings) isOverdue(tenure time.Duration) bool {
-	return s.Rotation == RotationOn && tenure > s.GetEpoch()+protocol.GracePeriod
+func (s Settings) isOverdue(holdDuration time.Duration) bool {
+	return s.Rotation == RotationOn && holdDuration > s.GetEpoch()+protocol.GracePeriod
 }
 
 // ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".

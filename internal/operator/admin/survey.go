@@ -18,7 +18,7 @@ import (
 
 const (
 	// peerConcurrency bounds the calls, and so the dials, in progress during a sweep over peers.
-	// It exceeds 5% of 12,000, so that silent peers cost one timeout in all.
+	// It exceeds 5% of 12,000, so that unresponsive peers cost one timeout in all.
 	peerConcurrency = 1024
 	// groupConcurrency bounds the calls in progress during a sweep over groups.
 	groupConcurrency = 512
@@ -101,7 +101,7 @@ func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count
 }
 
 // ListKnownPeers returns the peers of the local directory in ID order, without contacting any.
-// It sets only ID, Address, Domain, State, IsAlerted, SeatCount and SoftwareVersion.
+// It sets only ID, Address, Domain, State, IsAlerted, ReplicaCount and SoftwareVersion.
 func (a *Admin) ListKnownPeers() []Peer {
 	peers := readTable(a, func(table *directory.Table) []Peer {
 		peers := make([]Peer, table.GetPeerCount())
@@ -117,7 +117,7 @@ func (a *Admin) ListKnownPeers() []Peer {
 func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	peer := Peer{
 		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
-		SeatCount: table.GetSeatCount(record.ID), SoftwareVersion: record.SoftwareVersion,
+		ReplicaCount: table.GetReplicaCount(record.ID), SoftwareVersion: record.SoftwareVersion,
 	}
 	switch {
 	case table.IsRevoked(record.ID):
@@ -126,7 +126,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 		peer.State = StateLeft
 	case record.State == protocol.PeerLeaving || table.IsDraining(record.ID):
 		peer.State = StateLeaving
-	case table.IsFleeing(record.ID):
+	case table.IsEvacuating(record.ID):
 		peer.State = StateDanger
 	}
 	return peer
@@ -169,7 +169,7 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]protocol.HolderLoad) {
 		s.Status.PeerCount += countIf(!peer.State.IsRetired())
 		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable && !peer.isUnpolled)
 		s.Status.UnpolledPeerCount += countIf(peer.isUnpolled)
-		s.Status.FleeingPeerCount += countIf(peer.State.IsFleeing())
+		s.Status.EvacuatingPeerCount += countIf(peer.State.IsEvacuating())
 	}
 }
 

@@ -10,16 +10,16 @@ import (
 	"custody/internal/protocol"
 )
 
-// Founder is one line of the list of founding peers.
-type Founder struct {
+// BootstrapMember is one line of the list of bootstrap peers.
+type BootstrapMember struct {
 	Address string
 	Domain  string
 }
 
-// ParseFounders parses lines of the form "host:port [failure_domain]". The default domain is the host.
+// ParseBootstrapMembers parses lines of the form "host:port [failure_domain]". The default domain is the host.
 // It ignores blank lines and comments, which start with #.
-func ParseFounders(reader io.Reader) ([]Founder, error) {
-	var founders []Founder
+func ParseBootstrapMembers(reader io.Reader) ([]BootstrapMember, error) {
+	var bootstrapMembers []BootstrapMember
 	lineNumbers := map[string]int{}
 	err := parseLines(reader, func(lineNumber int, first, rest string) error {
 		address, host, err := ParseAddress(first)
@@ -34,10 +34,10 @@ func ParseFounders(reader io.Reader) ([]Founder, error) {
 			return fmt.Errorf("failure domain %q contains a separator: expected one host:port and at most one domain per line", rest)
 		}
 		domain, err := ParseDomain(cmp.Or(rest, host))
-		founders = append(founders, Founder{Address: address, Domain: domain})
+		bootstrapMembers = append(bootstrapMembers, BootstrapMember{Address: address, Domain: domain})
 		return err
 	})
-	return founders, err
+	return bootstrapMembers, err
 }
 
 // PeerReference names a peer by exactly one of its ID and its address.
@@ -49,7 +49,7 @@ type PeerReference struct {
 func (r PeerReference) String() string { return cmp.Or(r.Address, r.ID.String()) }
 
 // ParsePeerReferences parses lines that start with a peer ID or with host:port, and ignores the rest of each line.
-// It therefore accepts lines of a founder list and rows that "custody peers" prints.
+// It therefore accepts lines of a bootstrap member list and rows that "custody peers" prints.
 func ParsePeerReferences(reader io.Reader) ([]PeerReference, error) {
 	var references []PeerReference
 	err := parseLines(reader, func(_ int, first, rest string) (err error) {

@@ -31,13 +31,13 @@ func checkRejectedForms[Item any](t *testing.T, parse func(io.Reader) ([]Item, e
 	}
 }
 
-func TestParseFounders(t *testing.T) {
-	checkParsedForms(t, ParseFounders, []Founder{{"a.example:7100", "north côte"}, {"[::1]:7101", "::1"}},
+func TestParseBootstrapMembers(t *testing.T) {
+	checkParsedForms(t, ParseBootstrapMembers, []BootstrapMember{{"a.example:7100", "north côte"}, {"[::1]:7101", "::1"}},
 		"a.example:7100 north côte\n[::1]:7101\n",
-		"# Founders\n\n  A.Example:7100\tNorth  CÔTE # first\n[0:0::1]:07101",
+		"# BootstrapMembers\n\n  A.Example:7100\tNorth  CÔTE # first\n[0:0::1]:07101",
 		"\"a.example:7100\",\"north côte\"\n[::1]:7101,\n,\n",
 		"a.example:7100;north côte\r[::1]:7101")
-	checkRejectedForms(t, ParseFounders, map[string]string{
+	checkRejectedForms(t, ParseBootstrapMembers, map[string]string{
 		"a:1\nb\n":          `line 2: invalid address "b"`,
 		"a:70000":           `invalid port "70000"`,
 		"a:1\n\nA:1\n":      "line 3: address a:1 is also on line 1",
@@ -80,13 +80,13 @@ func FuzzParseLists(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = ParsePeerReferences(strings.NewReader(text))
 		_, _ = ParseVolunteers(strings.NewReader(text))
-		founders, err := ParseFounders(strings.NewReader(text))
+		bootstrapMembers, err := ParseBootstrapMembers(strings.NewReader(text))
 		if err != nil {
 			return
 		}
-		for _, founder := range founders {
-			if address, _, err := ParseAddress(founder.Address); err != nil || address != founder.Address {
-				t.Errorf("ParseAddress(%q) = %q, %v; expected the same address", founder.Address, address, err)
+		for _, bootstrapMember := range bootstrapMembers {
+			if address, _, err := ParseAddress(bootstrapMember.Address); err != nil || address != bootstrapMember.Address {
+				t.Errorf("ParseAddress(%q) = %q, %v; expected the same address", bootstrapMember.Address, address, err)
 			}
 		}
 	})

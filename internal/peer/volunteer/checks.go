@@ -66,7 +66,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		}}
 	} else {
 		diagnosis.Progress, err = scanDisk(directory, ObstacleStopped)
-		diagnosis.Checks = []Check{checkSilentPeer(reportErr)}
+		diagnosis.Checks = []Check{checkUnresponsivePeer(reportErr)}
 	}
 	diagnosis.Checks = append(diagnosis.Checks,
 		checkSettings(directory), checkSpace(directory, report), checkCopies(directory, report),
@@ -74,7 +74,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	return diagnosis, err
 }
 
-func checkSilentPeer(err error) Check {
+func checkUnresponsivePeer(err error) Check {
 	if errors.Is(err, control.ErrNotRunning) {
 		return newCheck("peer", VerdictFailed, "not running, so the network and the clock were not checked: start it with 'custody peer'")
 	}
@@ -89,7 +89,7 @@ func checkState(report *control.Report) Check {
 		return newCheck("peer", VerdictWarning, "evacuating on the administrator's alert: follow it with 'custody danger --wait'")
 	case state == protocol.PeerDanger:
 		return newCheck("peer", VerdictWarning, "danger is reported: once it is over, run 'custody danger --clear'")
-	case report.Status.IsFleeing:
+	case report.Status.IsEvacuating:
 		return newCheck("peer", VerdictWarning, "leaving the archive")
 	}
 	return newCheck("peer", VerdictOK, "running version %s", report.Status.Record.SoftwareVersion)

@@ -40,7 +40,7 @@ type Progress struct {
 	IsEmpty       bool // The disk has no copy and no custody log.
 	CopyCount     int  // Includes Damaged.
 	ByteCount     int64
-	SeatCount     int // Zero if the peer is not running.
+	ReplicaCount  int // Zero if the peer is not running.
 	HasWitnessLog bool
 	Damaged       []control.DamagedCopy
 	Obstacle      Obstacle
@@ -87,7 +87,7 @@ func convertReport(report *control.Report) Progress {
 	progress := Progress{
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsEmpty: status.IsEmpty,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
-		SeatCount: status.Witness.SeatCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
+		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
 	}
 	switch {
 	case status.IsEmpty:
@@ -108,7 +108,7 @@ func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error)
 		progress.CopyCount++
 		progress.ByteCount += found.Label.Size
 	}
-	// A process that has not yet applied the state may be about to store a transfer or accept a seat.
+	// A process that has not yet applied the state may be about to store a transfer or accept a replica.
 	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount == 0 && !hasWitnessLog
 	if progress.IsEmpty {
 		progress.Obstacle = ObstacleNone

@@ -33,9 +33,9 @@ type configFile struct {
 	Config
 }
 
-// NewFoundingConfig returns the Config of a peer whose directory record has address.
+// NewBootstrapConfig returns the Config of a peer whose directory record has address.
 // It listens on every interface, because address may be that of a router, unless address is on loopback.
-func NewFoundingConfig(address string) Config {
+func NewBootstrapConfig(address string) Config {
 	host, port, _ := net.SplitHostPort(address)
 	if ip, err := netip.ParseAddr(host); host == "localhost" || err == nil && ip.IsLoopback() {
 		return Config{Listen: address}

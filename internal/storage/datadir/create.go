@@ -16,9 +16,9 @@ type Spec struct {
 	Invitation
 	Config         Config
 	Table          []byte   // The result of directory.Table.Encode. A peer that joins needs none.
-	WitnessRecords [][]byte // Of a founding witness.
+	WitnessRecords [][]byte // Of a bootstrap witness.
 	// Sibling, if not nil, is an unused directory that was created with the same Table. Its file is
-	// hard-linked where possible, so that the space and time for N founding peers do not grow with N squared.
+	// hard-linked where possible, so that the space and time for N bootstrap peers do not grow with N squared.
 	Sibling *Directory
 }
 

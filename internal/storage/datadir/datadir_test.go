@@ -122,7 +122,7 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	defer locked.Close()
 	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("changed")}))
 	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(tableFileName)); string(contents) != "founding" {
-		t.Errorf("the sibling's table is %q, expected the founding one", contents)
+		t.Errorf("the sibling's table is %q, expected the bootstrap one", contents)
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 	RetainNone
 )
 
-// GetEmptyRetention returns the Retention of a fleeing peer whose disk has no copy and no custody log.
+// GetEmptyRetention returns the Retention of an evacuating peer whose disk has no copy and no custody log.
 func GetEmptyRetention(state protocol.PeerState) Retention {
 	if state == protocol.PeerLeft {
 		return RetainNone

@@ -11,23 +11,23 @@ import (
 	"custody/internal/protocol"
 )
 
-// foundingIndex is the Raft index of a generation's first snapshot. It is above
+// bootstrapIndex is the Raft index of a generation's first snapshot. It is above
 // zero so that a new replica always starts from a snapshot, which has the configuration.
-const foundingIndex = 1
+const bootstrapIndex = 1
 
 // newReplicaID returns a random ID that is neither zero nor one of Raft's reserved IDs.
 func newReplicaID(random *rand.Rand) protocol.ReplicaID {
 	return protocol.ReplicaID(random.Uint64()>>1 | 1)
 }
 
-// PlanFoundingRoutes assigns seats evenly to peers, in distinct failure domains where that keeps them even.
+// PlanBootstrapRoutes assigns replicas evenly to peers, in distinct failure domains where that keeps them even.
 // It requires at least witnessCount peers.
-func PlanFoundingRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.Route {
-	// Seats are assigned from a shuffled queue, so seat counts differ by at most one.
+func PlanBootstrapRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.Route {
+	// Replicas are assigned from a shuffled queue, so replica counts differ by at most one.
 	var queue []protocol.PeerRecord
 	routes := make([]protocol.Route, groupCount)
 	for group := range routes {
-		route := protocol.Route{Group: protocol.GroupID(group), Position: protocol.NewPosition(0, foundingIndex)}
+		route := protocol.Route{Group: protocol.GroupID(group), Position: protocol.NewPosition(0, bootstrapIndex)}
 		var domains []string
 		for range witnessCount {
 			if len(queue) == 0 {
@@ -49,12 +49,12 @@ func PlanFoundingRoutes(peers []protocol.PeerRecord, groupCount, witnessCount in
 	return routes
 }
 
-// CreateFoundingRecords returns the first witness log of a founding peer.
-func CreateFoundingRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
+// CreateBootstrapRecords returns the first witness log of a bootstrap peer.
+func CreateBootstrapRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
 	var records [][]byte
 	for _, route := range routes {
 		if member, isMember := route.FindPeer(self); isMember {
-			records = append(records, encodeRecord(newFoundingState(member.Replica, ledger.New(route)).newCompleteWrite()))
+			records = append(records, encodeRecord(newBootstrapState(member.Replica, ledger.New(route)).newCompleteWrite()))
 		}
 	}
 	return records
@@ -63,7 +63,7 @@ func CreateFoundingRecords(self protocol.PeerID, routes []protocol.Route) [][]by
 // handleRecoverGroup founds a new generation of a group with this peer as its only witness.
 func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.RecoverGroup) {
 	survivor := s.replicas[message.Group]
-	if err := s.checkFounding(message, survivor); err != nil {
+	if err := s.checkBootstrap(message, survivor); err != nil {
 		request.Reply(err)
 		return
 	}
@@ -79,23 +79,23 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 	}
 	member := protocol.Member{Peer: s.reactor.Self, Replica: newReplicaID(s.reactor.Random)}
 	route := protocol.Route{
-		Group: message.Group, Position: protocol.NewPosition(message.Generation, foundingIndex), Members: []protocol.Member{member},
+		Group: message.Group, Position: protocol.NewPosition(message.Generation, bootstrapIndex), Members: []protocol.Member{member},
 	}
-	s.reactor.Logger.Warn("founding a generation", "group", message.Group, "generation", message.Generation)
+	s.reactor.Logger.Warn("bootstrap a generation", "group", message.Group, "generation", message.Generation)
 	recovered.BeginGeneration(route, deletes)
-	seat := s.addReplica(newFoundingState(member.Replica, recovered))
-	s.writer.enqueueWrite(seat.newCompleteWrite(), func() {
-		if !seat.isDeleted {
+	membership := s.addReplica(newBootstrapState(member.Replica, recovered))
+	s.writer.enqueueWrite(membership.newCompleteWrite(), func() {
+		if !membership.isDeleted {
 			s.table.MergeRoute(route)
-			seat.beginRestartCheck()
+			membership.beginRestartCheck()
 		}
 		request.Reply(&route)
 	})
 	s.writer.startWrite()
 }
 
-// checkFounding returns the reason why this peer cannot found a generation, or nil. survivor may be nil.
-func (s *Service) checkFounding(message *protocol.RecoverGroup, survivor *replica) *protocol.Error {
+// checkBootstrap returns the reason why this peer cannot found a generation, or nil. survivor may be nil.
+func (s *Service) checkBootstrap(message *protocol.RecoverGroup, survivor *replica) *protocol.Error {
 	claim := s.table.GetClaim(message.Group)
 	switch {
 	case message.Generation == 0 || message.Generation > claim.Generation:

@@ -18,25 +18,25 @@ type collector struct {
 	trustedUntil reactor.Instant
 }
 
-func (l *leadership) getAdvice() *protocol.HandoffAdvice {
+func (l *leadership) getHints() *protocol.PlacementHints {
 	table := l.service.table
 	fairLoad := l.ledger.GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
 	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / l.ledger.GetMeanObjectSize())
-	advice := &protocol.HandoffAdvice{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
+	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
 	isWitness := l.getRoute().HasPeer(l.collector.peer)
-	if l.reactor.GetNow() < l.collector.expiresAt && l.collector.count < advice.BatchLimit && table.IsEligible(l.collector.peer) && !isWitness {
-		advice.Collector, advice.CollectorRoom = l.collector.peer, advice.BatchLimit-l.collector.count
+	if l.reactor.GetNow() < l.collector.expiresAt && l.collector.count < hints.BatchLimit && table.IsEligible(l.collector.peer) && !isWitness {
+		hints.Collector, hints.CollectorRoom = l.collector.peer, hints.BatchLimit-l.collector.count
 	}
-	return advice
+	return hints
 }
 
 func (l *leadership) recordBatch(receiver protocol.PeerID, count int) {
-	advice := l.getAdvice()
+	hints := l.getHints()
 	switch {
-	case receiver == advice.Collector:
+	case receiver == hints.Collector:
 		l.collector.count += count
-	case count <= advice.BatchLimit/2:
+	case count <= hints.BatchLimit/2:
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
 		lifetime := l.service.table.GetSettings().Epoch * 3 / 4
 		l.collector = collector{peer: receiver, count: count, expiresAt: l.reactor.GetNow() + lifetime}

@@ -1,0 +1,25 @@
+package holder
+
+import (
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+func (h *Holder) handleCopyNotification(request reactor.Request, notification *protocol.CopyNotification) {
+	if !h.table.GetRoute(notification.Group).HasPeer(request.Caller.ID) {
+		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, notification.Group))
+		return
+	}
+	if count := len(notification.Copies); count > protocol.MaxCopyRefCount {
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "notification names %d copies, expected at most %d", count, protocol.MaxCopyRefCount))
+		return
+	}
+	for _, ref := range notification.Copies {
+		if held := h.inventory.findCopy(notification.Group, ref); held == nil {
+			h.addAbsentCopy(notification.Group, ref)
+		} else if notification.IsOverdue {
+			h.expediteBatch(held.batch)
+		}
+	}
+	request.Reply(&protocol.Done{})
+}
