@@ -11,9 +11,12 @@ import (
 	"testing"
 )
 
-const fixturePath = "testdata/structs_v1.json"
+const (
+	storedFixturePath  = "testdata/structs_v1.json"
+	currentFixturePath = "testdata/structs_v2.json"
+)
 
-var addsFixtures = flag.Bool("add-fixtures", false, "add a fixture for each struct that has none")
+var updatesFixtures = flag.Bool("update-fixtures", false, "rewrite "+currentFixturePath+" from the current structs")
 
 // structFixture is an encoded struct whose fields all differ, and the values that it must decode to.
 type structFixture struct {
@@ -79,26 +82,26 @@ func getEncodedForm(value Message) Message {
 	return value
 }
 
-func TestVersion1StructsDecodeToTheSameFields(t *testing.T) {
+// expectFixturesDecode returns the names of the fixtures in the file at path.
+func expectFixturesDecode(t *testing.T, path string) (names []string) {
+	t.Helper()
 	fixtures := map[string]structFixture{}
-	text, err := os.ReadFile(fixturePath)
+	text, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &fixtures)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	structs := createEncodedStructs()
-	for _, value := range structs {
+	for _, value := range createEncodedStructs() {
 		name, form := GetMessageName(value), getEncodedForm(value)
 		fixture, exists := fixtures[name]
-		if !exists && *addsFixtures {
-			fillFields(reflect.ValueOf(value).Elem(), new(uint8))
-			fixtures[name] = structFixture{Encoded: Encode(form), Fields: strings.Join(listFields(reflect.ValueOf(value), ""), " ")}
+		if !exists {
 			continue
 		}
+		names = append(names, name)
 		if err := Decode(fixture.Encoded, form); err != nil {
-			t.Errorf("%s: %v (for a new struct, run the test with -add-fixtures)", name, err)
+			t.Errorf("%s: %v", name, err)
 			continue
 		}
 		if payload, isPayload := form.(*Payload); isPayload {
@@ -110,17 +113,42 @@ func TestVersion1StructsDecodeToTheSameFields(t *testing.T) {
 			t.Errorf("%s decodes to %T with the fields %v, expected %s", name, value, actual, fixture.Fields)
 		}
 	}
-	if len(fixtures) > len(structs) {
-		t.Errorf("%s has %d fixtures for %d structs, so a released struct was removed", fixturePath, len(fixtures), len(structs))
+	if len(names) != len(fixtures) {
+		t.Errorf("%s has %d fixtures, but only the structs %v exist", path, len(fixtures), names)
 	}
-	if *addsFixtures {
-		text, err := json.MarshalIndent(fixtures, "", "  ")
-		if err == nil {
-			err = os.WriteFile(fixturePath, append(text, '\n'), 0o644)
+	return names
+}
+
+func TestStoredVersion1StructsDecodeToTheSameFields(t *testing.T) {
+	expectFixturesDecode(t, storedFixturePath)
+}
+
+func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {
+	if *updatesFixtures {
+		writeCurrentFixtures(t)
+	}
+	names := expectFixturesDecode(t, currentFixturePath)
+	for _, value := range createEncodedStructs() {
+		if name := GetMessageName(value); !slices.Contains(names, name) {
+			t.Errorf("%s has no fixture for %s: run the test with -update-fixtures", currentFixturePath, name)
 		}
-		if err != nil {
-			t.Fatal(err)
+	}
+}
+
+func writeCurrentFixtures(t *testing.T) {
+	fixtures := map[string]structFixture{}
+	for _, value := range createEncodedStructs() {
+		fillFields(reflect.ValueOf(value).Elem(), new(uint8))
+		fixtures[GetMessageName(value)] = structFixture{
+			Encoded: Encode(getEncodedForm(value)), Fields: strings.Join(listFields(reflect.ValueOf(value), ""), " "),
 		}
+	}
+	text, err := json.MarshalIndent(fixtures, "", "  ")
+	if err == nil {
+		err = os.WriteFile(currentFixturePath, append(text, '\n'), 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
