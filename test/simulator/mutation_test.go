@@ -22,191 +22,191 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "commit before fsync", file: "holder/receive.go",
+		name: "commit before fsync", file: "core/holder/receive.go",
 		original:    "incoming.stream.WriteKeys(func(err error) {",
 		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
 	},
 	{
-		name: "receiver wipes on commit timeout", file: "holder/receive.go",
+		name: "receiver wipes on commit timeout", file: "core/holder/receive.go",
 		original:    "b.isCommitting = false",
 		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
 	},
 	{
-		name: "sender wipes without a copy status", file: "holder/handoff.go",
+		name: "sender wipes without a copy status", file: "core/holder/handoff.go",
 		original:    "h.finishHandoff(outgoing, stateUnconfirmed, true)",
 		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
 	},
 	{
-		name: "wipe on unknown", file: "holder/reconcile.go",
+		name: "wipe on unknown", file: "core/holder/reconcile.go",
 		original: "case protocol.CopyStatusObsolete:", replacement: "case protocol.CopyStatusObsolete, protocol.CopyStatusUnknown:",
 	},
 	{
-		name: "wipe of a pending copy", file: "ledger/queries.go",
+		name: "wipe of a pending copy", file: "core/ledger/queries.go",
 		original: "return protocol.CopyStatusPending", replacement: "return protocol.CopyStatusObsolete",
 	},
 	{
-		name: "second stream replaces a finished copy", file: "holder/receive.go",
+		name: "second stream replaces a finished copy", file: "core/holder/receive.go",
 		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
 	},
 	{
-		name: "read without ReadIndex", file: "witness/reads.go",
+		name: "read without ReadIndex", file: "core/witness/reads.go",
 		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { reply(evaluate()); return }\nif false {",
 	},
 	{
-		name: "delete does not cancel a handoff", file: "ledger/writes.go",
+		name: "delete does not cancel a handoff", file: "core/ledger/writes.go",
 		original: "l.releaseCopy(target)\n\t\t\tl.cancelOlderStores(target)", replacement: "l.cancelOlderStores(target)",
 	},
 	{
-		name: "store does not cancel a handoff", file: "ledger/ledger.go",
+		name: "store does not cancel a handoff", file: "core/ledger/ledger.go",
 		original: "l.cancelHandoff(target)", replacement: "",
 	},
 	{
-		name: "former holder may prepare", file: "ledger/ledger.go",
+		name: "former holder may prepare", file: "core/ledger/ledger.go",
 		original: " && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder", replacement: "",
 	},
 	{
-		name: "no deduplication of writes", file: "ledger/outcomes.go",
+		name: "no deduplication of writes", file: "core/ledger/outcomes.go",
 		original: "recorded != nil {", replacement: "recorded != nil && false {",
 	},
 	{
-		name: "precondition not checked at commit", file: "ledger/writes.go",
+		name: "precondition not checked at commit", file: "core/ledger/writes.go",
 		original: "target, item.Precondition); code != protocol.CodeOK {", replacement: "target, item.Precondition); code == protocol.CodeInternal {",
 	},
 	{
-		name: "acknowledgement before fsync", file: "witness/replica.go",
+		name: "acknowledgement before fsync", file: "core/witness/replica.go",
 		original: "r.submitWrite(write, message.GetResponses())", replacement: "r.submitWrite(write, nil)\nr.deliverResponses(message.GetResponses())",
 	},
 	{
-		name: "no reconciliation after restart", file: "holder/holder.go",
+		name: "no reconciliation after restart", file: "core/holder/holder.go",
 		original: "h.requestCheck(restored, 0)", replacement: "",
 	},
 	{
-		name: "no restart check", file: "witness/restart.go", tests: "RolledBack",
+		name: "no restart check", file: "core/witness/restart.go", tests: "RolledBack",
 		original: "r.schedulePoll(0)", replacement: "r.startRaft()",
 	},
 	{
-		name: "watermarks ignored", file: "witness/watermarks.go", tests: "RolledBack|AcrossRollback",
+		name: "watermarks ignored", file: "core/witness/watermarks.go", tests: "RolledBack|AcrossRollback",
 		original: "mark).Sequence > r.durableSequence", replacement: "mark).Sequence > r.durableSequence && false",
 	},
 	{
-		name: "chunks of two snapshots combined", file: "witness/snapshot_sender.go", tests: "DelayedChunk",
+		name: "chunks of two snapshots combined", file: "core/witness/snapshot_sender.go", tests: "DelayedChunk",
 		original: "encodingID: l.reactor.Random.Uint64()", replacement: "encodingID: l.getAppliedIndex()",
 	},
 	{
-		name: "boots of a watermark ignored", file: "witness/watermarks.go", tests: "WriteCountHasCaughtUp",
+		name: "boots of a watermark ignored", file: "core/witness/watermarks.go", tests: "WriteCountHasCaughtUp",
 		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
 	},
 	{
-		name: "vote not forfeited after restart", file: "witness/restart.go", tests: "VoteInFlight",
+		name: "vote not forfeited after restart", file: "core/witness/restart.go", tests: "VoteInFlight",
 		original: "r.forfeitVote(round.highestTerm)", replacement: "",
 	},
 	{
-		name: "floor includes a learner that cannot campaign", file: "witness/restart.go", tests: "UnawarePromotedLearner",
+		name: "floor includes a learner that cannot campaign", file: "core/witness/restart.go", tests: "UnawarePromotedLearner",
 		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
 	},
 	{
-		name: "floor never lowered", file: "witness/restart.go", tests: "UncommittedEntry",
+		name: "floor never lowered", file: "core/witness/restart.go", tests: "UncommittedEntry",
 		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
 	},
 	{
-		name: "removed witness deletes its replica at once", file: "witness/replica.go", tests: "RemovedWitness",
+		name: "removed witness deletes its replica at once", file: "core/witness/replica.go", tests: "RemovedWitness",
 		original:    "r.node.ApplyConfChange(applied.change)",
 		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.service.reactor.Defer(func() { r.service.deleteReplica(r) }) }",
 	},
 	{
-		name: "recovery treats unknown copies as obsolete", file: "ledger/queries.go", tests: "Recovery",
+		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",
 		original: " || l.isAdoptable(ref, current) {", replacement: " {",
 	},
 	{
-		name: "recovery applies uncommitted entries", file: "witness/bootstrap.go", tests: "DeposedLeaderIgnores",
+		name: "recovery applies uncommitted entries", file: "core/witness/bootstrap.go", tests: "DeposedLeaderIgnores",
 		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
 	},
 	{
-		name: "replica accepted from a replaced bootstrap member", file: "witness/recruitment.go", tests: "AbandonedRecovery",
+		name: "replica accepted from a replaced bootstrap member", file: "core/witness/recruitment.go", tests: "AbandonedRecovery",
 		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
 	},
 	{
-		name: "command of an earlier recovery accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		name: "command of an earlier recovery accepted", file: "core/ledger/recovery.go", tests: "EarlierRecovery",
 		original: "case expected != actual:", replacement: "case false:",
 	},
 	{
-		name: "command without a generation accepted", file: "ledger/recovery.go", tests: "EarlierRecovery",
+		name: "command without a generation accepted", file: "core/ledger/recovery.go", tests: "EarlierRecovery",
 		original: "case expected == 0:", replacement: "case expected == 0:\nreturn nil\ncase false:",
 	},
 	{
-		name: "group opens before every peer was asked", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		name: "group opens before every peer was asked", file: "core/ledger/recovery.go", tests: "RecoverySeeds",
 		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
 	},
 	{
-		name: "generation granted twice", file: "directory/claims.go", tests: "RecoverySeeds",
+		name: "generation granted twice", file: "core/directory/claims.go", tests: "RecoverySeeds",
 		original: "claim.Generation <= granted.Generation &&", replacement: "claim.Generation < granted.Generation &&",
 	},
 	{
-		name: "claim granted to a run that missed a generation", file: "directory/claims.go", tests: "DelayedRecovery",
+		name: "claim granted to a run that missed a generation", file: "core/directory/claims.go", tests: "DelayedRecovery",
 		original: "known > expected {", replacement: "false {",
 	},
 	{
-		name: "claim forgotten in a restart", file: "directory/file.go", tests: "ConcurrentRecoveries",
+		name: "claim forgotten in a restart", file: "core/directory/file.go", tests: "ConcurrentRecoveries",
 		original: "t.claims = snapshot.Claims", replacement: "",
 	},
 	{
-		name: "earlier release recruited in a closed group", file: "witness/recruitment.go", tests: "EarlierRelease",
+		name: "earlier release recruited in a closed group", file: "core/witness/recruitment.go", tests: "EarlierRelease",
 		original: "(memberships.SupportsClosedGroups ||", replacement: "(true ||",
 	},
 	{
-		name: "unresponsive witnesses ignored", file: "witness/generation_plan.go", tests: "WitnessesAreCutOff",
+		name: "unresponsive witnesses ignored", file: "core/witness/generation_plan.go", tests: "WitnessesAreCutOff",
 		original: "if slices.Contains(poll.UnresponsivePeers, member.Peer) {", replacement: "if false {",
 	},
 	{
-		name: "outcomes after a pending transfer forgotten", file: "ledger/recovery.go", tests: "RecoverySeeds",
+		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "RecoverySeeds",
 		original: "l.recovery.horizons = append(l.recovery.horizons, l.applied)", replacement: "",
 	},
 	{
-		name: "unapplied delete ignored", file: "ledger/recovery.go", tests: "SurvivorHasNotApplied",
+		name: "unapplied delete ignored", file: "core/ledger/recovery.go", tests: "SurvivorHasNotApplied",
 		original: "range deletes {", replacement: "range deletes[:0] {",
 	},
 	{
-		name: "survivor trusted across a skipped generation", file: "ledger/recovery.go", tests: "SkippedGeneration",
+		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
 		original: "l.recovery = newRecoveryState(0)", replacement: "",
 	},
 	{
-		name: "copy adopted during its wipe", file: "holder/reconcile.go", tests: "WipeHasBegun",
+		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",
 		original: "wiping[held.label.GetRef()] = true", replacement: "",
 	},
 	{
-		name: "listing sets no fence", file: "holder/reconcile.go", tests: "LateCopyStatus",
+		name: "listing sets no fence", file: "core/holder/reconcile.go", tests: "LateCopyStatus",
 		original: "h.table.MergeRoute(route)", replacement: "",
 	},
 	{
-		name: "damage not reported after an adoption", file: "holder/reconcile.go", tests: "AdoptedCorruptCopy",
+		name: "damage not reported after an adoption", file: "core/holder/reconcile.go", tests: "AdoptedCorruptCopy",
 		original: "held.isReported = false", replacement: "",
 	},
 	{
-		name: "recovery trusts one peer's directory", file: "simulator/administrator_test.go", tests: "ContactDoesNotKnow",
+		name: "recovery trusts one peer's directory", file: "../test/simulator/administrator_test.go", tests: "ContactDoesNotKnow",
 		original: "run.discoverPeers()", replacement: "",
 	},
 	{
-		name: "absent copy awaits its adoption", file: "holder/reconcile.go", tests: "UnrecoveredLostCopy",
+		name: "absent copy awaits its adoption", file: "core/holder/reconcile.go", tests: "UnrecoveredLostCopy",
 		original: "if held.isAbsent && protocol", replacement: "if false && protocol",
 	},
 	{
-		name: "damaged copies never read again", file: "holder/reconcile.go", tests: "TransientReadError",
+		name: "damaged copies never read again", file: "core/holder/reconcile.go", tests: "TransientReadError",
 		original: "h.verifyDamagedCopies()", replacement: "",
 	},
 	{
-		name: "failed wipe repeated without a new copy status", file: "holder/reconcile.go", tests: "FailedWipe",
+		name: "failed wipe repeated without a new copy status", file: "core/holder/reconcile.go", tests: "FailedWipe",
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},
 	{
-		name: "stores never delayed for a reader", file: "witness/requests.go", tests: "HotKey",
+		name: "stores never delayed for a reader", file: "core/witness/requests.go", tests: "HotKey",
 		original: "if request.DelayStores {", replacement: "if false {",
 	},
 	{
-		name: "scaled timeouts exceed the grace period", file: "reactor/latency.go", tests: "SlowdownThatHasEnded",
+		name: "scaled timeouts exceed the grace period", file: "core/reactor/latency.go", tests: "SlowdownThatHasEnded",
 		original: "protocol.GracePeriod / 2", replacement: "protocol.GracePeriod * 10",
 	},
 	{
-		name: "slow receiver never abandoned", file: "holder/uplink.go", tests: "SlowReceiver",
+		name: "slow receiver never abandoned", file: "core/holder/uplink.go", tests: "SlowReceiver",
 		original: "m.handle.Cancel()", replacement: "",
 	},
 }
