@@ -25,7 +25,8 @@ const (
 	peerRole          = protocol.RolePeer
 	administratorRole = protocol.RoleAdministrator
 	writerRoles       = protocol.RoleWriter | administratorRole
-	readerRoles       = protocol.RoleReader | writerRoles
+	storeRoles        = protocol.RoleDepositor | writerRoles
+	readerRoles       = protocol.RoleReader | storeRoles
 	allRoles          = peerRole | readerRoles
 )
 
@@ -62,8 +63,8 @@ var accessRules = map[string]accessRule{
 	"ReportDamage":      {roles: peerRole, path: groupPath},
 	"GetPlacementHints": {roles: peerRole, path: groupPath},
 
-	"Abort":            {roles: peerRole | writerRoles, path: groupPath},
-	"StreamHeader":     {roles: peerRole | writerRoles, path: dataPath},
+	"Abort":            {roles: peerRole | storeRoles, path: groupPath},
+	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath},
 	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath},
 	"DirectoryEntries": {roles: peerRole | administratorRole, path: controlPath},
 
@@ -77,7 +78,7 @@ var accessRules = map[string]accessRule{
 	"ReadRequest":      {roles: readerRoles, path: dataPath},
 	"ReadBatchRequest": {roles: readerRoles, path: dataPath},
 
-	"PrepareStore": {roles: writerRoles, path: groupPath},
+	"PrepareStore": {roles: storeRoles, path: groupPath},
 	"Delete":       {roles: writerRoles, path: groupPath},
 
 	"RecoverGroup":     {roles: administratorRole, path: controlPath},
@@ -100,7 +101,7 @@ func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {
 	t.Parallel()
 	c := startAccessCluster(t)
 	callers := []*rawCaller{
-		c.loadPeerCaller(c.witnesses[1]), c.inviteClient(protocol.RoleReader, time.Hour),
+		c.loadPeerCaller(c.witnesses[1]), c.inviteClient(protocol.RoleReader, time.Hour), c.inviteClient(protocol.RoleDepositor, time.Hour),
 		c.loadProfileCaller(c.GetClientProfilePath()), c.loadProfileCaller(c.GetAdminProfilePath()),
 	}
 	messages := listEncodableMessages()

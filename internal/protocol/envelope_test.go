@@ -53,7 +53,7 @@ func TestAuthorizeSeparatesRoles(t *testing.T) {
 		allowed Role
 	}{
 		{&PrepareHandoff{}, RolePeer}, {&Commit{}, RolePeer}, {&RaftBatch{}, RolePeer},
-		{&PrepareStore{}, writerRoles}, {&Delete{}, writerRoles},
+		{&PrepareStore{}, writerRoles | RoleDepositor}, {&Delete{}, writerRoles},
 		{&ReadRequest{}, readerRoles}, {&ListRecords{}, readerRoles},
 		{&RecoverGroup{}, RoleAdministrator}, {&Adopt{}, RoleAdministrator},
 		{&ConfirmWipes{}, noRoles}, {&Outcome{}, noRoles}, {nil, noRoles},

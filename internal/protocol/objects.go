@@ -76,6 +76,7 @@ type Condition uint8
 const (
 	ConditionNone    Condition = iota // Always holds.
 	ConditionVersion                  // The current version equals Precondition.Version; 0 means absent.
+	ConditionDeposit                  // The object is absent, or else the code is CodeDenied. The ledger imposes it on a depositor.
 )
 
 // Precondition guards a store or delete.

@@ -11,17 +11,19 @@ const (
 	RoleReader
 	RoleWriter
 	RoleAdministrator
+	RoleDepositor // Reads and adds documents, but overwrites and deletes none.
 )
 
 const (
 	noRoles     Role = 0
 	writerRoles      = RoleWriter | RoleAdministrator
-	readerRoles      = RoleReader | writerRoles
+	storeRoles       = RoleDepositor | writerRoles
+	readerRoles      = RoleReader | storeRoles
 	allRoles         = RolePeer | readerRoles
 )
 
 var roleNames = map[Role]string{
-	RolePeer: "peer", RoleReader: "reader", RoleWriter: "writer", RoleAdministrator: "administrator",
+	RolePeer: "peer", RoleReader: "reader", RoleDepositor: "depositor", RoleWriter: "writer", RoleAdministrator: "administrator",
 }
 
 // ParseRole parses the name that Role.String returns.
@@ -31,7 +33,7 @@ func ParseRole(text string) (Role, error) {
 			return role, nil
 		}
 	}
-	return 0, fmt.Errorf("invalid role %q: expected peer, reader, writer or administrator", text)
+	return 0, fmt.Errorf("invalid role %q: expected peer, reader, depositor, writer or administrator", text)
 }
 
 func (r Role) String() string { return getEnumName(roleNames, r) }

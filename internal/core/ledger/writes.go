@@ -31,8 +31,8 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	}
 	l.cancelPendingKeys(command.Items)
 	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Items))
-	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, command.Items, earlierVersions
-	for index, item := range command.Items {
+	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, restrictItems(entry.Caller.Role, command.Items), earlierVersions
+	for index, item := range opened.Items {
 		opened.Objects[index] = item.Object
 		if earlierVersions != nil && earlierVersions[index] != 0 {
 			opened.Codes[index] = protocol.CodeAlreadyApplied
@@ -64,6 +64,8 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precon
 		return protocol.CodeOK
 	case l.isUnrecovered(id, current):
 		return protocol.CodeUnrecovered
+	case precondition.Condition == protocol.ConditionDeposit && current != nil:
+		return protocol.CodeDenied
 	case version != precondition.Version:
 		return protocol.CodePreconditionFailed
 	default:
