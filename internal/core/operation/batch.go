@@ -1,0 +1,92 @@
+package operation
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// maxBatchCount is below the protocol's limit because a client does not know a peer's fair load.
+	// Where larger batches do not upset the balance, the leader sends several to one receiver.
+	maxBatchCount = 256
+	// maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
+	maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
+	// maxQueuedObjectSize is the size in bytes above which an object would delay the others of its transfer.
+	maxQueuedObjectSize = 1 << 20
+	// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its group.
+	maxQueueDelay = 50 * time.Millisecond
+)
+
+// Batch is a set of writes of distinct objects in one group that fits in one transfer.
+// The zero value is empty. It may be filled on any goroutine.
+type Batch struct {
+	writes      []*Write
+	objects     map[protocol.ObjectID]bool // Of writes.
+	byteCount   int64
+	commandSize int
+}
+
+// TryAdd adds a write if it fits. An empty batch accepts any write.
+func (b *Batch) TryAdd(added *Write) bool {
+	item := &added.item
+	byteCount, commandSize := b.byteCount+item.Size, b.commandSize+item.Msgsize()
+	isTooLarge := b.IsFull() || byteCount > protocol.MaxBatchSize || commandSize > maxBatchCommandSize
+	if len(b.writes) == 0 {
+		b.objects = map[protocol.ObjectID]bool{}
+	} else if isTooLarge || b.objects[item.Object] {
+		return false
+	}
+	b.objects[item.Object] = true
+	b.writes, b.byteCount, b.commandSize = append(b.writes, added), byteCount, commandSize
+	return true
+}
+
+// IsFull reports whether no further write fits.
+func (b *Batch) IsFull() bool {
+	return len(b.writes) >= maxBatchCount || b.byteCount >= protocol.MaxBatchSize
+}
+
+// GetByteCount returns the total size of the sealed objects.
+func (b *Batch) GetByteCount() int64 { return b.byteCount }
+
+// writeQueue holds the writes that arrive while a transfer of their group is being prepared.
+// Each has a blocked caller, which bounds the queue.
+type writeQueue struct {
+	waiting []*Write
+}
+
+// SubmitWrite coalesces the concurrent writes of one group. A write to an idle group starts at once.
+// Writes that arrive while a transfer is being prepared leave together when its stream starts, or after maxQueueDelay.
+func (c *Client) SubmitWrite(w *Write) {
+	group := c.getGroup(w.item.Object)
+	if w.item.Size > maxQueuedObjectSize {
+		c.startStore([]*Write{w}, func() {}, func() {})
+	} else if queue := c.writeQueues[group]; queue != nil {
+		queue.waiting = append(queue.waiting, w)
+	} else {
+		c.writeQueues[group] = &writeQueue{waiting: []*Write{w}}
+		c.storeQueuedWrites(group)
+	}
+}
+
+// StoreBatch stores a batch that is not empty, without coalescing it. done runs after its last attempt.
+func (c *Client) StoreBatch(batch *Batch, done func()) { c.startStore(batch.writes, func() {}, done) }
+
+func (c *Client) storeQueuedWrites(group protocol.GroupID) {
+	queue := c.writeQueues[group]
+	var taken Batch
+	queue.waiting = slices.DeleteFunc(queue.waiting, func(w *Write) bool { return !w.isRunning() || taken.TryAdd(w) })
+	if len(taken.writes) == 0 {
+		delete(c.writeQueues, group)
+		return
+	}
+	successor := c.reactor.RunAfter(maxQueueDelay, func() { c.storeQueuedWrites(group) })
+	startSuccessor := func() {
+		if successor.IsRunning() {
+			successor.Reset(0)
+		}
+	}
+	c.startStore(taken.writes, startSuccessor, startSuccessor)
+}

@@ -1,0 +1,52 @@
+package operation
+
+import (
+	"errors"
+	"fmt"
+
+	"custody/internal/protocol"
+)
+
+// ErrVersionReplaced is the cause, under CodeSuperseded, with which Read.Open fails if Range.Version is no longer current.
+var ErrVersionReplaced = errors.New("it was overwritten or deleted during the read")
+
+// ClassifyError returns an error that has code, whatever the code of cause, and that wraps cause.
+func ClassifyError(code protocol.Code, cause error, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", protocol.NewError(code, format, arguments...), cause)
+}
+
+// NewUnknownOutcomeError returns the error of a write that cause interrupted after it may have taken effect.
+func NewUnknownOutcomeError(cause error) error {
+	return ClassifyError(protocol.CodeOutcomeUnknown, cause, "the write may or may not have been applied")
+}
+
+// newWriteError converts the code of one object in an Outcome. It returns nil for CodeOK.
+func newWriteError(code protocol.Code, precondition protocol.Precondition) error {
+	switch {
+	case code == protocol.CodeOK:
+		return nil
+	case code == protocol.CodePreconditionFailed && precondition.Version == 0:
+		return protocol.NewError(code, "the document exists, expected none")
+	case code == protocol.CodePreconditionFailed:
+		return protocol.NewError(code, "the current version is not the expected version %d", precondition.Version)
+	case code == protocol.CodeDenied:
+		return protocol.NewError(code, "the document exists, and role %s does not permit replacing it", protocol.RoleDepositor)
+	case code == protocol.CodeNotFound:
+		return protocol.NewError(code, "the document does not exist")
+	case code == protocol.CodeUnrecovered:
+		return protocol.NewError(code, "the group is being rebuilt and cannot yet confirm the state of the name")
+	default:
+		return protocol.NewError(code, "the group did not apply the write: %s", code)
+	}
+}
+
+func newNoMajorityError(group protocol.GroupID) error {
+	return protocol.NewError(protocol.CodeNoMajority, "no witness majority of group %d has answered", group)
+}
+
+func checkCodeCount(codes []protocol.Code, expectedCount int) error {
+	if len(codes) != expectedCount {
+		return protocol.NewError(protocol.CodeInternal, "the reply has %d result codes, expected %d", len(codes), expectedCount)
+	}
+	return nil
+}

@@ -1,0 +1,323 @@
+package operation
+
+import (
+	"cmp"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxMissCount is the number of redirects after which a read asks the leader to delay stores of the object.
+	maxMissCount = 3
+	// A read is refused once the confirmed holder has failed minHolderFailureCount times, over at least holderGracePeriod.
+	minHolderFailureCount = 2
+	holderGracePeriod     = 500 * time.Millisecond
+	// minConclusiveWait is the time without an answer after which a party counts as the cause of a timeout.
+	minConclusiveWait = 2 * time.Second
+)
+
+// Downloader opens the data connections of one Read.
+type Downloader interface {
+	// RequestCopy sends request to peer, and passes the reply to done. The body that follows the header stays with the Downloader.
+	RequestCopy(peer protocol.PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) Exchange
+}
+
+// ReadOptions are the parameters of a Read.
+type ReadOptions struct {
+	Object     protocol.ObjectID
+	ViaPeer    protocol.PeerID // If not zero, the only peer to ask.
+	Timeout    time.Duration
+	Downloader Downloader
+}
+
+// Range selects bytes of a sealed object.
+type Range struct {
+	Offset, Length int64
+	Version        protocol.Version // Zero selects the current version.
+}
+
+// readState is the party for which a Read is waiting.
+type readState uint8
+
+const (
+	awaitingGroup readState = iota
+	awaitingSlot
+	awaitingHolder
+	awaitingRetry
+)
+
+// Read obtains ranges of one object from its recognized holder, one at a time.
+//
+//	Open → chooseHolder → locateHolder → askHolder → requestCopy → handleHeader → done
+//	                           ↑            ↑ ↑           │              │
+//	                           │            │ └── handleFailure          │
+//	                           └────────────┴──── followRedirect ←───────┘
+//
+// Only a majority-confirmed answer ends a read with a version or with CodeNotFound. All else selects the peer to ask.
+type Read struct {
+	client  *Client
+	options ReadOptions
+	group   protocol.GroupID
+	retrier retrier
+
+	selection Range
+	done      func(*protocol.ReadHeader, error) // Nil unless an Open is running.
+	state     readState
+	enteredAt reactor.Instant
+	peer      protocol.PeerID // The latest peer that was chosen.
+	monitor   *monitor        // Nil unless an exchange is running.
+	lastError error           // Why the previous attempt failed, or nil.
+
+	missCount      int
+	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
+	firstFailureAt reactor.Instant
+}
+
+// NewRead returns a Read whose deadline is options.Timeout from now.
+func (c *Client) NewRead(options ReadOptions) *Read {
+	return &Read{client: c, options: options, group: c.getGroup(options.Object), retrier: newRetrier(c.reactor, options.Timeout)}
+}
+
+// RenewDeadline restarts the timeout and the backoff. Call it between two Opens, if the consumer has received bytes.
+func (r *Read) RenewDeadline(timeout time.Duration) {
+	r.retrier = newRetrier(r.client.reactor, timeout)
+}
+
+// Open passes to done the header of the Downloader's latest exchange, whose body has the bytes of selection.
+// cause is nil, or the reason for which the previous Open must be repeated. Open then waits for the backoff first.
+func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader, error)) {
+	r.selection, r.done, r.lastError, r.missCount, r.failureCount = selection, done, nil, 0, 0
+	if cause == nil {
+		r.chooseHolder()
+	} else {
+		r.scheduleRetry(cause, r.chooseHolder)
+	}
+}
+
+// Cancel ends a running Open with the error that names the party for which it was waiting. No Open may follow.
+func (r *Read) Cancel() {
+	if r.done == nil {
+		return
+	}
+	err := r.describeWait()
+	if r.monitor != nil {
+		r.monitor.cancelExchange(err)
+	}
+	r.expireOpen(err)
+}
+
+func (r *Read) chooseHolder() {
+	if r.options.ViaPeer != 0 {
+		r.failureCount = 1 // There is no second attempt, so allow the longer ping timeout of one.
+		r.askHolder(r.options.ViaPeer)
+	} else if cached := r.client.holders.getHolder(r.options.Object); cached != 0 && !r.client.suspects.hasPeer(cached) {
+		r.askHolder(cached)
+	} else {
+		r.locateHolder()
+	}
+}
+
+// locateHolder asks the leader without a majority round, unless the object seems to be absent.
+func (r *Read) locateHolder() {
+	r.askGroup(&protocol.Locate{Object: r.options.Object, DelayStores: r.missCount >= maxMissCount}, func(holder protocol.PeerID) {
+		if holder == 0 {
+			r.confirmHolder(r.askHolder)
+		} else {
+			r.askHolder(holder)
+		}
+	})
+}
+
+func (r *Read) confirmHolder(proceed func(holder protocol.PeerID)) {
+	r.askGroup(&protocol.ConfirmRead{Object: r.options.Object}, proceed)
+}
+
+func (r *Read) askGroup(query protocol.Message, proceed func(holder protocol.PeerID)) {
+	r.enterState(awaitingGroup)
+	routing.Call(r.client.router, r.group, query, r.retrier.getRemaining(), func(location *protocol.Location, err error) {
+		switch {
+		case r.done == nil:
+		case protocol.GetCode(err) == protocol.CodeNoMajority:
+			r.expireOpen(err)
+		case err != nil:
+			r.failOpen(err)
+		default:
+			proceed(location.Holder)
+		}
+	})
+}
+
+func (r *Read) askHolder(peer protocol.PeerID) {
+	r.peer = peer
+	r.enterState(awaitingSlot)
+	r.client.readSlots.acquireSlot(r.getDestination(), r.retrier.getRemaining(), func(err error) {
+		if r.retrier.isExpired() {
+			r.Cancel()
+		}
+		switch isRunning := r.done != nil; {
+		case isRunning && err == nil:
+			r.requestCopy()
+		case isRunning:
+			r.handleFailure(err)
+		case err == nil:
+			r.client.readSlots.releaseSlot(r.getDestination(), nil)
+		}
+	})
+}
+
+// requestCopy requires a slot, and releases it.
+func (r *Read) requestCopy() {
+	r.enterState(awaitingHolder)
+	request := &protocol.ReadRequest{Object: r.options.Object, Offset: r.selection.Offset, Length: r.selection.Length}
+	exchange := r.options.Downloader.RequestCopy(r.peer, request, r.handleReply)
+	r.monitor = r.client.startMonitor(r.peer, exchange, r.failureCount, r.retrier.getRemaining())
+	r.monitor.onBlocked = func() { r.client.readSlots.markBlocked(r.getDestination()) }
+}
+
+func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
+	slots, destination, stallErr := &r.client.readSlots, r.getDestination(), r.monitor.stopChecks()
+	r.monitor, err = nil, cmp.Or(stallErr, err)
+	if err != nil && r.retrier.isExpired() {
+		r.Cancel()
+	}
+	switch {
+	case r.done == nil: // The caller's deadline says nothing about the peer.
+		slots.releaseSlot(destination, nil)
+	case err == nil:
+		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
+		slots.releaseSlot(destination, nil)
+		r.handleHeader(header)
+	default:
+		if protocol.GetCode(err) == protocol.CodeNoMajority {
+			stallErr = err // The reads that wait for a slot need the same majority.
+		}
+		slots.releaseSlot(destination, stallErr)
+		r.handleFailure(err)
+	}
+}
+
+func (r *Read) handleHeader(header *protocol.ReadHeader) {
+	switch location := header.Location; {
+	case location.Holder != r.peer:
+		r.followRedirect(location.Holder)
+	case r.selection.Version != 0 && r.selection.Version != location.Copy.Version:
+		r.failOpen(r.newReplacedError())
+	default:
+		r.client.holders.setHolder(r.options.Object, r.peer, header.RemainingHoldDuration)
+		r.finishOpen(header, nil)
+	}
+}
+
+func (r *Read) followRedirect(holder protocol.PeerID) {
+	r.failureCount, r.missCount = 0, r.missCount+1
+	switch {
+	case r.options.ViaPeer != 0:
+		r.failOpen(protocol.NewError(protocol.CodeNotHolder, "peer %s is not the holder; peer %s is", r.peer, holder))
+	case r.missCount < maxMissCount:
+		r.lastError = nil
+		r.askHolder(holder)
+	default:
+		r.lastError = protocol.NewError(protocol.CodeSuperseded, "the holder changed during each of %d attempts", r.missCount)
+		r.locateHolder()
+	}
+}
+
+// handleFailure asks the group whether the peer that failed is the holder. Only then does the failure count.
+func (r *Read) handleFailure(cause error) {
+	code := protocol.GetCode(cause)
+	if r.options.ViaPeer != 0 || isFinalReadCode(code) {
+		r.failOpen(cause)
+		return
+	}
+	isUnreachable := code == protocol.CodeUnreachable || code == protocol.CodeDenied
+	if r.lastError = cause; isUnreachable {
+		r.lastError = ClassifyError(protocol.CodeHolderUnreachable, cause, "holder %s is unreachable", r.peer)
+	}
+	r.confirmHolder(func(holder protocol.PeerID) {
+		r.client.suspects.recordError(r.peer, cause)
+		switch {
+		case holder != r.peer:
+			r.followRedirect(holder)
+		case isUnreachable && r.recordHolderFailure():
+			r.failOpen(r.lastError)
+		default:
+			r.scheduleRetry(r.lastError, func() { r.askHolder(holder) })
+		}
+	})
+}
+
+func isFinalReadCode(code protocol.Code) bool {
+	switch code {
+	case protocol.CodeNotFound, protocol.CodeUnrecovered, protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInvalid:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *Read) recordHolderFailure() (isLimitReached bool) {
+	now := r.client.reactor.GetNow()
+	if r.failureCount++; r.failureCount == 1 {
+		r.firstFailureAt = now
+	}
+	return r.failureCount >= minHolderFailureCount && now-r.firstFailureAt >= holderGracePeriod
+}
+
+func (r *Read) scheduleRetry(cause error, attempt func()) {
+	r.lastError = cause
+	r.enterState(awaitingRetry)
+	r.retrier.scheduleAttempt(func() {
+		if r.done != nil {
+			attempt()
+		}
+	}, r.Cancel)
+}
+
+// describeWait returns the error of a timeout in the current state.
+func (r *Read) describeWait() error {
+	switch {
+	case r.state == awaitingRetry:
+		return r.lastError
+	case r.state == awaitingGroup:
+		return newNoMajorityError(r.group)
+	case r.client.readSlots.isBlocked(r.getDestination()):
+		return protocol.NewError(protocol.CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", r.peer, r.group)
+	case r.state == awaitingSlot:
+		return newQueuedReadError(r.getDestination())
+	default:
+		return protocol.NewError(protocol.CodeHolderUnreachable, "holder %s has not replied", r.peer)
+	}
+}
+
+// expireOpen reports the previous failure instead of err if the current state had too little time for an answer.
+func (r *Read) expireOpen(err error) {
+	if r.client.reactor.GetNow()-r.enteredAt < minConclusiveWait {
+		err = cmp.Or(r.lastError, err)
+	}
+	r.failOpen(err)
+}
+
+func (r *Read) failOpen(err error) {
+	if r.selection.Version != 0 && protocol.GetCode(err) == protocol.CodeNotFound {
+		err = r.newReplacedError()
+	}
+	r.client.holders.removeHolder(r.options.Object)
+	r.finishOpen(nil, err)
+}
+
+func (r *Read) finishOpen(header *protocol.ReadHeader, err error) {
+	done := r.done
+	r.done = nil
+	done(header, err)
+}
+
+func (r *Read) newReplacedError() error {
+	return ClassifyError(protocol.CodeSuperseded, ErrVersionReplaced, "version %d", r.selection.Version)
+}
+
+func (r *Read) enterState(state readState) { r.state, r.enteredAt = state, r.client.reactor.GetNow() }
+
+func (r *Read) getDestination() readDestination { return readDestination{r.peer, r.group} }

@@ -1,0 +1,39 @@
+package operation
+
+import (
+	"time"
+
+	"custody/internal/core/reactor"
+)
+
+const (
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 400 * time.Millisecond
+)
+
+// retrier is the deadline and the backoff of one operation.
+type retrier struct {
+	reactor  *reactor.Reactor
+	deadline reactor.Instant
+	delay    time.Duration
+}
+
+func newRetrier(r *reactor.Reactor, timeout time.Duration) retrier {
+	return retrier{reactor: r, deadline: r.GetNow() + timeout}
+}
+
+func (r *retrier) getRemaining() time.Duration { return r.deadline - r.reactor.GetNow() }
+
+func (r *retrier) isExpired() bool { return r.getRemaining() <= 0 }
+
+// scheduleAttempt runs attempt after the next backoff delay, or expire at the deadline if that comes first.
+func (r *retrier) scheduleAttempt(attempt, expire func()) {
+	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
+	r.reactor.RunAfter(min(r.reactor.AddJitter(r.delay), r.getRemaining()), func() {
+		if r.isExpired() {
+			expire()
+		} else {
+			attempt()
+		}
+	})
+}

@@ -1,0 +1,257 @@
+package operation
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxExtensionCount bounds the failed streams whose progress extends the deadline of a store.
+	maxExtensionCount = 16
+	// The last part of the timeout is reserved for asking the group about a stream that ended without a reply.
+	// It is the timeout over resolutionRatio, and at most maxResolutionTimeout.
+	resolutionRatio      = 4
+	maxResolutionTimeout = 2 * time.Second
+)
+
+// Uploader opens the data connections of stores.
+type Uploader interface {
+	// SendObjects streams one body for each label of header to receiver, and passes the reply to done. It skips a nil body.
+	SendObjects(receiver protocol.PeerID, header *protocol.StreamHeader, bodies []io.WriterTo, done func(*protocol.Outcome, error)) Upload
+}
+
+// Upload is the Exchange of a store.
+type Upload interface {
+	Exchange
+	// WithholdObject reports whether no byte of the body at index has been sent. If so, none will be.
+	WithholdObject(index int) bool
+}
+
+// store applies the writes of one batch, each at most once.
+//
+//	beginRequest → prepareTransfer → sendObjects → applyOutcome → beginRequest, with the writes that were superseded
+//	                     ↑    └───────────┤
+//	                     └─────── scheduleRetry
+//
+// All attempts of a request carry one request ID. The group commits at most one of its transfers, and answers each
+// PrepareStore either with that outcome or with a transfer that replaces the earlier ones. Either answer ends the doubt.
+type store struct {
+	client      *Client
+	group       protocol.GroupID
+	retrier     retrier // Its deadline excludes the time that is reserved for the resolution.
+	onStream    func()
+	endHandlers []func()
+	isRunning   bool
+
+	// The current request.
+	writes       []*Write
+	command      protocol.PrepareStore // One item per write.
+	upload       Upload                // Nil unless a stream is running.
+	streamErr    error                 // Of the latest stream that failed.
+	failureCount int                   // Of streams.
+}
+
+// startStore runs onStream before each stream. The store outlives abandoned writes for as long as the result of a stream is open.
+func (c *Client) startStore(writes []*Write, onStream, onEnd func()) {
+	s := &store{client: c, group: c.getGroup(writes[0].item.Object), onStream: onStream, writes: writes}
+	s.beginRun(onEnd)
+	s.beginRequest()
+}
+
+// resumeStore runs onEnd at the end of the current run, or else starts one that resolves the doubt of the last request.
+func (s *store) resumeStore(onEnd func()) {
+	if s.isRunning {
+		s.endHandlers = append(s.endHandlers, onEnd)
+		return
+	}
+	s.beginRun(onEnd)
+	s.prepareTransfer()
+}
+
+func (s *store) beginRun(onEnd func()) {
+	s.isRunning, s.endHandlers = true, []func(){onEnd}
+	s.retrier = newRetrier(s.client.reactor, s.client.writeTimeout-s.getResolutionTimeout())
+}
+
+func (s *store) getResolutionTimeout() time.Duration {
+	return min(s.client.writeTimeout/resolutionRatio, maxResolutionTimeout)
+}
+
+// beginRequest requires that no write is in doubt.
+func (s *store) beginRequest() {
+	if s.writes = slices.DeleteFunc(s.writes, func(w *Write) bool { return !w.isRunning() }); len(s.writes) == 0 {
+		s.endRun()
+		return
+	}
+	s.command = protocol.PrepareStore{
+		Token: protocol.WriteToken{Request: s.client.drawRequestID()},
+		Items: make([]protocol.StoreItem, len(s.writes)), Avoid: s.client.suspects.listPeers(),
+	}
+	for index, w := range s.writes {
+		s.command.Items[index] = w.item
+	}
+	s.prepareTransfer()
+}
+
+func (s *store) prepareTransfer() {
+	if !s.isInDoubt() {
+		s.command.Token.Since = s.client.router.GetApplied(s.group)
+	}
+	s.command.Attempt.Number++
+	routing.Call(s.client.router, s.group, new(s.command), s.retrier.getRemaining()+s.getResolutionTimeout(), func(reply protocol.Message, err error) {
+		if outcome, isOutcome := reply.(*protocol.Outcome); isOutcome && len(outcome.Codes) == len(s.writes) {
+			s.applyOutcome(outcome)
+			return
+		}
+		prepared, err := protocol.CastReply[*protocol.Prepared](reply, err)
+		if err == nil {
+			err = checkCodeCount(prepared.Codes, len(s.writes))
+		}
+		if err == nil {
+			s.handlePrepared(prepared)
+		} else {
+			s.handlePrepareError(err)
+		}
+	})
+}
+
+func (s *store) handlePrepareError(err error) {
+	switch code := protocol.GetCode(err); {
+	case code == protocol.CodeOutcomeUnknown && !s.isInDoubt():
+		// The token's position was too old, and nothing has been sent under it.
+		err = protocol.NewError(protocol.CodeOverloaded, "group %d discards outcomes faster than the store can start", s.group)
+	case code == protocol.CodeNoReceiver:
+		err = cmp.Or(s.streamErr, err)
+	default:
+		s.recordFailure(err)
+		s.endRun()
+		return
+	}
+	if s.recordFailure(err); s.retrier.isExpired() {
+		s.endRun()
+	} else {
+		s.scheduleRetry()
+	}
+}
+
+// handlePrepared records that no earlier transfer of the request can commit, and which keys another request applied.
+func (s *store) handlePrepared(prepared *protocol.Prepared) {
+	refusals := &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}
+	for index, w := range s.writes {
+		if w.doubtingStore = nil; prepared.Codes[index] == protocol.CodeAlreadyApplied {
+			w.recordResult(refusals, index)
+		}
+	}
+	switch {
+	case !slices.Contains(prepared.Codes, protocol.CodeOK):
+		s.applyOutcome(refusals)
+	case s.retrier.isExpired() || !s.hasRunningWrite():
+		// No stream uses the transfer. If the Abort is lost, the leader closes it later.
+		routing.Call(s.client.router, s.group, &protocol.Abort{Transfer: prepared.Transfer}, s.getResolutionTimeout(), func(*protocol.Done, error) {})
+		s.endRun()
+	default:
+		s.onStream()
+		s.sendObjects(prepared)
+	}
+}
+
+// sendObjects streams the accepted objects to the receiver, which commits them.
+func (s *store) sendObjects(prepared *protocol.Prepared) {
+	header := &protocol.StreamHeader{Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes))}
+	bodies := make([]io.WriterTo, 0, len(s.writes))
+	for index, w := range s.writes {
+		if prepared.Codes[index] != protocol.CodeOK {
+			continue
+		}
+		if w.isRunning() {
+			w.doubtingStore, w.labelIndex = s, len(bodies)
+		}
+		bodies = append(bodies, w.body)
+		header.Labels = append(header.Labels, protocol.Label{
+			Object: w.item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: w.item.Size, Digest: w.item.Digest,
+		})
+	}
+	var m *monitor
+	s.upload = s.client.uploader.SendObjects(prepared.Receiver, header, bodies, func(outcome *protocol.Outcome, err error) {
+		stallErr := m.stopChecks()
+		if err == nil {
+			err = checkCodeCount(outcome.Codes, len(s.writes))
+		}
+		if err != nil {
+			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), m.getProgressDuration())
+			return
+		}
+		s.upload = nil
+		for index, w := range s.writes {
+			if outcome.Codes[index] == protocol.CodeOK {
+				s.client.SuggestHolder(w.item.Object, prepared.Receiver)
+			}
+		}
+		s.applyOutcome(outcome)
+	})
+	m = s.client.startMonitor(prepared.Receiver, s.upload, s.failureCount, s.retrier.getRemaining())
+}
+
+func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progressDuration time.Duration) {
+	for _, w := range s.writes {
+		w.withholdObject()
+	}
+	if s.failureCount++; s.failureCount <= maxExtensionCount {
+		s.retrier.deadline += progressDuration
+	}
+	s.upload, s.command.Avoid = nil, appendBounded(s.command.Avoid, receiver)
+	s.client.suspects.recordError(receiver, cause)
+	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
+	s.recordFailure(s.streamErr)
+	s.scheduleRetry()
+}
+
+// scheduleRetry waits before the next PrepareStore, because two requests with one key cancel each other's transfers.
+func (s *store) scheduleRetry() {
+	proceed := func() {
+		if s.isInDoubt() || s.hasRunningWrite() && !s.retrier.isExpired() {
+			s.prepareTransfer()
+		} else {
+			s.endRun()
+		}
+	}
+	s.retrier.scheduleAttempt(proceed, proceed)
+}
+
+func (s *store) applyOutcome(outcome *protocol.Outcome) {
+	for index, w := range s.writes {
+		w.recordResult(outcome, index)
+	}
+	if s.hasRunningWrite() {
+		s.retrier.scheduleAttempt(s.beginRequest, s.endRun)
+	} else {
+		s.endRun()
+	}
+}
+
+// recordFailure records a failure that does not tell whether the writes were applied.
+func (s *store) recordFailure(err error) {
+	for _, w := range s.writes {
+		w.lastError = err
+	}
+}
+
+func (s *store) endRun() {
+	for _, w := range s.writes {
+		w.endWrite()
+	}
+	handlers := s.endHandlers
+	s.isRunning, s.endHandlers = false, nil
+	for _, handler := range handlers {
+		handler()
+	}
+}
+
+func (s *store) isInDoubt() bool { return slices.ContainsFunc(s.writes, (*Write).isInDoubt) }
+
+func (s *store) hasRunningWrite() bool { return slices.ContainsFunc(s.writes, (*Write).isRunning) }

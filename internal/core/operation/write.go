@@ -1,0 +1,103 @@
+package operation
+
+import (
+	"io"
+
+	"custody/internal/protocol"
+)
+
+// Write is the store of one object. Its caller may abandon it at any time. No later attempt
+// sends the object, so a write that is not in doubt by then is never applied.
+type Write struct {
+	item  protocol.StoreItem
+	body  io.WriterTo // Nil once the write has ended.
+	onEnd func()      // Nil once the write has ended.
+
+	// doubtingStore is set from the moment that a stream may carry the object until the group reports the result.
+	doubtingStore *store
+	labelIndex    int              // In the header of that stream.
+	version       protocol.Version // Not zero once the write is applied.
+	lastError     error
+}
+
+// NewWrite returns a Write that has not started. It may be called on any goroutine.
+// The Uploader receives body for each attempt. onEnd runs once, when GetResult has become valid.
+func NewWrite(item protocol.StoreItem, body io.WriterTo, onEnd func()) *Write {
+	return &Write{item: item, body: body, onEnd: onEnd}
+}
+
+// GetResult returns the version that an ended write created.
+// Unless the error has CodeOutcomeUnknown, the write was not applied and never will be.
+func (w *Write) GetResult() (protocol.Version, error) {
+	if w.version != 0 {
+		return w.version, nil
+	}
+	err := w.lastError
+	if err == nil {
+		err = protocol.NewError(protocol.CodeNoMajority, "no witness majority has recorded the store")
+	}
+	if w.isInDoubt() {
+		err = NewUnknownOutcomeError(err)
+	}
+	return 0, err
+}
+
+// Abandon ends the write at once.
+func (w *Write) Abandon() {
+	w.withholdObject()
+	w.endWrite()
+}
+
+// ResolveOutcome asks the group whether an ended write that is in doubt was applied, and runs done when GetResult has the answer.
+func (w *Write) ResolveOutcome(done func()) {
+	resolve := func() {
+		if w.isInDoubt() {
+			w.doubtingStore.resumeStore(done)
+		} else {
+			done()
+		}
+	}
+	if w.isInDoubt() && w.doubtingStore.isRunning {
+		// The deadline of this run may be about to pass.
+		w.doubtingStore.resumeStore(resolve)
+	} else {
+		resolve()
+	}
+}
+
+func (w *Write) isInDoubt() bool { return w.doubtingStore != nil }
+
+func (w *Write) isRunning() bool { return w.onEnd != nil }
+
+// withholdObject removes the object from the running stream, and clears the doubt if no byte of it has left.
+func (w *Write) withholdObject() {
+	if s := w.doubtingStore; s != nil && s.upload != nil && s.upload.WithholdObject(w.labelIndex) {
+		w.doubtingStore = nil
+	}
+}
+
+// recordResult records the group's decision, and ends the write unless another request should try again.
+// index locates the write in the request that has outcome.
+func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
+	if w.version != 0 {
+		return // An earlier attempt found its key applied.
+	}
+	code, version := outcome.Codes[index], protocol.Version(outcome.Transfer)
+	if code == protocol.CodeAlreadyApplied && index < len(outcome.EarlierVersions) {
+		code, version = protocol.CodeOK, outcome.EarlierVersions[index]
+	}
+	w.doubtingStore, w.lastError = nil, newWriteError(code, w.item.Precondition)
+	if code == protocol.CodeOK {
+		w.version = version
+	}
+	if code != protocol.CodeSuperseded && code != protocol.CodeCorrupt {
+		w.endWrite()
+	}
+}
+
+func (w *Write) endWrite() {
+	if onEnd := w.onEnd; onEnd != nil {
+		w.body, w.onEnd = nil, nil
+		onEnd()
+	}
+}
