@@ -88,13 +88,11 @@ func newRawCaller(t *testing.T, subject *identity.Identity) *rawCaller {
 	return &rawCaller{Identity: subject, t: t, connections: map[*testcluster.Peer]*tls.Conn{}}
 }
 
-func (r *rawCaller) dialPeer(peer *testcluster.Peer, protocolName string) *tls.Conn {
+func (r *rawCaller) dialPeer(peer *testcluster.Peer, channel identity.Channel) *tls.Conn {
 	tcp, err := net.Dial("tcp", peer.Host.Listen.String())
 	testassert.RequireNoError(r.t, err)
 	r.t.Cleanup(func() { tcp.Close() })
-	config := r.NewClientConfig(peer.ID, protocolName)
-	config.VerifyConnection = nil // A foreign caller would reject the peer before the peer can reject it.
-	return tls.Client(tcp, config)
+	return r.NewClient(tcp, identity.Target{Peer: peer.ID, Channel: channel})
 }
 
 func writeFrame(connection *tls.Conn, body []byte) error {
@@ -118,7 +116,7 @@ func readFrame(connection *tls.Conn, value protocol.Message) error {
 func (r *rawCaller) sendRequest(peer *testcluster.Peer, path requestPath, request protocol.Message) (reply protocol.Message, err error) {
 	switch path {
 	case dataPath:
-		connection := r.dialPeer(peer, "custody-data/1")
+		connection := r.dialPeer(peer, identity.ChannelData)
 		defer connection.Close()
 		var payload protocol.Payload
 		// After a failed write the read reports the cause.
@@ -143,7 +141,7 @@ func (r *rawCaller) sendRequest(peer *testcluster.Peer, path requestPath, reques
 // only to deny it, so a Ping follows it, whose reply shows that no denial is coming.
 func (r *rawCaller) callPeer(peer *testcluster.Peer, request protocol.Message) (protocol.Message, error) {
 	if r.connections[peer] == nil {
-		r.connections[peer] = r.dialPeer(peer, "custody-control/1")
+		r.connections[peer] = r.dialPeer(peer, identity.ChannelControl)
 	}
 	requests, firstCall := []protocol.Message{request}, r.lastCall+1
 	if accessRules[protocol.GetMessageName(request)].isNotification {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +35,7 @@ type accessRule struct {
 	path           requestPath
 	otherPath      requestPath // Empty if there is only one.
 	isNotification bool
+	standings      protocol.Standing // The restricted standings that may send it too.
 }
 
 // accessRules repeats the registry's rules on purpose, so that a change of either needs a change of the other.
@@ -251,13 +251,21 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 			return nil
 		})
 	}
-	for _, caller := range append(revoked, c.inviteClient(protocol.RoleWriter, -time.Hour), newRawCaller(t, createForeignIdentity(t))) {
+	expired := c.inviteClient(protocol.RoleWriter, -time.Hour)
+	for caller, standing := range map[*rawCaller]protocol.Standing{
+		revoked[0]: protocol.StandingRevoked, revoked[1]: protocol.StandingRevoked, expired: protocol.StandingExpired,
+	} {
 		for _, message := range listEncodableMessages() {
+			if accessRules[protocol.GetMessageName(message)].standings&standing != 0 {
+				continue
+			}
 			for _, path := range listPaths(message) {
-				if reply, err := caller.sendRequest(target, path, message); err == nil || !strings.Contains(err.Error(), "tls: bad certificate") {
-					t.Errorf("%s %s, %T on the %s path: reply is %+v and error is %v, expected a refused handshake", caller.Role, caller.ID, message, path, reply, err)
-				}
+				caller.expectCode(target, path, message, protocol.CodeDenied)
 			}
 		}
+	}
+	for _, path := range requestPaths {
+		_, err := newRawCaller(t, createForeignIdentity(t)).sendRequest(target, path, &protocol.Ping{})
+		testassert.RequireErrorText(t, err, "tls: protocol version not supported")
 	}
 }

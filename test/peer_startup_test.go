@@ -1,7 +1,6 @@
 package test
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"io/fs"
@@ -72,21 +71,22 @@ func TestPeerSurvivesMalformedAndForeignConnections(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	foreign := createForeignIdentity(t)
 
-	configs := []*tls.Config{nil}
-	for _, name := range []string{"custody-control/1", "custody-data/1"} {
-		foreignConfig := foreign.NewClientConfig(target.ID, name)
-		foreignConfig.VerifyConnection = nil
-		configs = append(configs, member.Identity.NewClientConfig(target.ID, name), foreignConfig)
-	}
-	for index, config := range configs {
+	callers := []struct {
+		subject *identity.Identity // Nil for a caller without TLS.
+		channel identity.Channel
+	}{{}, {member.Identity, identity.ChannelControl}, {member.Identity, identity.ChannelData}, {foreign, identity.ChannelControl}, {foreign, identity.ChannelData}}
+	for index, caller := range callers {
 		conn, err := net.Dial("tcp", target.Host.Listen.String())
 		testassert.RequireNoError(t, err)
 		defer conn.Close()
 		testassert.RequireNoError(t, conn.SetDeadline(time.Now().Add(testcluster.Timeout)))
-		if config != nil {
-			secured := tls.Client(conn, config)
-			testassert.RequireNoError(t, secured.Handshake())
-			conn = secured
+		if caller.subject != nil {
+			secured := caller.subject.NewClient(conn, identity.Target{Peer: target.ID, Channel: caller.channel})
+			if err := secured.Handshake(); (err != nil) != (caller.subject == foreign) {
+				t.Errorf("handshake %d returned %v, expected an error only for a foreign caller", index, err)
+			} else if err == nil {
+				conn = secured
+			}
 		}
 		_, _ = io.WriteString(conn, strings.Repeat("\xffmalformed", 100)) // The peer may already have closed.
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {

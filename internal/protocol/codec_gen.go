@@ -319,10 +319,11 @@ func (z Attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.Role))
+	o = msgp.AppendUint8(o, uint8(z.Standing))
 	return
 }
 
@@ -359,6 +360,18 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Standing")
+				return
+			}
+			z.Standing = Standing(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -373,7 +386,7 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Caller) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -8914,6 +8927,34 @@ func (z *SnapshotChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SnapshotChunk) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Standing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Standing(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Standing) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -12,9 +12,10 @@ import (
 type kind uint8
 
 type registration struct {
-	kind   kind
-	roles  Role // The roles that may send the message as a request.
-	create func() Message
+	kind      kind
+	roles     Role     // The roles that may send the message as a request.
+	standings Standing // The restricted standings in which they may.
+	create    func() Message
 }
 
 func register[Struct any, Pointer interface {
@@ -102,9 +103,13 @@ func indexRegistrations(entries []registration) (map[kind]registration, map[refl
 	return byKind, byType
 }
 
-// Authorize returns a CodeDenied error unless the caller's role may send the message as a request.
+// Authorize returns a CodeDenied error unless the caller's role and standing let it send the message as a request.
 func Authorize(caller Caller, message Message) *Error {
-	if registrationsByType[reflect.TypeOf(message)].roles&caller.Role == 0 {
+	entry := registrationsByType[reflect.TypeOf(message)]
+	if caller.Standing&^entry.standings != 0 {
+		return newStandingDenial(caller)
+	}
+	if entry.roles&caller.Role == 0 {
 		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))
 	}
 	return nil

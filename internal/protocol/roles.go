@@ -40,8 +40,9 @@ func (r Role) String() string { return getEnumName(roleNames, r) }
 
 // Caller is the authenticated origin of a message.
 type Caller struct {
-	ID   PeerID
-	Role Role
+	ID       PeerID
+	Role     Role
+	Standing Standing
 }
 
 func getEnumName[Enum ~uint8](names map[Enum]string, value Enum) string {

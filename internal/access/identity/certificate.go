@@ -56,11 +56,17 @@ func verifyIssuer(certificate, authority *x509.Certificate) (protocol.Caller, er
 	return subject, nil
 }
 
-func checkExpiry(certificate *x509.Certificate) error {
-	if time.Now().After(certificate.NotAfter) {
-		return protocol.NewError(protocol.CodeDenied,
-			"certificate of %s expired at %s: check the clock, or ask the administrator to renew it",
-			certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339))
+// HasExpired compares the expiry with the local clock.
+func (d Description) HasExpired() bool { return time.Now().After(d.Expiry) }
+
+func (d Description) newExpiryError(code protocol.Code) error {
+	return protocol.NewError(code, "certificate of %s expired at %s: check the clock, or ask the administrator to renew it",
+		d.Subject.ID, d.Expiry.Format(time.RFC3339))
+}
+
+func (d Description) checkExpiry() error {
+	if d.HasExpired() {
+		return d.newExpiryError(protocol.CodeDenied)
 	}
 	return nil
 }

@@ -50,7 +50,9 @@ func Load(credentials Credentials) (*Identity, error) {
 func (i *Identity) GetExpiry() time.Time { return i.current.Load().Leaf.NotAfter }
 
 // CheckExpiry returns a CodeDenied error if the certificate has expired.
-func (i *Identity) CheckExpiry() error { return checkExpiry(i.current.Load().Leaf) }
+func (i *Identity) CheckExpiry() error {
+	return Description{Subject: i.Caller, Expiry: i.GetExpiry()}.checkExpiry()
+}
 
 // GetCertificate returns the certificate as PEM text.
 func (i *Identity) GetCertificate() string { return encodeCertificate(i.current.Load().Leaf.Raw) }
@@ -99,5 +101,5 @@ func (i *Identity) verifyCertificate(certificate *x509.Certificate) (protocol.Ca
 	if err != nil {
 		return protocol.Caller{}, err
 	}
-	return subject, checkExpiry(certificate)
+	return subject, Description{Subject: subject, Expiry: certificate.NotAfter}.checkExpiry()
 }

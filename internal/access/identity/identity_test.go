@@ -1,7 +1,8 @@
 package identity
 
 import (
-	"crypto/tls"
+	"cmp"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func issueIdentity(authority *Authority, subject protocol.Caller, lifetime time.
 	return testassert.RequireValue(Load(testassert.RequireValue(authority.Issue(subject, time.Now().Add(lifetime)))))
 }
 
-// runHandshake returns the client's error, or else the server's.
+// runHandshake returns the client's error, or else the server's. A rejected ClientHello has CodeInvalid.
 func runHandshake(t *testing.T, client, server *Identity, expected protocol.PeerID) error {
 	t.Helper()
 	listener := testassert.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
@@ -29,36 +30,46 @@ func runHandshake(t *testing.T, client, server *Identity, expected protocol.Peer
 	defer clientSocket.Close()
 	serverSocket := testassert.RequireValue(listener.Accept())
 	defer serverSocket.Close()
-	accepted := tls.Server(serverSocket, server.NewServerConfig(func(protocol.Caller) error { return nil }))
 	serverResult := make(chan error, 1)
-	go func() { serverResult <- accepted.Handshake() }()
-	if err := tls.Client(clientSocket, client.NewClientConfig(expected)).Handshake(); err != nil {
-		return err
+	go func() {
+		hello, err := server.ReadHello(serverSocket)
+		if err != nil {
+			serverResult <- errors.Join(protocol.NewError(protocol.CodeInvalid, "%v", err), RejectHello(serverSocket))
+			return
+		}
+		accepted := server.NewServer(serverSocket, hello)
+		if err = accepted.Handshake(); err == nil && DescribeRemote(accepted) != (Description{client.Caller, client.GetExpiry()}) {
+			t.Errorf("server saw %v, expected %v", DescribeRemote(accepted), client.Caller)
+		}
+		serverResult <- err
+	}()
+	clientErr := client.NewClient(clientSocket, Target{Peer: expected}).Handshake()
+	if serverErr := <-serverResult; clientErr == nil || protocol.GetCode(clientErr) == protocol.CodeInternal {
+		return cmp.Or(serverErr, clientErr)
 	}
-	err := <-serverResult
-	if err == nil && GetRemoteSubject(accepted.ConnectionState()) != client.Caller {
-		t.Errorf("server saw %v, expected %v", GetRemoteSubject(accepted.ConnectionState()), client.Caller)
-	}
-	return err
+	return clientErr
 }
 
 func TestHandshakeVerifiesBothSides(t *testing.T) {
 	authority, foreign := testassert.RequireValue(CreateAuthority()), testassert.RequireValue(CreateAuthority())
 	peer, reader := issueIdentity(authority, peerSubject, time.Hour), issueIdentity(authority, readerSubject, time.Hour)
 	foreignClient := issueIdentity(foreign, readerSubject, time.Hour)
-	foreignClient.authority = authority.certificate
+	foreignServer, impostor := issueIdentity(foreign, peerSubject, time.Hour), issueIdentity(authority, peerSubject, time.Hour)
+	foreignClient.authority, foreignServer.authority, impostor.ID = authority.certificate, authority.certificate, 9
 	for name, test := range map[string]struct {
 		client, server *Identity
 		expectedID     protocol.PeerID
 		expectedCode   protocol.Code
 	}{
 		"valid":          {reader, peer, peer.ID, protocol.CodeOK},
-		"other peer":     {reader, peer, 9, protocol.CodeUnreachable},
+		"other peer":     {reader, peer, 9, protocol.CodeInvalid},
+		"other archive":  {issueIdentity(foreign, readerSubject, time.Hour), peer, peer.ID, protocol.CodeInvalid},
+		"impostor":       {reader, impostor, 9, protocol.CodeUnreachable},
 		"client serves":  {peer, reader, reader.ID, protocol.CodeDenied},
-		"foreign server": {reader, issueIdentity(foreign, peerSubject, time.Hour), peer.ID, protocol.CodeDenied},
+		"foreign server": {reader, foreignServer, peer.ID, protocol.CodeDenied},
 		"foreign client": {foreignClient, peer, peer.ID, protocol.CodeDenied},
-		"expired server": {reader, issueIdentity(authority, peerSubject, -time.Hour), peer.ID, protocol.CodeDenied},
-		"expired client": {issueIdentity(authority, readerSubject, -time.Hour), peer, peer.ID, protocol.CodeDenied},
+		"expired server": {reader, issueIdentity(authority, peerSubject, -time.Hour), peer.ID, protocol.CodeUnreachable},
+		"expired client": {issueIdentity(authority, readerSubject, -time.Hour), peer, peer.ID, protocol.CodeOK},
 	} {
 		if err := runHandshake(t, test.client, test.server, test.expectedID); protocol.GetCode(err) != test.expectedCode {
 			t.Errorf("%s: error is %v, expected code %s", name, err, test.expectedCode)

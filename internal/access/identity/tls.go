@@ -2,58 +2,120 @@ package identity
 
 import (
 	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
 
 	"custody/internal/protocol"
 )
 
-// NewServerConfig returns a mutual TLS 1.3 configuration that accepts each
-// unexpired certificate of the archive for whose subject admit returns nil.
-func (i *Identity) NewServerConfig(admit func(protocol.Caller) error, protocols ...string) *tls.Config {
-	config := i.newConfig(admit, protocols)
-	config.ClientAuth = tls.RequireAnyClientCert
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.current.Load(), nil }
-	return config
+// NewClient returns the TLS client of a mutual TLS 1.3 connection over conn, whichever side dialled.
+// Its handshake fails with CodeUnreachable unless the target peer answers.
+func (i *Identity) NewClient(conn net.Conn, target Target) *tls.Conn {
+	return i.NewClientWithVersion(conn, target, protocol.WireVersion)
 }
 
-// NewClientConfig returns a mutual TLS 1.3 configuration that accepts only the peer with the expected ID.
-// The handshake error has CodeUnreachable if another peer of the archive answers,
-// and CodeDenied if the server's certificate is foreign, expired or not a peer's.
-func (i *Identity) NewClientConfig(expected protocol.PeerID, protocols ...string) *tls.Config {
-	config := i.newConfig(func(server protocol.Caller) error {
-		if server.ID != expected {
-			return protocol.NewError(protocol.CodeUnreachable, "the address belongs to %s, expected %s", server.ID, expected)
+// NewClientWithVersion is NewClient for a caller that announces the given wire version.
+func (i *Identity) NewClientWithVersion(conn net.Conn, target Target, wireVersion uint8) *tls.Conn {
+	token := make([]byte, tokenSize)
+	token[proofSize], token[proofSize+1] = wireVersion, byte(target.Channel)
+	sealToken := func(token []byte, hello helloRecord) { i.maskToken(token, target.Peer, hello) }
+	return i.newClient(&helloWriter{Conn: conn, token: token, sealToken: sealToken}, func(server Description) error {
+		if server.Subject.ID != target.Peer {
+			return protocol.NewError(protocol.CodeUnreachable, "the address belongs to %s, expected %s", server.Subject.ID, target.Peer)
 		}
-		if server.Role != protocol.RolePeer {
-			return protocol.NewError(protocol.CodeDenied, "%s has role %s, but only a peer may serve", server.ID, server.Role)
+		if server.HasExpired() && !target.AcceptsRestricted {
+			return server.newExpiryError(protocol.CodeUnreachable)
 		}
 		return nil
-	}, protocols)
-	config.InsecureSkipVerify = true // VerifyConnection replaces host name verification.
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return i.current.Load(), nil
-	}
-	return config
+	})
 }
 
-func (i *Identity) newConfig(admit func(protocol.Caller) error, protocols []string) *tls.Config {
+// NewDiscoveryClient is NewClient for ChannelProbe and a peer whose ID is unknown. It accepts an expired peer.
+func (i *Identity) NewDiscoveryClient(conn net.Conn, authority *Authority) *tls.Conn {
+	writer := &helloWriter{Conn: conn, token: make([]byte, discoveryTokenSize), sealToken: authority.fillDiscoveryToken}
+	return i.newClient(writer, func(Description) error { return nil })
+}
+
+func (i *Identity) newClient(conn *helloWriter, checkServer func(Description) error) *tls.Conn {
+	config := i.newConfig(func(server Description) error {
+		if subject := server.Subject; subject.Role != protocol.RolePeer {
+			return protocol.NewError(protocol.CodeDenied, "%s has role %s, but only a peer may serve", subject.ID, subject.Role)
+		}
+		return checkServer(server)
+	})
+	config.ServerName = tokenEncoding.EncodeToString(conn.token)
+	config.InsecureSkipVerify = true // VerifyConnection replaces host name verification.
+	return tls.Client(conn, config)
+}
+
+// NewServer returns the TLS server of a connection from which ReadHello has read hello. It accepts
+// each certificate of the archive, also an expired one: the caller must determine the protocol.Standing.
+func (i *Identity) NewServer(conn net.Conn, hello Hello) *tls.Conn {
+	config := i.newConfig(func(Description) error { return nil })
+	config.ClientAuth = tls.RequireAnyClientCert
+	return tls.Server(&helloReader{Conn: conn, unread: hello.record}, config)
+}
+
+func (i *Identity) newConfig(checkRemote func(Description) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  protocols,
+		Certificates:                []tls.Certificate{*i.current.Load()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		// crypto/tls fails a TLS 1.3 handshake without a certificate before it calls VerifyConnection.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			subject, err := i.verifyCertificate(state.PeerCertificates[0])
+			certificate := state.PeerCertificates[0]
+			subject, err := verifyIssuer(certificate, i.authority)
 			if err != nil {
 				return err
 			}
-			return admit(subject)
+			return checkRemote(Description{Subject: subject, Expiry: certificate.NotAfter})
 		},
 	}
 }
 
-// GetRemoteSubject returns the other side of a handshake that completed under a configuration of this package.
-func GetRemoteSubject(state tls.ConnectionState) protocol.Caller {
-	subject, _ := parseSubject(state.PeerCertificates[0].Subject) // VerifyConnection has accepted the subject.
-	return subject
+// DescribeRemote returns the other side of a connection of this package whose handshake has completed.
+func DescribeRemote(secured *tls.Conn) Description {
+	certificate := secured.ConnectionState().PeerCertificates[0]
+	subject, _ := parseSubject(certificate.Subject) // VerifyConnection has accepted the subject.
+	return Description{Subject: subject, Expiry: certificate.NotAfter}
+}
+
+// helloWriter replaces the plain token in the first write, which is the ClientHello, by its wire form.
+type helloWriter struct {
+	net.Conn
+	token     []byte // Nil after the first write.
+	sealToken func(token []byte, hello helloRecord)
+}
+
+func (w *helloWriter) Write(records []byte) (int, error) {
+	if w.token != nil {
+		records = slices.Clone(records)
+		hello, isValid := splitHello(records)
+		if !isValid {
+			return 0, errors.New("the first write of crypto/tls is not a ClientHello with a server name")
+		}
+		w.sealToken(w.token, hello)
+		tokenEncoding.Encode(hello.serverName, w.token)
+		w.token = nil
+	}
+	return w.Conn.Write(records)
+}
+
+// helloReader returns the ClientHello with its plain token before the remaining input.
+type helloReader struct {
+	net.Conn
+	unread []byte
+}
+
+func (r *helloReader) Read(destination []byte) (int, error) {
+	if r.unread == nil {
+		return r.Conn.Read(destination)
+	}
+	count := copy(destination, r.unread)
+	if r.unread = r.unread[count:]; len(r.unread) == 0 {
+		r.unread = nil
+	}
+	return count, nil
 }

@@ -100,10 +100,12 @@ func (r *Reactor) expireCall(id uint64, timeout time.Duration) {
 // returns an envelope to that caller, under the same rules as Network.Send.
 func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, sendReply func(protocol.Envelope)) {
 	message := envelope.Body.Message
-	if message == nil {
+	if message == nil || envelope.IsReply && caller.IsRestricted() {
 		return
 	}
-	delete(r.lastFailure, caller.ID)
+	if !caller.IsRestricted() {
+		delete(r.lastFailure, caller.ID)
+	}
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
 			if isLatencySample(message) {

@@ -90,9 +90,10 @@ func (h *Host) deliverEnvelopes(remote transport.Remote, envelopes []protocol.En
 		h.remoteAddress = remote.Address
 		for _, envelope := range envelopes {
 			// A connection may have read the envelope before its revocation closed it.
-			if !h.table.IsRevoked(remote.ID) {
-				h.Reactor.Deliver(remote.Caller, envelope, sendReply)
+			if h.table.IsRevoked(remote.ID) {
+				remote.Standing = protocol.StandingRevoked
 			}
+			h.Reactor.Deliver(remote.Caller, envelope, sendReply)
 		}
 		h.remoteAddress = netip.AddrPort{}
 	})

@@ -217,7 +217,8 @@ func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 	_, err := archive.openSession(contact)
 	testassert.RequireCode(t, err, protocol.CodeDenied)
 	_, err = newTestArchive(t).openSession(contact)
-	testassert.RequireCode(t, err, protocol.CodeDenied)
+	testassert.RequireCode(t, err, protocol.CodeUnreachable)
+	testassert.RequireErrorText(t, err, "another archive")
 }
 
 // A revoked peer hears no more gossip, so a client that kept asking it would never learn of the revocation.

@@ -1,58 +1,27 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
-	"net"
-	"net/netip"
 	"time"
-
-	"custody/internal/access/identity"
 )
 
 // retransmissionTimeout fails a connection whose bytes stay unacknowledged. TCP retransmits after
 // about 0.2, 0.6, 1.4, 3 and 6.2 s, so no more than 3 s pass between attempts to reach a peer.
 const retransmissionTimeout = 6 * time.Second
 
-// connection is an authenticated connection of either protocol.
+// connection is an authenticated connection of any channel.
 type connection struct {
 	endpoint       *Endpoint
 	socket         *socket
 	tls            *tls.Conn
 	remote         Remote
-	dialledAddress string // Empty for an accepted connection.
+	remoteExpiry   time.Time // Of the certificate that the remote side presented.
+	dialledAddress string    // Empty for an accepted connection.
 
 	lastUsed     time.Time
 	evict        func()      // Ends the connection without failing a request. Nil while that is impossible.
 	hasOpenCalls func() bool // Reports whether either side awaits a reply. Nil for a data connection.
 	closeCause   error       // Nil while the connection is open.
-}
-
-// completeHandshake authenticates the remote side and registers the connection. After an error the caller closes s.
-func (e *Endpoint) completeHandshake(ctx context.Context, s *socket, secured *tls.Conn, dialledAddress string) (*connection, error) {
-	if s.handshakeSlots = e.inboundSlots; dialledAddress != "" {
-		s.handshakeSlots = e.outboundSlots
-	}
-	s.handshakeSlots.acquireSlot()
-	err := secured.HandshakeContext(ctx)
-	s.handshakeSlots.releaseSlot()
-	if s.handshakeSlots = nil; err != nil {
-		return nil, err
-	}
-	s.isBuffered = true
-	address := s.RemoteAddr().(*net.TCPAddr).AddrPort()
-	c := &connection{endpoint: e, socket: s, tls: secured, dialledAddress: dialledAddress, remote: Remote{
-		Caller:  identity.GetRemoteSubject(secured.ConnectionState()),
-		Address: netip.AddrPortFrom(address.Addr().Unmap(), address.Port()),
-	}}
-	if err := e.registerConnection(c); err != nil {
-		return nil, err
-	}
-	// A revocation during the handshake precedes the registration, so CloseRevoked did not see the connection.
-	if err := e.checkRevocation(c.remote.ID); err != nil {
-		return nil, c.close(err)
-	}
-	return c, nil
 }
 
 func (e *Endpoint) registerConnection(c *connection) error {
@@ -61,6 +30,9 @@ func (e *Endpoint) registerConnection(c *connection) error {
 	defer e.mutex.Unlock()
 	if e.lifetime.Err() != nil {
 		return errClosed
+	}
+	if err := e.checkRestrictedLimitLocked(c); err != nil {
+		return err
 	}
 	c.lastUsed = time.Now()
 	e.connections[c] = struct{}{}

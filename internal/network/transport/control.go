@@ -94,7 +94,7 @@ func (c *controlConnection) handleSignal(kind frameKind) error {
 		c.retireLocked()
 	case kind != frameServing || c.isOutbound() || c.remote.Role != protocol.RolePeer:
 		return newUnexpectedFrameError(kind)
-	case !c.isRetired():
+	case !c.isRetired() && !c.remote.IsRestricted():
 		e.getLinkLocked(c.remote.ID).adoptLocked(c)
 	}
 	return nil
@@ -182,14 +182,7 @@ func (c *controlConnection) finishReading(err error) {
 		c.drainTimer.Stop()
 		c.countRetiringLocked(-1)
 	}
-	wasCurrent := c.detachLocked()
-	if wasCurrent && protocol.GetCode(c.closeCause) == protocol.CodeDenied {
-		// In TLS 1.3 the dialler learns of a refused certificate only after its own handshake has completed.
-		e.links[c.remote.ID].failure = dialFailure{
-			cause: c.closeCause, address: c.dialledAddress, delay: maxRedialDelay, retryAt: time.Now().Add(maxRedialDelay),
-		}
-	}
-	isBroken := wasCurrent || c.queue.callCount > 0
+	isBroken := c.detachLocked() || c.queue.callCount > 0
 	e.mutex.Unlock()
 	if protocol.GetCode(err) == protocol.CodeInvalid {
 		e.config.Logger.Warn("control connection closed", "remote_id", c.remote.ID, "error", err)

@@ -1,14 +1,13 @@
 package transport
 
 import (
-	"crypto/tls"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
@@ -168,7 +167,7 @@ func TestRevocationClosesAndDenies(t *testing.T) {
 	peer.CloseRevoked(peer.isRevoked)
 	testassert.RequireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
 	requireRevokedRemote(t, receiveValue(t, peer.disconnects))
-	testassert.RequireCode(t, client.callEcho(1), protocol.CodeDenied)
+	client.expectStanding(t, 1, protocol.StandingRevoked)
 	testassert.RequireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
 	testassert.RequireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
 	requireRevokedRemote(t, peer.callEcho(2))
@@ -184,25 +183,27 @@ func requireRevokedRemote(t *testing.T, err error) {
 	}
 }
 
-func TestForeignArchiveIsDenied(t *testing.T) {
+func TestForeignArchiveIsRejected(t *testing.T) {
 	peer, foreign := newTestArchive(t).startPeer(1, Options{}), newTestArchive(t)
 	foreign.addresses.Store(peer.id, peer.getAddress())
-	testassert.RequireCode(t, foreign.createClient(Options{}).callEcho(1), protocol.CodeDenied)
+	err := foreign.createClient(Options{}).callEcho(1)
+	testassert.RequireCode(t, err, protocol.CodeUnreachable)
+	testassert.RequireErrorText(t, err, "another archive")
 }
 
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
-	for _, protocolName := range []string{controlProtocol, dataProtocol} {
+	for _, channel := range []identity.Channel{identity.ChannelControl, identity.ChannelData} {
 		for name, frame := range map[string][]byte{
 			"oversized": {0, 0xff, 0xff, 0xff}, "unknown kind": {9, 0, 0, 0}, "empty": {0, 0, 0, 0},
 			"not MessagePack": {0, 0, 0, 1, 0xc1}, "serving client": appendSignal(nil, frameServing),
 		} {
-			raw := testassert.RequireValue(tls.Dial("tcp", peer.getAddress(), client.config.Identity.NewClientConfig(1, protocolName)))
+			raw := client.config.Identity.NewClient(peer.dialSocket(t), identity.Target{Peer: 1, Channel: channel})
 			testassert.RequireValue(raw.Write(frame))
 			_ = raw.SetReadDeadline(time.Now().Add(testTimeout))
 			if _, err := io.ReadAll(raw); err != nil {
-				t.Errorf("%s frame on %s: %v, expected a close", name, protocolName, err)
+				t.Errorf("%s frame on channel %d: %v, expected a close", name, channel, err)
 			}
 			raw.Close()
 		}
@@ -214,7 +215,9 @@ func TestInboundLimitsRefuseConnections(t *testing.T) {
 	for _, options := range []Options{{MaxInboundCount: 1}, {MaxHandshakeCount: 1}} {
 		archive := newTestArchive(t)
 		peer, client := archive.startPeer(1, options), archive.createClient(Options{})
-		unresponsive := testassert.RequireValue(net.Dial("tcp", peer.getAddress()))
+		unresponsive := peer.dialSocket(t)
+		testassert.RequireValue(unresponsive.Write(client.recordHello(1)))
+		testassert.RequireValue(unresponsive.Read(make([]byte, 1)))
 		testassert.RequireCode(t, client.Probe(t.Context(), 1, peer.getAddress()), protocol.CodeUnreachable)
 		unresponsive.Close()
 		waitUntil(t, "both connections are refused", func() bool { return peer.GetStatistics().RefusedCount == 2 })

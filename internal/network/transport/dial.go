@@ -2,12 +2,11 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net"
 	"net/netip"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
 )
 
@@ -17,22 +16,22 @@ const parallelDialInterval = 2 * time.Second
 
 // Probe checks that the peer completes a handshake on a new connection to address.
 func (e *Endpoint) Probe(ctx context.Context, peer protocol.PeerID, address string) error {
-	c, err := e.dialAddress(ctx, peer, dataProtocol, func() string { return address })
+	c, err := e.dialAddress(ctx, identity.Target{Peer: peer, Channel: identity.ChannelProbe}, func() string { return address })
 	if err == nil {
 		_ = c.close(errClosed)
 	}
 	return err
 }
 
-func (e *Endpoint) dialPeer(ctx context.Context, peer protocol.PeerID, protocolName string) (*connection, error) {
-	return e.dialAddress(ctx, peer, protocolName, func() string { return e.config.ResolveAddress(peer) })
+func (e *Endpoint) dialPeer(ctx context.Context, target identity.Target) (*connection, error) {
+	return e.dialAddress(ctx, target, func() string { return e.config.ResolveAddress(target.Peer) })
 }
 
-func (e *Endpoint) dialAddress(ctx context.Context, peer protocol.PeerID, protocolName string, resolve func() string) (*connection, error) {
+func (e *Endpoint) dialAddress(ctx context.Context, target identity.Target, resolve func() string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.config.DialTimeout)
 	defer cancel()
 	defer context.AfterFunc(e.lifetime, cancel)()
-	c, err := e.connectSecurely(ctx, peer, protocolName, resolve)
+	c, err := e.connectSecurely(ctx, target, resolve)
 	if err != nil {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -42,25 +41,19 @@ func (e *Endpoint) dialAddress(ctx context.Context, peer protocol.PeerID, protoc
 	return c, nil
 }
 
-func (e *Endpoint) connectSecurely(ctx context.Context, peer protocol.PeerID, protocolName string, resolve func() string) (*connection, error) {
-	if err := e.config.Identity.CheckExpiry(); err != nil {
+func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, resolve func() string) (*connection, error) {
+	// Only a peer has requests that it may send with an expired certificate.
+	if err := e.config.Identity.CheckExpiry(); err != nil && e.config.Identity.Role != protocol.RolePeer {
 		return nil, err
 	}
-	if err := e.checkRevocation(peer); err != nil {
+	if err := e.checkRevocation(target.Peer); err != nil && !target.AcceptsRestricted {
 		return nil, err
 	}
 	result := e.connectInParallel(ctx, resolve)
 	if result.err != nil {
 		return nil, result.err
 	}
-	s := newSocket(result.tcp, &e.traffic)
-	s.setRetransmissionTimeout(retransmissionTimeout)
-	c, err := e.completeHandshake(ctx, s, tls.Client(s, e.config.Identity.NewClientConfig(peer, protocolName)), result.address)
-	if err != nil {
-		s.Close()
-		return nil, fmt.Errorf("handshake with %s: %w", result.address, err)
-	}
-	return c, nil
+	return e.initiateHandshake(ctx, result.tcp, target, result.address)
 }
 
 func (e *Endpoint) checkRevocation(id protocol.PeerID) error {

@@ -1,6 +1,6 @@
 // Package transport connects the peers and clients of an archive over mutual TLS.
 //
-// One port serves two ALPN protocols. A control connection carries
+// One port serves every identity.Channel. A control connection carries
 // protocol.Envelopes in both directions and implements reactor.Network. A data
 // connection carries one Stream at a time, so bulk data never delays a control message.
 package transport
@@ -20,12 +20,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// The ALPN protocol names, which include the version of the wire format.
-const (
-	controlProtocol = "custody-control/1"
-	dataProtocol    = "custody-data/1"
-)
-
 // Options holds the limits of an Endpoint. A zero field selects the default.
 type Options struct {
 	// MaxOutboundCount is the number of dialled connections above which the least
@@ -33,6 +27,7 @@ type Options struct {
 	MaxOutboundCount  int
 	MaxInboundCount   int           // Accepted connections. Default 4,096.
 	MaxHandshakeCount int           // Concurrent inbound handshakes. Default 512.
+	MaxPendingCount   int           // Accepted connections that have not yet sent a valid ClientHello. Default 1,024.
 	IdleTimeout       time.Duration // Default 60 s.
 	MinIdlePeriod     time.Duration // The time without traffic from which SetConnectionLimit may close a connection. Default 1 s.
 	DialTimeout       time.Duration // Includes the handshake. Default 10 s.
@@ -45,6 +40,7 @@ func (o Options) applyDefaults() Options {
 	o.MaxOutboundCount = cmp.Or(o.MaxOutboundCount, 200)
 	o.MaxInboundCount = cmp.Or(o.MaxInboundCount, 4096)
 	o.MaxHandshakeCount = cmp.Or(o.MaxHandshakeCount, 512)
+	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 1024)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
 	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
 	o.DialTimeout = cmp.Or(o.DialTimeout, 10*time.Second)
@@ -83,9 +79,12 @@ type Endpoint struct {
 	traffic    trafficCounters
 	// Separate semaphores let this peer dial during a burst of inbound handshakes.
 	inboundSlots, outboundSlots slotSemaphore
+	versionWarnings             rate.Sometimes
 
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
 	listener              net.Listener
+	handler               StreamHandler // Nil before Serve.
+	pending               pendingSockets
 	connections           map[*connection]struct{}
 	links                 map[protocol.PeerID]*link
 	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.
@@ -105,23 +104,26 @@ func New(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Endpoint{
-		config:        config,
-		lifetime:      lifetime,
-		cancel:        cancel,
-		inboundSlots:  newSlotSemaphore(),
-		outboundSlots: newSlotSemaphore(),
-		connections:   map[*connection]struct{}{},
-		links:         map[protocol.PeerID]*link{},
-		idlePools:     map[protocol.PeerID][]*connection{},
+		config:          config,
+		lifetime:        lifetime,
+		cancel:          cancel,
+		inboundSlots:    newSlotSemaphore(),
+		outboundSlots:   newSlotSemaphore(),
+		versionWarnings: rate.Sometimes{Interval: time.Minute},
+		pending:         pendingSockets{sources: map[netip.Prefix]*pendingSource{}},
+		connections:     map[*connection]struct{}{},
+		links:           map[protocol.PeerID]*link{},
+		idlePools:       map[protocol.PeerID][]*connection{},
 	}
 }
 
 // CloseRevoked closes every connection whose remote ID satisfies isRevoked, which must not call the Endpoint.
+// It keeps those that began with protocol.StandingRevoked.
 func (e *Endpoint) CloseRevoked(isRevoked func(protocol.PeerID) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
-		if isRevoked(c.remote.ID) {
+		if c.remote.Standing != protocol.StandingRevoked && isRevoked(c.remote.ID) {
 			c.closeLocked(newRevokedError(c.remote.ID))
 		}
 	}

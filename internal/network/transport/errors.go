@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 
 	"custody/internal/protocol"
 )
@@ -22,22 +21,10 @@ func (e *Endpoint) classifyError(err error) error {
 	if protocol.GetCode(err) != protocol.CodeInternal {
 		return err
 	}
-	if isCertificateAlert(err) {
-		return protocol.NewError(protocol.CodeDenied,
-			"the certificate of %s was refused because it is revoked, expired or foreign: ask the administrator for a new one",
-			e.config.Identity.ID)
-	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return protocol.NewError(protocol.CodeUnreachable, "the remote side closed the connection")
 	}
 	return fmt.Errorf("%w: %w", protocol.NewError(protocol.CodeUnreachable, "connection failed"), err)
-}
-
-// isCertificateAlert reports whether the remote side sent the TLS alert bad_certificate.
-// crypto/tls does not export the type of a received alert.
-func isCertificateAlert(err error) bool {
-	failure, found := errors.AsType[*net.OpError](err)
-	return found && failure.Op == "remote error" && failure.Err.Error() == "tls: bad certificate"
 }
 
 func wrapPeerError(peer protocol.PeerID, err error) error {

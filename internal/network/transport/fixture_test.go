@@ -46,7 +46,8 @@ func newTestArchive(t testing.TB) *testArchive {
 	return &testArchive{t: t, authority: testassert.RequireValue(identity.CreateAuthority())}
 }
 
-// testEndpoint echoes each call except Ping, whose reply functions it passes to heldReplies.
+// testEndpoint echoes each call except Ping, whose reply functions it passes to heldReplies,
+// and GetCertificate, which it answers with the caller's standing.
 type testEndpoint struct {
 	*Endpoint
 	archive     *testArchive
@@ -58,7 +59,11 @@ type testEndpoint struct {
 }
 
 func (a *testArchive) createEndpoint(id protocol.PeerID, role protocol.Role, options Options) *testEndpoint {
-	credentials := testassert.RequireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(time.Hour)))
+	return a.createEndpointWithLifetime(id, role, options, time.Hour)
+}
+
+func (a *testArchive) createEndpointWithLifetime(id protocol.PeerID, role protocol.Role, options Options, lifetime time.Duration) *testEndpoint {
+	credentials := testassert.RequireValue(a.authority.Issue(protocol.Caller{ID: id, Role: role}, time.Now().Add(lifetime)))
 	e := &testEndpoint{
 		archive: a, id: id,
 		arrivals: make(chan protocol.Envelope, 1024), heldReplies: make(chan func(), 1), disconnects: make(chan error, 1024),
@@ -101,7 +106,7 @@ func (e *testEndpoint) isRevoked(id protocol.PeerID) bool {
 	return isRevoked
 }
 
-func (e *testEndpoint) deliverEnvelopes(_ Remote, envelopes []protocol.Envelope, sendReply func(protocol.Envelope)) {
+func (e *testEndpoint) deliverEnvelopes(remote Remote, envelopes []protocol.Envelope, sendReply func(protocol.Envelope)) {
 	defer e.Flush()
 	for _, envelope := range envelopes {
 		reply := protocol.Envelope{Call: envelope.Call, IsReply: true, Body: envelope.Body}
@@ -109,6 +114,9 @@ func (e *testEndpoint) deliverEnvelopes(_ Remote, envelopes []protocol.Envelope,
 			e.arrivals <- envelope
 		} else if _, isPing := envelope.Body.Message.(*protocol.Ping); isPing {
 			e.heldReplies <- func() { sendReply(reply); e.Flush() }
+		} else if _, isQuery := envelope.Body.Message.(*protocol.GetCertificate); isQuery {
+			reply.Body.Message = &protocol.PeerCertificate{Certificate: []byte(remote.Standing.String())}
+			sendReply(reply)
 		} else {
 			sendReply(reply)
 		}

@@ -31,7 +31,14 @@ const (
 	frameGoAway
 	// frameProbe precedes an exchange on a data connection. The acceptor echoes it at once.
 	frameProbe
+	// frameVersion is the only answer to a caller of another wire version, and is the same in every release.
+	// Its length field holds the sender's wire version.
+	frameVersion frameKind = 254
 )
+
+func appendVersionFrame(output []byte) []byte {
+	return binary.BigEndian.AppendUint32(output, uint32(frameVersion)<<frameLengthBits|protocol.WireVersion)
+}
 
 func appendSignal(output []byte, kind frameKind) []byte {
 	return binary.BigEndian.AppendUint32(output, uint32(kind)<<frameLengthBits)
@@ -60,6 +67,8 @@ func readFrame(reader io.Reader, value msgp.Unmarshaler) (frameKind, error) {
 	}
 	kind, length := parseFrameHeader(header[:])
 	switch {
+	case kind == frameVersion:
+		return 0, newWireVersionError(length)
 	case kind > frameProbe || kind != frameMessage && length > 0:
 		return 0, protocol.NewError(protocol.CodeInvalid, "invalid frame of kind %d and length %d", kind, length)
 	case kind != frameMessage:

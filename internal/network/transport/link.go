@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
 )
 
@@ -74,7 +75,7 @@ func (e *Endpoint) connectLink(peer protocol.PeerID, l *link, failure dialFailur
 		failure = dialFailure{address: address}
 	}
 	if time.Now().After(failure.retryAt) {
-		c, err := e.dialPeer(e.lifetime, peer, controlProtocol)
+		c, err := e.dialPeer(e.lifetime, identity.Target{Peer: peer, Channel: identity.ChannelControl})
 		if err == nil {
 			e.finishDial(l, c)
 			return

@@ -2,13 +2,13 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"syscall"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
 )
 
@@ -33,11 +33,9 @@ func Listen(address string) (net.Listener, error) {
 // Serve accepts connections from a TCP listener in the background, until Close closes it.
 // Call it at most once, before the first Send.
 func (e *Endpoint) Serve(listener net.Listener, handler StreamHandler) {
-	admit := func(caller protocol.Caller) error { return e.checkRevocation(caller.ID) }
-	config := e.config.Identity.NewServerConfig(admit, controlProtocol, dataProtocol)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.listener = listener
+	e.listener, e.handler = listener, handler
 	e.startLocked(func() {
 		for {
 			accepted, err := listener.Accept()
@@ -49,57 +47,86 @@ func (e *Endpoint) Serve(listener net.Listener, handler StreamHandler) {
 				time.Sleep(acceptRetryDelay)
 				continue
 			}
-			e.admitSocket(newSocket(accepted.(*net.TCPConn), &e.traffic), config, handler)
+			e.ServeConnection(accepted)
 		}
 	})
 }
 
-// admitSocket starts the handshake, or closes the socket before any cryptography if a limit is reached.
-func (e *Endpoint) admitSocket(s *socket, config *tls.Config, handler StreamHandler) {
+// ServeConnection runs the TLS server on conn in the background, whichever side dialled, and serves
+// the channel that the caller asks for. It takes ownership of conn. Serve must have been called.
+func (e *Endpoint) ServeConnection(conn net.Conn) {
+	s := newSocket(conn, &e.traffic)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.lifetime.Err() != nil || e.handshakeCount >= e.config.MaxHandshakeCount ||
-		e.handshakeCount+e.statistics.InboundCount >= e.config.MaxInboundCount {
-		e.statistics.RefusedCount++
+	if e.lifetime.Err() != nil {
 		s.Close()
 		return
 	}
-	e.handshakeCount++
-	e.startLocked(func() { e.acceptSocket(s, config, handler) })
+	e.pending.addSocket(s, e.config.MaxPendingCount)
+	e.startLocked(func() {
+		if err := e.serveSocket(s); err != nil {
+			e.config.Logger.Debug("handshake failed", "remote_address", s.RemoteAddr(), "error", err)
+			s.Close()
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.pending.removeSocket(s)
+			e.statistics.RefusedCount++
+		}
+	})
 }
 
-// acceptSocket serves the connection on a new goroutine, which releases the large stack of the handshake.
-func (e *Endpoint) acceptSocket(s *socket, config *tls.Config, handler StreamHandler) {
-	c, err := e.authenticateSocket(s, config)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.handshakeCount--
-	if err != nil {
-		e.statistics.RefusedCount++
-		return
-	}
-	switch name := c.tls.ConnectionState().NegotiatedProtocol; name {
-	case controlProtocol:
-		s.setRetransmissionTimeout(retransmissionTimeout)
-		startControlLocked(c)
-	case dataProtocol:
-		s.limitUnsentBytes()
-		e.startLocked(func() { serveStreams(c, handler) })
-	default:
-		c.closeLocked(protocol.NewError(protocol.CodeInvalid, "unsupported ALPN protocol %q", name))
-	}
-}
-
-func (e *Endpoint) authenticateSocket(s *socket, config *tls.Config) (*connection, error) {
+// serveSocket serves the connection on a new goroutine, which releases the large stack of the handshake.
+func (e *Endpoint) serveSocket(s *socket) error {
 	ctx, cancel := context.WithTimeout(e.lifetime, e.config.DialTimeout)
 	defer cancel()
-	c, err := e.completeHandshake(ctx, s, tls.Server(s, config), "")
+	hello, err := e.readHello(ctx, s)
 	if err != nil {
-		e.config.Logger.Debug("handshake failed", "remote_address", s.RemoteAddr(), "error", err)
-		if protocol.GetCode(err) == protocol.CodeDenied {
-			s.discardInput()
-		}
-		s.Close()
+		return err
 	}
-	return c, err
+	if err := e.admitHandshake(s); err != nil {
+		return err
+	}
+	c, err := e.acceptHandshake(ctx, s, hello)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.handshakeCount--; err != nil {
+		return err
+	}
+	switch hello.Channel {
+	case identity.ChannelControl:
+		s.setRetransmissionTimeout(retransmissionTimeout)
+		startControlLocked(c)
+	case identity.ChannelData:
+		s.limitUnsentBytes()
+		e.startLocked(func() { serveStreams(c, e.handler) })
+	default:
+		c.closeLocked(errClosed)
+	}
+	return nil
+}
+
+// readHello returns a valid ClientHello, or rejects the caller.
+func (e *Endpoint) readHello(ctx context.Context, s *socket) (identity.Hello, error) {
+	defer context.AfterFunc(ctx, func() { s.Close() })()
+	hello, err := e.config.Identity.ReadHello(s)
+	isOutdated := errors.Is(err, identity.ErrWireVersion1)
+	if isOutdated {
+		e.warnAboutWireVersion(s, 1)
+	}
+	if (isOutdated || errors.Is(err, identity.ErrInvalidToken)) && identity.RejectHello(s) == nil {
+		s.discardInput()
+	}
+	return hello, err
+}
+
+// admitHandshake counts s in handshakeCount, or refuses it before the key exchange if a limit is reached.
+func (e *Endpoint) admitHandshake(s *socket) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.pending.removeSocket(s)
+	if e.handshakeCount >= e.config.MaxHandshakeCount || e.handshakeCount+e.statistics.InboundCount >= e.config.MaxInboundCount {
+		return protocol.NewError(protocol.CodeOverloaded, "%d handshakes and %d inbound connections reach a limit", e.handshakeCount, e.statistics.InboundCount)
+	}
+	e.handshakeCount++
+	return nil
 }

@@ -14,25 +14,20 @@ func isHandoffOffer(request protocol.Message) bool {
 // sendOffer runs the call of an envelope as one exchange, and delivers the reply like that of a control connection.
 func (e *Endpoint) sendOffer(peer protocol.PeerID, envelope protocol.Envelope) {
 	remote, reply, err := e.exchangeOffer(peer, envelope.Body.Message)
-	if err == nil && reply != nil {
+	if err == nil {
 		envelope.IsReply, envelope.Body.Message = true, reply
 		e.config.Deliver(remote, []protocol.Envelope{envelope}, func(protocol.Envelope) {})
 		return
 	}
 	e.mutex.Lock()
 	l := e.getLinkLocked(peer)
-	if err == nil {
-		e.sendOnLinkLocked(peer, l, envelope)
-	}
 	isDisconnected := l.current == nil && !l.isDialling
 	e.mutex.Unlock()
-	e.Flush()
 	if isDisconnected {
 		e.config.ReportDisconnect(peer, err)
 	}
 }
 
-// exchangeOffer returns a nil reply if the peer takes offers only on a control connection.
 func (e *Endpoint) exchangeOffer(peer protocol.PeerID, offer protocol.Message) (Remote, protocol.Message, error) {
 	stream, err := e.OpenStream(e.lifetime, peer)
 	if err != nil {
@@ -44,7 +39,7 @@ func (e *Endpoint) exchangeOffer(peer protocol.PeerID, offer protocol.Message) (
 		return Remote{}, nil, err
 	}
 	reply, err := stream.ReadMessage()
-	if refusal, isRefusal := reply.(*protocol.Error); err != nil || isRefusal && refusal.Code == protocol.CodeInvalid {
+	if err != nil {
 		return Remote{}, nil, err
 	}
 	stream.Release()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"testing"
 
 	"golang.org/x/time/rate"
@@ -50,23 +49,4 @@ func TestOfferToAStoppedPeerReportsADisconnect(t *testing.T) {
 	archive.startPeer(2, Options{}).Close()
 	sender.sendMessage(2, 7, &protocol.Offer{})
 	testassert.RequireCode(t, receiveValue(t, sender.disconnects), protocol.CodeUnreachable)
-}
-
-// Version 1 of the data protocol allows a peer to refuse an offer as invalid.
-func TestOfferFallsBackToAControlConnection(t *testing.T) {
-	archive := newTestArchive(t)
-	sender, receiver := archive.startPeer(1, Options{}), archive.createEndpoint(2, protocol.RolePeer, Options{})
-	listener := testassert.RequireValue(Listen("127.0.0.1:0"))
-	defer listener.Close()
-	archive.addresses.Store(receiver.id, listener.Addr().String())
-	go func() {
-		config := receiver.config.Identity.NewServerConfig(func(protocol.Caller) error { return nil }, dataProtocol)
-		data := tls.Server(testassert.RequireValue(listener.Accept()), config)
-		defer data.Close()
-		testassert.RequireValue(readFrame(data, &protocol.Payload{}))
-		refusal := protocol.NewError(protocol.CodeInvalid, "Offer is not a data request")
-		testassert.RequireValue(data.Write(testassert.RequireValue(appendMessage(nil, protocol.Payload{Message: refusal}))))
-		receiver.Serve(listener, echoStream)
-	}()
-	expectOfferReply(t, sender, 2)
 }

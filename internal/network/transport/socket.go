@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,7 +21,7 @@ const (
 // record at a time; socket turns many records into one system call.
 type socket struct {
 	net.Conn
-	raw     syscall.RawConn
+	raw     syscall.RawConn // Nil unless Conn is a *net.TCPConn.
 	traffic *trafficCounters
 	// stallTimeout bounds each wait for the network. Zero leaves the deadlines unchanged.
 	stallTimeout time.Duration
@@ -35,9 +36,26 @@ type socket struct {
 	output      *buffer
 }
 
-func newSocket(tcp *net.TCPConn, traffic *trafficCounters) *socket {
-	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
-	return &socket{Conn: tcp, raw: raw, traffic: traffic}
+// newSocket uses system calls directly if conn is a *net.TCPConn, and otherwise only the methods of net.Conn.
+func newSocket(conn net.Conn, traffic *trafficCounters) *socket {
+	s := &socket{Conn: conn, traffic: traffic}
+	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	}
+	return s
+}
+
+// receiveBlocking returns at least one byte. It holds the buffer while it waits, so the buffer is small.
+func (s *socket) receiveBlocking() (*buffer, error) {
+	const readSize = 16 << 10
+	input := smallBuffers.acquireBuffer()
+	input.bytes = slices.Grow(input.bytes, readSize)[:readSize]
+	count, err := io.ReadAtLeast(s.Conn, input.bytes, 1)
+	if err != nil {
+		return nil, err
+	}
+	input.bytes = input.bytes[:count]
+	return input, nil
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -105,7 +123,8 @@ func (s *socket) writeAll(bytes []byte) error {
 // discardInput signals the end of output, and discards input until the remote side closes or a linger limit
 // is reached. Closing a socket with unread input resets it, which can destroy the last bytes sent.
 func (s *socket) discardInput() {
-	if s.Conn.(*net.TCPConn).CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+	closer, canCloseWrite := s.Conn.(interface{ CloseWrite() error })
+	if canCloseWrite && closer.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.CopyN(io.Discard, s.Conn, lingerSize)
 	}
 }

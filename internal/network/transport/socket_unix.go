@@ -11,6 +11,9 @@ import (
 
 // receiveBytes returns at least one byte. It holds no buffer while it waits.
 func (s *socket) receiveBytes() (*buffer, error) {
+	if s.raw == nil {
+		return s.receiveBlocking()
+	}
 	var result struct {
 		input *buffer
 		err   error
@@ -49,6 +52,9 @@ func readAvailable(descriptor int) (*buffer, error) {
 // writeAvailable writes as many bytes as the kernel accepts without blocking.
 // It leaves the detection of errors to the writeAll that follows a partial write.
 func (s *socket) writeAvailable(bytes []byte) (count int) {
+	if s.raw == nil {
+		return 0
+	}
 	_ = s.raw.Write(func(descriptor uintptr) bool {
 		count, _ = writeDescriptor(int(descriptor), bytes)
 		return true

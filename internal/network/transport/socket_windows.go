@@ -1,26 +1,14 @@
 package transport
 
 import (
-	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/windows"
 )
 
-const windowsReadSize = 16 << 10
-
-// receiveBytes returns at least one byte. Overlapped I/O holds the buffer while it waits, so the buffer is small.
-func (s *socket) receiveBytes() (*buffer, error) {
-	input := smallBuffers.acquireBuffer()
-	input.bytes = slices.Grow(input.bytes, windowsReadSize)[:windowsReadSize]
-	count, err := s.Conn.Read(input.bytes)
-	if count == 0 {
-		return nil, err
-	}
-	input.bytes = input.bytes[:count]
-	return input, nil
-}
+// receiveBytes returns at least one byte. Overlapped I/O holds the buffer while it waits.
+func (s *socket) receiveBytes() (*buffer, error) { return s.receiveBlocking() }
 
 // writeAvailable writes nothing, because an overlapped socket has no non-blocking write.
 func (s *socket) writeAvailable([]byte) int { return 0 }
@@ -28,6 +16,9 @@ func (s *socket) writeAvailable([]byte) int { return 0 }
 // setRetransmissionTimeout makes the kernel fail the connection if sent bytes stay unacknowledged.
 // Zero leaves that to the stall timeout.
 func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
+	if s.raw == nil {
+		return
+	}
 	seconds := int(timeout.Seconds())
 	if timeout == 0 {
 		seconds = -1

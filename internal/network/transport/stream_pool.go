@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/protocol"
 )
 
@@ -28,7 +29,7 @@ func (e *Endpoint) OpenStream(ctx context.Context, peer protocol.PeerID) (*Strea
 }
 
 func (e *Endpoint) dialData(ctx context.Context, peer protocol.PeerID) (*connection, error) {
-	c, err := e.dialPeer(ctx, peer, dataProtocol)
+	c, err := e.dialPeer(ctx, identity.Target{Peer: peer, Channel: identity.ChannelData})
 	if err != nil {
 		return nil, wrapPeerError(peer, err)
 	}

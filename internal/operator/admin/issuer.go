@@ -71,10 +71,10 @@ func (i *Issuer) issueCredentials(role protocol.Role) (protocol.PeerID, identity
 	return id, credentials, err
 }
 
-// InviteClient writes the profile of a new reader or writer to a path that does not exist, and returns its ID.
+// InviteClient writes the profile of a new client to a path that does not exist, and returns its ID.
 func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID, error) {
-	if role != protocol.RoleReader && role != protocol.RoleWriter {
-		return 0, protocol.NewError(protocol.CodeInvalid, "role is %s, expected peer, reader or writer", role)
+	if role == protocol.RolePeer {
+		return 0, protocol.NewError(protocol.CodeInvalid, "role is %s, expected that of a client", role)
 	}
 	if err := CheckPathIsUnused(path); err != nil {
 		return 0, err
