@@ -26,6 +26,8 @@ type benchmark struct {
 	objectCount int              // Of this shard.
 	oracle      *oracle
 
+	profilePath, cacheDirectory string // Of clients.
+
 	resultMutex sync.Mutex
 	result      Result
 }
@@ -67,19 +69,13 @@ func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config
 
 // runPhases gives the workload its own session, so that its backlog does not delay the measurements.
 func (b *benchmark) runPhases(ctx context.Context, profilePath, cacheDirectory string) (*Result, error) {
-	user, err := profile.Load(profilePath)
+	b.profilePath, b.cacheDirectory = profilePath, cacheDirectory
+	workloadClient, closeClient, err := b.openClient(ctx)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := session.OpenWithOptions(ctx, &user.Membership, session.Options{CacheDirectory: cacheDirectory})
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	if b.client, err = client.NewFromSession(connection, user.SealingKey, client.Options{Timeout: operationTimeout}); err != nil {
-		return nil, err
-	}
-	defer b.client.Close()
+	defer closeClient()
+	b.client = workloadClient
 	b.objectCount, b.oracle = b.Shard.countShare(b.Dataset.ObjectCount), newOracle()
 	b.result = Result{Dataset: b.Dataset, ExpectsFaults: b.ExpectsFaults}
 	if b.StatePath != "" && !b.hasPhase(PhaseLoad) {
@@ -101,6 +97,26 @@ func (b *benchmark) runPhases(ctx context.Context, profilePath, cacheDirectory s
 		}
 	}
 	return &b.result, nil
+}
+
+// openClient returns a client with its own connections.
+func (b *benchmark) openClient(ctx context.Context) (opened *client.Client, closeClient func(), err error) {
+	user, err := profile.Load(b.profilePath)
+	if err != nil {
+		return nil, nil, err
+	}
+	connection, err := session.OpenWithOptions(ctx, &user.Membership, session.Options{CacheDirectory: b.cacheDirectory})
+	if err != nil {
+		return nil, nil, err
+	}
+	if opened, err = client.NewFromSession(connection, user.SealingKey, client.Options{Timeout: operationTimeout}); err != nil {
+		connection.Close()
+		return nil, nil, err
+	}
+	return opened, func() {
+		opened.Close()
+		connection.Close()
+	}, nil
 }
 
 func (b *benchmark) updateResult(update func(*Result)) {

@@ -40,6 +40,10 @@ type Config struct {
 	SamplingPeriod time.Duration
 	// ReadRate and WriteRate are operations per second over all shards.
 	ReadRate, WriteRate float64
+	// HotReadRate is the additional reads per second of one document in each shard.
+	HotReadRate float64
+	// HouseholdUploadShare and HouseholdDownloadShare of the homes have a greedy TCP flow beside their peer.
+	HouseholdUploadShare, HouseholdDownloadShare float64
 	// VerifyShare of the objects that were written only once are read back. All others always are.
 	VerifyShare float64
 	// ExpectsFaults permits overdue objects during the run, and unreachable holders after it.
@@ -79,6 +83,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("the shares to fragment and verify are %g and %g, expected 0 to 1", c.FragmentShare, c.VerifyShare)
 	case !isWithin(c.ReadRate, 0, maxRate) || !isWithin(c.WriteRate, 0, maxRate):
 		return fmt.Errorf("the read and write rates are %g and %g, expected 0 to %g", c.ReadRate, c.WriteRate, maxRate)
+	case !isWithin(c.HotReadRate, 0, maxRate):
+		return fmt.Errorf("the rate of hot reads is %g, expected 0 to %g", c.HotReadRate, maxRate)
+	case !isWithin(c.HouseholdUploadShare, 0, 1) || !isWithin(c.HouseholdDownloadShare, 0, 1):
+		return fmt.Errorf("the shares of homes that upload and download are %g and %g, expected 0 to 1", c.HouseholdUploadShare, c.HouseholdDownloadShare)
 	case c.Concurrency < 1:
 		return fmt.Errorf("the concurrency is %d, expected at least 1", c.Concurrency)
 	case c.SamplingPeriod < time.Second:

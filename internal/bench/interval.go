@@ -36,6 +36,44 @@ type Flows struct {
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
 	Reads              Operations         `json:"reads,omitzero"`
 	Writes             Operations         `json:"writes,omitzero"`
+
+	Series map[SeriesName]*Operations `json:"series,omitempty"`
+	// The following fields are measured on the links of the home network.
+	UplinkByteCount            uint64 `json:"uplink_byte_count,omitzero"`
+	DroppedPacketCount         uint64 `json:"dropped_packet_count,omitzero"`
+	HouseholdUploadByteCount   uint64 `json:"household_upload_byte_count,omitzero"`
+	HouseholdDownloadByteCount uint64 `json:"household_download_byte_count,omitzero"`
+}
+
+// SeriesName identifies a latency that is measured beside those of whole reads and writes.
+type SeriesName string
+
+// The series.
+const (
+	SeriesFirstByte         SeriesName = "read_first_byte"
+	SeriesNotEvacuatedRead  SeriesName = "read_not_evacuated" // During an evacuation, of the objects that no alerted peer held.
+	SeriesHotRead           SeriesName = "hot_read"
+	SeriesPlainGet          SeriesName = "plain_get"
+	SeriesPlainGetFirstByte SeriesName = "plain_get_first_byte"
+	SeriesNewHolder         SeriesName = "new_holder_read"
+	SeriesOneOffGet         SeriesName = "one_off_get"
+)
+
+var allSeries = []SeriesName{
+	SeriesFirstByte, SeriesNotEvacuatedRead, SeriesHotRead, SeriesPlainGet, SeriesPlainGetFirstByte, SeriesNewHolder, SeriesOneOffGet,
+}
+
+func (f *Flows) addSeries(name SeriesName, operations *Operations) {
+	if len(operations.Counts) == 0 {
+		return
+	}
+	if f.Series == nil {
+		f.Series = map[SeriesName]*Operations{}
+	}
+	if f.Series[name] == nil {
+		f.Series[name] = new(Operations)
+	}
+	f.Series[name].addTotals(operations)
 }
 
 func (f *Flows) addTotals(other *Flows) {
@@ -53,6 +91,13 @@ func (f *Flows) addTotals(other *Flows) {
 	f.Overlap.Add(other.Overlap)
 	f.Reads.addTotals(&other.Reads)
 	f.Writes.addTotals(&other.Writes)
+	for name, operations := range other.Series {
+		f.addSeries(name, operations)
+	}
+	f.UplinkByteCount += other.UplinkByteCount
+	f.DroppedPacketCount += other.DroppedPacketCount
+	f.HouseholdUploadByteCount += other.HouseholdUploadByteCount
+	f.HouseholdDownloadByteCount += other.HouseholdDownloadByteCount
 }
 
 // Levels holds the state at the end of an Interval. It combines over shards, but not over time.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -15,10 +16,21 @@ const maxReadAttemptCount = 10
 
 // readObject reads one object and checks the answer. The error explains any verdict but VerdictAnswered.
 func (b *benchmark) readObject(ctx context.Context, index int) (Verdict, error) {
+	return b.readObjectWith(index, newOpener(ctx, b.client))
+}
+
+// opener begins a read of the document with a name, and returns once its first byte has arrived.
+type opener func(name string) (io.ReadCloser, error)
+
+func newOpener(ctx context.Context, archive *client.Client) opener {
+	return func(name string) (io.ReadCloser, error) { return archive.Get(ctx, name, client.GetOptions{}) }
+}
+
+func (b *benchmark) readObjectWith(index int, open opener) (Verdict, error) {
 	floor, _ := b.oracle.getFloor(index)
-	writeNumber, err := b.downloadObject(ctx, index)
+	writeNumber, err := b.downloadObject(index, open)
 	for attempt := 1; client.GetCode(err) == client.CodeSuperseded && attempt < maxReadAttemptCount; attempt++ {
-		writeNumber, err = b.downloadObject(ctx, index)
+		writeNumber, err = b.downloadObject(index, open)
 	}
 	switch {
 	case err == nil:
@@ -34,8 +46,8 @@ func (b *benchmark) readObject(ctx context.Context, index int) (Verdict, error) 
 	return VerdictAnswered, nil
 }
 
-func (b *benchmark) downloadObject(ctx context.Context, index int) (writeNumber int, err error) {
-	reader, err := b.client.Get(ctx, b.Dataset.GetName(index), client.GetOptions{})
+func (b *benchmark) downloadObject(index int, open opener) (writeNumber int, err error) {
+	reader, err := open(b.Dataset.GetName(index))
 	if err != nil {
 		return 0, err
 	}

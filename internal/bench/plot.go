@@ -86,7 +86,7 @@ func WritePlot(output io.Writer, result *Result) error {
 	}
 	summaries := make([]Summary, len(result.Intervals))
 	for index := range summaries {
-		summaries[index] = summarizeIntervals("", result.Intervals[index:index+1], result.ExpectsFaults)
+		summaries[index] = summarizeIntervals("", result.Intervals[index:index+1], result)
 	}
 	for index, plotted := range plottedSeries {
 		view.Panels = append(view.Panels, newPanelView(plotMargin+index*panelSpacing, plotted, summaries, getLeft))

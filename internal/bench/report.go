@@ -9,6 +9,7 @@ import (
 type Report struct {
 	Dataset Dataset      `json:"dataset"`
 	Load    *LoadSummary `json:"load,omitempty"`
+	Links   *Links       `json:"links,omitempty"`
 	// Run covers every Interval after the warm-up.
 	Run      *Summary           `json:"run,omitempty"`
 	Ranges   []Summary          `json:"ranges,omitempty"`
@@ -36,7 +37,7 @@ type LoadSummary struct {
 // NewReport computes the figures of a result.
 func NewReport(result *Result) *Report {
 	report := &Report{
-		Dataset: result.Dataset, Figures: result.Figures, ReadBack: result.ReadBack.Counts, Audit: result.Audit,
+		Dataset: result.Dataset, Links: result.Links, Figures: result.Figures, ReadBack: result.ReadBack.Counts, Audit: result.Audit,
 		RefusedFirstReadBackCount: int64(result.RefusedFirstReadBacks.getTotal()),
 		Examples:                  result.Examples, ShardCounts: map[Phase]string{}, Violations: findViolations(result),
 	}
@@ -67,7 +68,7 @@ func summarizeMatching(result *Result, name string, matches func(*Interval) bool
 	if len(intervals) == 0 {
 		return nil
 	}
-	return new(summarizeIntervals(name, intervals, result.ExpectsFaults))
+	return new(summarizeIntervals(name, intervals, result))
 }
 
 // findViolations considers every phase, including the warm-up. Where faults are
@@ -86,6 +87,9 @@ func findViolations(result *Result) []string {
 	for index := range result.Intervals {
 		operations.addTotals(&result.Intervals[index].Flows.Reads)
 		operations.addTotals(&result.Intervals[index].Flows.Writes)
+		for _, series := range result.Intervals[index].Flows.Series {
+			operations.addTotals(series)
+		}
 		overdueCount = max(overdueCount, result.Intervals[index].Levels.OverdueCount)
 	}
 	addViolation(int64(operations.Counts[VerdictWrong]), "wrong answers")

@@ -26,6 +26,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		text.printRow("load", "%d objects in %.1f s: %.0f objects/s, %.1f MB/s, %d retries",
 			load.ObjectCount, load.Seconds, load.ObjectRate, load.ByteRate/1e6, load.RetryCount)
 	}
+	if links := r.Links; links != nil {
+		text.printRow("links", "%d homes, goodput %.1f Mbit/s, %.0f ms round trip to the client, %.2f%% of the packets delivered late",
+			links.HomeCount, links.Goodput, links.ClientRoundTrip, links.LatePacketPercent)
+	}
 	if r.Run != nil {
 		text.printSummary(r.Run)
 	}
@@ -64,11 +68,20 @@ func (t textReport) printSummary(s *Summary) {
 		s.HandoffRate, s.RawHandoffRate, s.HandoffByteRate/1e6, s.FailedHandoffCount)
 	t.printRow("  CPU per handoff", "%.1f µs counted, %.1f µs raw", s.CPUPerHandoff, s.CPUPerRawHandoff)
 	t.printRow("  per payload byte", "%.3f network bytes, %.3f disk bytes as accounted to the processes", s.NetworkPerPayload, s.DiskPerPayload)
-	t.printRow("  longest hold duration", "%.1f s (%.1f s on running peers), at most %d objects overdue", s.LongestHoldDuration, s.LongestRunningHoldDuration, s.MaxOverdueCount)
+	t.printRow("  longest hold duration", "%.1f s (%.1f s on running peers, %.1f s at a sample), at most %d objects overdue",
+		s.LongestHoldDuration, s.LongestRunningHoldDuration, s.SampledHoldDuration, s.MaxOverdueCount)
 	t.printRow("  two-copy window", "p99 %.1f ms", s.TwoCopyWindowP99)
 	t.printRow("  fullest peer", "%.2f x the mean", s.FullestOverMean)
 	t.printOperations("reads", &s.Reads)
 	t.printOperations("writes", &s.Writes)
+	for _, name := range allSeries {
+		if series, isMeasured := s.Series[name]; isMeasured {
+			t.printRow("  "+string(name), "p50 %.2f ms, p99 %.2f ms (%s)", series.P50, series.P99, formatMap(series.Counts))
+		}
+	}
+	if s.Links != nil {
+		t.printLinks(s.Links)
+	}
 	t.printRow("  per peer", "%.2f%% of a core, %.1f MB resident (max %.1f), %.0f connections (max %d, without a replica %d)",
 		s.PeerCorePercent, s.PeerResidentMegabytes, s.MaxResidentMegabytes,
 		s.PeerConnectionCount, s.MaxConnectionCount, s.MaxHolderConnectionCount)
@@ -77,6 +90,16 @@ func (t textReport) printSummary(s *Summary) {
 	if s.MaxUnreachablePeerCount > 0 || s.PeerRestartCount > 0 || s.EvacuatingSeconds > 0 {
 		t.printRow("  faults", "at most %d peers unreachable, %d restarts, evacuating for %.0f s",
 			s.MaxUnreachablePeerCount, s.PeerRestartCount, s.EvacuatingSeconds)
+	}
+}
+
+func (t textReport) printLinks(s *LinkSummary) {
+	t.printRow("  rotation", "%.2f Mbit/s a home, %.1f%% of goodput; %.3f uplink bytes per payload byte, %d dropped packets",
+		s.Rotation, s.RotationGoodputPercent, s.UplinkPerPayload, s.DroppedPacketCount)
+	t.printRow("  read over plain GET", "p50 %.2f x, p99 %.2f x", s.ReadOverPlainP50, s.ReadOverPlainP99)
+	t.printRow("  round trips", "%.1f from a new holder, %.1f for a one-off get, %.1f for a plain GET", s.NewHolderRoundTrips, s.OneOffRoundTrips, s.PlainGetRoundTrips)
+	if s.HouseholdUpload+s.HouseholdDownload > 0 {
+		t.printRow("  household traffic", "%.1f Mbit/s up and %.1f Mbit/s down, as means over all homes", s.HouseholdUpload, s.HouseholdDownload)
 	}
 }
 

@@ -17,6 +17,7 @@ type Result struct {
 	Shards           map[Phase][]Shard `json:"shards"`
 	ExpectsFaults    bool              `json:"expects_faults,omitempty"`
 	Load             LoadResult        `json:"load,omitzero"`
+	Links            *Links            `json:"links,omitempty"`
 	Intervals        []Interval        `json:"intervals,omitempty"` // In time order.
 	Ranges           []Range           `json:"ranges,omitempty"`
 	Figures          []Figure          `json:"figures,omitempty"`
@@ -73,6 +74,7 @@ func (r *Result) Merge(other *Result) error {
 		}
 	}
 	r.ExpectsFaults = r.ExpectsFaults || other.ExpectsFaults
+	r.Links = cmp.Or(r.Links, other.Links)
 	r.Load.addTotals(&other.Load)
 	r.Ranges = append(r.Ranges, other.Ranges...)
 	r.Figures = append(r.Figures, other.Figures...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,30 @@ import (
 
 // runWorkload is the run phase. It begins and ends at the bounds of Intervals.
 func (b *benchmark) runWorkload(ctx context.Context) error {
+	workload := newTraffic(b)
+	var err error
+	if b.HotReadRate > 0 {
+		workload.hot, err = b.openHotDocument(ctx)
+		defer workload.hot.close()
+	}
+	if err != nil {
+		return err
+	}
+	if b.local == nil || b.local.Homes == nil {
+		return b.sampleWorkload(ctx, workload)
+	}
+	peers := b.local.GetPeers()
+	workload.links, err = b.startLinkMeter(ctx)
+	defer workload.links.close()
+	if err != nil {
+		return err
+	}
+	err = b.sampleWorkload(ctx, workload)
+	b.result.Links = workload.links.describeLinks(peers)
+	return err
+}
+
+func (b *benchmark) sampleWorkload(ctx context.Context, workload *traffic) error {
 	plannedStart := roundUp(cmp.Or(b.Start, time.Now()), b.SamplingPeriod)
 	measuredFrom := roundUp(plannedStart.Add(b.Warmup), b.SamplingPeriod)
 	// A shard that is late misses some Intervals, but ends with the others.
@@ -23,7 +48,6 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	if err := concurrency.SleepUntil(ctx, start); err != nil {
 		return err
 	}
-	workload := newTraffic(b)
 	schedule, endSchedule := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { workload.generateOperations(ctx, schedule) })
@@ -46,6 +70,9 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 			endSchedule()
 		}
 		workload.moveOperations(&interval.Flows)
+		if workload.links != nil {
+			workload.links.moveFlows(&interval.Flows)
+		}
 		counters.fillInterval(ctx, &interval)
 		err = b.recordInterval(interval, measuredFrom)
 	}
@@ -60,12 +87,12 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 
 func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) error {
 	b.updateResult(func(result *Result) { result.Intervals = append(result.Intervals, interval) })
-	summary := summarizeIntervals("", []Interval{interval}, b.ExpectsFaults)
+	summary := summarizeIntervals("", []Interval{interval}, &b.result)
 	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest hold duration %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
 		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestHoldDuration,
 		summary.Reads.AnsweredRate, summary.Reads.P99, summary.MaxGroupsWithoutMajority)
 	if b.local != nil && b.local.CheckNetwork() != nil {
-		return errors.New("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter")
+		return fmt.Errorf("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter: %w", b.local.CheckNetwork())
 	}
 	return b.saveResult()
 }
@@ -74,6 +101,9 @@ func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) er
 func (t *traffic) moveOperations(flows *Flows) {
 	flows.Reads.addTotals(t.reads.takeOperations())
 	flows.Writes.addTotals(t.writes.takeOperations())
+	for name, counter := range t.series {
+		flows.addSeries(name, counter.takeOperations())
+	}
 }
 
 // roundUp returns the first multiple of period that is not before instant.

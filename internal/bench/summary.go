@@ -24,11 +24,15 @@ type Summary struct {
 	FailedHandoffCount         uint64  `json:"failed_handoff_count"`
 	LongestHoldDuration        float64 `json:"longest_tenure_seconds"`
 	LongestRunningHoldDuration float64 `json:"longest_running_tenure_seconds"` // Without peers that are down.
-	TwoCopyWindowP99           float64 `json:"two_copy_window_p99_milliseconds"`
-	FullestOverMean            float64 `json:"fullest_peer_over_mean"`
+	// SampledHoldDuration is not rounded. The true maximum on running peers exceeds it by at most one sampling period.
+	SampledHoldDuration float64 `json:"longest_sampled_tenure_seconds"`
+	TwoCopyWindowP99    float64 `json:"two_copy_window_p99_milliseconds"`
+	FullestOverMean     float64 `json:"fullest_peer_over_mean"`
 
-	Reads  OperationSummary `json:"reads"`
-	Writes OperationSummary `json:"writes"`
+	Reads  OperationSummary                `json:"reads"`
+	Writes OperationSummary                `json:"writes"`
+	Series map[SeriesName]OperationSummary `json:"series"`
+	Links  *LinkSummary                    `json:"links,omitempty"`
 
 	PeerCount                float64 `json:"mean_peer_count"`
 	PeerCorePercent          float64 `json:"peer_cpu_percent_of_core"`
@@ -64,8 +68,9 @@ type OperationSummary struct {
 }
 
 // summarizeIntervals computes the figures of intervals, which must not be empty.
-func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) Summary {
-	summary := Summary{Name: name, Start: intervals[0].Start}
+func summarizeIntervals(name string, intervals []Interval, result *Result) Summary {
+	summary := Summary{Name: name, Start: intervals[0].Start, Series: map[SeriesName]OperationSummary{}}
+	expectsFaults := result.ExpectsFaults
 	var flows Flows
 	var levelSum Levels
 	for index := range intervals {
@@ -78,6 +83,13 @@ func summarizeIntervals(name string, intervals []Interval, expectsFaults bool) S
 	summary.recordFlows(&flows)
 	summary.Reads = summarizeOperations(&flows.Reads, summary.Seconds, expectsFaults)
 	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds, expectsFaults)
+	for name, operations := range flows.Series {
+		summary.Series[name] = summarizeOperations(operations, summary.Seconds, expectsFaults)
+	}
+	if result.Links != nil {
+		summary.Links = result.Links.summarizeFlows(&flows, &summary)
+	}
+	summary.SampledHoldDuration = levelSum.OldestRunningHoldDuration.Seconds()
 	summary.LongestHoldDuration = max(levelSum.OldestHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.LongestRunningHoldDuration = max(levelSum.OldestRunningHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.PeerCount = computeRatio(levelSum.ReachablePeerCount, len(intervals))

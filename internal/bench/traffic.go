@@ -3,11 +3,14 @@ package bench
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
 )
 
 const (
@@ -25,6 +28,11 @@ type traffic struct {
 	reads, writes operationCounter
 	// windowReads counts the same reads as reads, and is taken by a Scenario instead of the sampler.
 	windowReads operationCounter
+	series      map[SeriesName]*operationCounter
+	// evacuatedObjects is the set of objects that alerted peers held, while they evacuate.
+	evacuatedObjects atomic.Pointer[map[protocol.ObjectID]bool]
+	links            *linkMeter   // Nil without the home network.
+	hot              *hotDocument // Nil without HotReadRate.
 
 	zipfMutex sync.Mutex
 	zipf      *rand.Zipf
@@ -32,21 +40,34 @@ type traffic struct {
 
 func newTraffic(b *benchmark) *traffic {
 	random := rand.New(rand.NewPCG(b.Dataset.Seed, uint64(b.Shard.Index)))
-	return &traffic{benchmark: b, zipf: rand.NewZipf(random, zipfExponent, 1, uint64(b.objectCount-1))}
+	t := &traffic{benchmark: b, zipf: rand.NewZipf(random, zipfExponent, 1, uint64(b.objectCount-1)), series: map[SeriesName]*operationCounter{}}
+	for _, name := range allSeries {
+		t.series[name] = new(operationCounter)
+	}
+	return t
 }
 
 // generateOperations starts operations until schedule ends, and returns when all have returned. ctx governs them.
 func (t *traffic) generateOperations(ctx, schedule context.Context) {
 	var generators sync.WaitGroup
-	generators.Go(func() {
-		t.runOpenLoop(schedule, t.ReadRate, func() (Verdict, error) { return t.readObject(ctx, t.drawIndex()) }, &t.reads, &t.windowReads)
-	})
-	t.runOpenLoop(schedule, t.WriteRate, func() (Verdict, error) { return t.overwriteObject(ctx) }, &t.writes)
+	startGenerator := func(totalRate float64, operation func(scheduledAt time.Time), counters ...*operationCounter) {
+		generators.Go(func() { t.runOpenLoop(schedule, totalRate, operation, counters...) })
+	}
+	startGenerator(t.ReadRate, func(scheduledAt time.Time) { t.measureRead(ctx, scheduledAt) }, &t.reads, &t.windowReads)
+	startGenerator(t.WriteRate, func(scheduledAt time.Time) {
+		t.measureOperation(scheduledAt, func() (Verdict, error) { return t.overwriteObject(ctx) }, &t.writes)
+	}, &t.writes)
+	startGenerator(t.HotReadRate*float64(t.Shard.Count), func(scheduledAt time.Time) { t.readHotDocument(ctx, scheduledAt) }, t.series[SeriesHotRead])
+	if t.links != nil && t.ReadRate > 0 {
+		startGenerator(probeRate, func(time.Time) { t.probeNewHolder(ctx) })
+		startGenerator(probeRate, func(time.Time) { t.probeOneOffGet(ctx) })
+	}
 	generators.Wait()
 }
 
 // runOpenLoop starts operation at a fixed rate, however long earlier ones take. totalRate is shared by all shards.
-func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, operation func() (Verdict, error), counters ...*operationCounter) {
+// counters count the operations that it omits because too many are in flight.
+func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, operation func(scheduledAt time.Time), counters ...*operationCounter) {
 	if totalRate == 0 {
 		return
 	}
@@ -63,13 +84,34 @@ func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, opera
 		select {
 		case inFlight <- struct{}{}:
 			operations.Go(func() {
-				t.measureOperation(scheduledAt, operation, counters...)
+				operation(scheduledAt)
 				<-inFlight
 			})
 		default:
-			t.measureOperation(scheduledAt, func() (Verdict, error) { return VerdictNotSent, nil }, counters...)
+			t.recordResult(operationResult{verdict: VerdictNotSent}, counters...)
 		}
 	}
+}
+
+// measureRead runs one read of the workload, and on the home network its reference too.
+func (t *traffic) measureRead(ctx context.Context, scheduledAt time.Time) {
+	index, counters := t.drawIndex(), []*operationCounter{&t.reads, &t.windowReads}
+	if t.links != nil {
+		var reference sync.WaitGroup
+		defer reference.Wait()
+		reference.Go(func() { t.measurePlainGet(ctx, index) })
+	}
+	if isEvacuated := t.evacuatedObjects.Load(); isEvacuated != nil && !(*isEvacuated)[t.client.GetObjectID(t.Dataset.GetName(index))] {
+		counters = append(counters, t.series[SeriesNotEvacuatedRead])
+	}
+	open := func(name string) (io.ReadCloser, error) {
+		reader, err := newOpener(ctx, t.client)(name)
+		if err == nil {
+			t.series[SeriesFirstByte].recordOperation(VerdictAnswered, time.Since(scheduledAt))
+		}
+		return reader, err
+	}
+	t.measureOperation(scheduledAt, func() (Verdict, error) { return t.readObjectWith(index, open) }, counters...)
 }
 
 // drawIndex avoids deleted objects, because "not found" is cheaper than a document.
@@ -78,7 +120,7 @@ func (t *traffic) drawIndex() (index int) {
 	defer t.zipfMutex.Unlock()
 	for range maxDrawCount {
 		index = t.Shard.getIndex(int(t.zipf.Uint64()))
-		if _, isDeleted := t.oracle.getFloor(index); !isDeleted {
+		if _, isDeleted := t.oracle.getFloor(index); !isDeleted && (t.hot == nil || index != t.hot.index) {
 			break
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
 	"custody/internal/bench"
+	"custody/internal/bench/homenet"
 	"custody/internal/bench/testbed"
 )
 
@@ -36,16 +37,22 @@ Scenarios inject faults into a local archive after the warm-up:
   split         separates the peers 60/40 for --duration, and times the cleanup after the heal
   stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe
 
-Cuts and limits pass through a proxy in this process, which needs about 200 file descriptors for each of 100 peers.
+--links puts each peer behind its own emulated router, at packet level, on Linux. It changes the defaults to 24 peers
+that each hand off 8.9 Mbit/s of lognormal documents at a 60 s epoch, and serve 0.25 reads a second:
+  home   20 Mbit/s up, 100 Mbit/s down, a 250 ms queue, and round trips of 40 to 160 ms
+  mixed  the same, with uplinks of 5, 20 and 100 Mbit/s, half the homes outbound-only, and 0.1% loss in a fifth
+
+Without it, cuts and limits pass through a proxy, which needs about 200 file descriptors for each of 100 peers.
 On Linux, --packet-filter cuts with nft instead, in a network namespace that this prefix creates:
   ` + testbed.PacketFilterCommand
 
 // localBenchFlags apply only to an archive that bench starts.
-var localBenchFlags = []string{"peers", "groups", "witnesses", "epoch", "round-trip", "all-uplinks", "packet-filter", "dir", "scenario"}
+var localBenchFlags = append([]string{"peers", "groups", "witnesses", "epoch", "binary", "packet-filter", "dir", "scenario"}, homeNetworkFlags...)
 
 type benchOptions struct {
 	config   bench.Config
 	archive  testbed.Config
+	homes    homenet.Population
 	phases   []string
 	start    string
 	uplink   units.Rate
@@ -81,9 +88,9 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.archive.GroupCount, "groups", 64, "witness groups of the local archive")
 	flags.IntVar(&o.archive.WitnessCount, "witnesses", 5, "witnesses per group of the local archive")
 	flags.DurationVar(&o.archive.Epoch, "epoch", 10*time.Second, "epoch of the local archive")
-	flags.DurationVar(&o.archive.RoundTrip, "round-trip", 0, "added to every connection of the local archive, the client's too")
-	flags.Var((*units.Rate)(&o.archive.UplinkRate), "all-uplinks", "link limit of every peer of the local archive")
 	flags.StringVar(&o.archive.Directory, "dir", "", "empty `directory` in which to keep the local archive (default a temporary one)")
+	flags.StringVar(&o.archive.Binary, "binary", "", "custody `executable` with the same wire version, which the peers run (default this one)")
+	o.addLinkFlags(flags)
 
 	flags.IntVar(&config.Dataset.ObjectCount, "objects", 100_000, "objects over all shards")
 	flags.StringVar((*string)(&config.Dataset.Sizes), "sizes", string(bench.SizesSmall), "4k, or lognormal with a mean of 200 KB")
@@ -97,6 +104,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.SamplingPeriod, "interval", 5*time.Second, "sampling period of the time series")
 	flags.Float64Var(&config.ReadRate, "reads", 3000, "Zipf reads per second over all shards")
 	flags.Float64Var(&config.WriteRate, "writes", 30, "Zipf overwrites per second over all shards")
+	flags.Float64Var(&config.HotReadRate, "hot-reads", 0, "additional reads per second of one document of the mean size, by 64 clients")
 	flags.Float64Var(&config.VerifyShare, "verify", 1, "`share` of the objects, 0 to 1, to read back; overwritten ones always are")
 
 	flags.StringVar((*string)(&config.Scenario), "scenario", "", "faults to inject; see above")
@@ -122,6 +130,9 @@ func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (e
 	}
 	if !flags.Changed("duration") {
 		config.Duration = config.Scenario.GetDefaultDuration(o.archive.Epoch)
+	}
+	if err := o.completeLinks(flags); err != nil {
+		return err
 	}
 	if o.start != "" {
 		if config.Start, err = bench.ParseTime(o.start); err != nil {
@@ -159,8 +170,15 @@ func (o *benchOptions) runOnArchive(ctx context.Context, profilePath string) (re
 	if profilePath != "" {
 		return bench.RunOnExistingArchive(ctx, profilePath, o.config)
 	}
-	if o.archive.Binary, err = os.Executable(); err != nil {
-		return nil, err
+	if o.archive.Homes != nil {
+		if err := homenet.EnterPrivateNamespace(); err != nil {
+			return nil, err
+		}
+	}
+	if o.archive.Binary == "" {
+		if o.archive.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
 	}
 	if o.archive.Directory == "" {
 		if o.archive.Directory, err = os.MkdirTemp("", "custody-bench-"); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/bench/homenet"
 	"custody/internal/bench/testbed"
 	"custody/internal/operator/admin"
 	"custody/test/breakpoint"
@@ -20,7 +21,10 @@ import (
 // Timeout bounds every wait and command. It exceeds each timeout of the protocol, and detects only a hang.
 const Timeout = 2 * time.Minute
 
-const logTailSize = 3000
+const (
+	logTailSize      = 3000
+	defaultPeerCount = 8
+)
 
 // Peer is one peer of a Cluster.
 type Peer = testbed.Peer
@@ -41,6 +45,8 @@ type Options struct {
 	ConfigurePeers func(peers []*Peer)
 	// Weight is the number of idle peers whose load equals that of the test. The default is PeerCount.
 	Weight int
+
+	homes *homenet.Population // Set by RunInHomes.
 }
 
 // Cluster is a running archive that ends with its test.
@@ -60,8 +66,9 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	config := testbed.Config{
-		Binary: GetBinary(t), PeerCount: cmp.Or(options.PeerCount, 8), GroupCount: cmp.Or(options.GroupCount, 4),
+		Binary: GetBinary(t), PeerCount: cmp.Or(options.PeerCount, defaultPeerCount), GroupCount: cmp.Or(options.GroupCount, 4),
 		WitnessCount: cmp.Or(options.WitnessCount, 3), Epoch: cmp.Or(options.Epoch, 2*time.Second), UsesProxy: options.UsesProxy,
+		Homes: options.homes,
 	}
 	ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
 	directory, err := os.MkdirTemp("", "custody-test-")

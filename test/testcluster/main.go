@@ -62,7 +62,12 @@ func isolateClientCache() error {
 	return errors.Join(os.Setenv("GOCACHE", strings.TrimSpace(string(buildCache))), os.Setenv("XDG_CACHE_HOME", filepath.Join(buildDirectory, "cache")))
 }
 
-var buildShippedBinary = sync.OnceValues(func() (string, error) { return buildBinary("custody") })
+var buildShippedBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path, nil
+	}
+	return buildBinary("custody")
+})
 
 var buildBreakpointBinary = sync.OnceValues(func() (string, error) {
 	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()

@@ -1,5 +1,6 @@
 // Package faultproxy relays TCP connections between hosts on one machine, and
-// cuts, limits or delays them on request. It needs no privileges.
+// cuts or limits them on request. Unlike package homenet it needs no namespaces, but it hides
+// what TCP does on a slow link.
 //
 // A host is identified by an IP address: the source address of the connections
 // that it opens, and the target address of the listener that forwards to it.
@@ -12,7 +13,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -33,7 +33,6 @@ type Network struct {
 	tasks   sync.WaitGroup
 	rule    atomic.Pointer[activeRule]
 	failure atomic.Pointer[error]
-	delay   atomic.Int64 // One way, as a time.Duration.
 
 	mutex   sync.Mutex
 	uplinks map[netip.Addr]*rate.Limiter
@@ -87,10 +86,6 @@ func (n *Network) LimitUplink(host netip.Addr, bytesPerSecond int64) {
 	}
 	n.getUplink(host).SetLimit(limit)
 }
-
-// SetRoundTrip delays the bytes of connections that open from now on by half of roundTrip in each direction.
-// Opening a connection takes one more round trip, as the TCP handshake does.
-func (n *Network) SetRoundTrip(roundTrip time.Duration) { n.delay.Store(int64(roundTrip / 2)) }
 
 // Close ends all listeners and connections.
 func (n *Network) Close() {

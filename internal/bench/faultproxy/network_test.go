@@ -142,15 +142,3 @@ func TestLimitUplinkDelaysOnlyWhatTheHostSends(t *testing.T) {
 	f.sendText(callee, "reply")
 	f.expectText(caller, "reply")
 }
-
-func TestDelayedConnectionDeliversBytesInOrderAndThenItsEnd(t *testing.T) {
-	f := newFixture(t)
-	f.SetRoundTrip(20 * time.Millisecond)
-	caller, callee := f.connectFrom(callerHost)
-	f.sendText(caller, "first, ")
-	f.sendText(caller, "second")
-	caller.Close()
-	if received, err := io.ReadAll(callee); err != nil || string(received) != "first, second" {
-		t.Fatalf("received %q and error %v, expected both writes and the end of the connection", received, err)
-	}
-}

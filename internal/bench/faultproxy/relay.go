@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -47,22 +46,15 @@ func (n *Network) relayConnection(accepted *net.TCPConn, target netip.AddrPort) 
 	context.AfterFunc(ctx, func() { dialed.Close() })
 	callee := endpoint{target.Addr(), dialed}
 	var directions sync.WaitGroup
-	delay := time.Duration(n.delay.Load())
-	time.Sleep(2 * delay)
-	directions.Go(func() { n.relayBytes(ctx, caller, callee, delay) })
-	n.relayBytes(ctx, callee, caller, delay)
+	directions.Go(func() { n.relayBytes(ctx, caller, callee) })
+	n.relayBytes(ctx, callee, caller)
 	directions.Wait()
 }
 
 // relayBytes forwards one direction of a connection, and then its end.
-func (n *Network) relayBytes(ctx context.Context, source, destination endpoint, delay time.Duration) {
+func (n *Network) relayBytes(ctx context.Context, source, destination endpoint) {
 	_ = source.connection.SetReadBuffer(receiveBufferSize)
-	var output halfCloser = destination.connection
-	if delay > 0 {
-		line := startDelayLine(destination.connection, delay)
-		defer line.drainChunks()
-		output = line
-	}
+	output := destination.connection
 	uplink := n.getUplink(source.host)
 	buffer := make([]byte, chunkSize)
 	for {

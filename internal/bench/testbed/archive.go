@@ -18,6 +18,7 @@ import (
 	"custody/internal/access/profile"
 	"custody/internal/base/concurrency"
 	"custody/internal/bench/faultproxy"
+	"custody/internal/bench/homenet"
 	"custody/internal/operator/admin"
 	"custody/internal/operator/localarchive"
 	"custody/internal/operator/roster"
@@ -40,9 +41,9 @@ type Config struct {
 	UsesProxy bool
 	// UsesPacketFilter makes CutOff and Partition drop packets instead. It excludes the proxy, and needs PacketFilterCommand.
 	UsesPacketFilter bool
-	// RoundTrip delays every connection, and UplinkRate caps the bytes per second that each peer sends. Either implies UsesProxy.
-	RoundTrip   time.Duration
-	UplinkRate  int64
+	// Homes, if not nil, puts each peer behind its own router, and makes CutOff, Partition and LimitUplink act on packets.
+	// It excludes the proxy and the packet filter, and needs homenet.EnterPrivateNamespace.
+	Homes       *homenet.Population
 	Environment []string // KEY=VALUE pairs for every peer.
 }
 
@@ -51,13 +52,15 @@ type Archive struct {
 	admin.Layout
 	// Admin is open from Start until Close.
 	Admin *admin.Admin
+	// Homes is nil without Config.Homes. Its links apply only after SetShaping.
+	Homes *homenet.Network
 
-	operator   *profile.Profile
-	addresses  addressPlan
-	launcher   *localarchive.Launcher
-	network    *faultproxy.Network // Nil without Config.UsesProxy.
-	filter     *packetFilter       // Nil without Config.UsesPacketFilter.
-	uplinkRate int64
+	config    Config
+	operator  *profile.Profile
+	addresses addressPlan
+	launcher  *localarchive.Launcher
+	network   *faultproxy.Network // Nil without Config.UsesProxy.
+	filter    *packetFilter       // Nil without Config.UsesPacketFilter.
 
 	mutex     sync.Mutex
 	peers     []*Peer
@@ -71,21 +74,24 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 		return nil, err
 	}
 	archive := &Archive{
-		Layout: admin.Layout(config.Directory), addresses: addresses, uplinkRate: config.UplinkRate,
+		Layout: admin.Layout(config.Directory), addresses: addresses, config: config,
 		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: config.Environment}),
 	}
-	if config.UsesProxy || config.RoundTrip > 0 || config.UplinkRate > 0 {
-		archive.network = faultproxy.New()
-		archive.network.SetRoundTrip(config.RoundTrip)
-	}
 	switch {
-	case config.UsesPacketFilter && archive.network != nil:
-		err = errors.New("the packet filter cannot be combined with a round trip or a link limit, which need the proxy")
+	case config.Homes != nil:
+		archive.Homes, err = homenet.New(config.Homes.GetClientSpec(), addresses.port)
+	case config.UsesPacketFilter && config.UsesProxy:
+		err = errors.New("the packet filter cannot be combined with a link limit, which needs the proxy or the home network")
+	case config.UsesProxy:
+		archive.network = faultproxy.New()
 	case config.UsesPacketFilter:
 		archive.filter, err = newPacketFilter(addresses.port)
 	}
 	if err == nil {
 		err = archive.createBootstrapMembers(ctx, config)
+	}
+	for err == nil && len(archive.peers) < config.PeerCount {
+		_, err = archive.InvitePeer()
 	}
 	if err != nil {
 		return nil, errors.Join(err, archive.Close())
@@ -96,7 +102,7 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 func (a *Archive) createBootstrapMembers(ctx context.Context, config Config) (err error) {
 	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
 	var hosts []Host
-	for range config.PeerCount {
+	for range config.countBootstrapMembers() {
 		host, err := a.AllocateHost()
 		if err != nil {
 			return err
@@ -127,6 +133,9 @@ func (a *Archive) Start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := a.waitForJoinedPeers(ctx); err != nil {
+		return err
+	}
 	return WaitUntil(ctx, func() error {
 		groups, err := a.Admin.ListGroups(ctx)
 		if index := slices.IndexFunc(groups, func(group admin.Group) bool { return !group.HasMajority }); index >= 0 && err == nil {
@@ -145,11 +154,17 @@ func (a *Archive) Close() error {
 	if a.network != nil {
 		a.network.Close()
 	}
+	if a.Homes != nil {
+		a.Homes.Close()
+	}
 	if a.filter != nil {
 		a.Heal()
 	}
 	return errors.Join(a.CheckNetwork(), a.addresses.reservation.Close())
 }
+
+// GetBinary returns the path of the executable that the peers run.
+func (a *Archive) GetBinary() string { return a.config.Binary }
 
 // GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
 func (a *Archive) GetCacheDirectory() string { return filepath.Join(string(a.Layout), "cache") }
@@ -171,9 +186,10 @@ func (a *Archive) FindPeer(id protocol.PeerID) *Peer {
 	return nil
 }
 
-// Host is the pair of addresses of one simulated machine. They are equal without a proxy.
+// Host is the pair of addresses of one simulated machine. They are equal without a proxy or a router.
 type Host struct {
 	Listen, Advertise netip.AddrPort
+	Home              *homenet.Home // Nil without Config.Homes.
 }
 
 // AllocateHost returns addresses that no peer has used.
@@ -185,11 +201,13 @@ func (a *Archive) AllocateHost() (Host, error) {
 	if index >= maxHostCount {
 		return Host{}, fmt.Errorf("a local archive has at most %d peers", maxHostCount)
 	}
+	if a.Homes != nil {
+		return a.allocateHome(index)
+	}
 	listen := a.addresses.getAddress(peerSubnet, index)
 	if a.network == nil {
 		return Host{Listen: listen, Advertise: listen}, nil
 	}
-	a.network.LimitUplink(listen.Addr(), a.uplinkRate)
 	advertise, err := a.network.Forward(a.addresses.getAddress(proxySubnet, index), listen)
 	return Host{Listen: listen, Advertise: advertise}, err
 }
@@ -200,6 +218,11 @@ func (a *Archive) InvitePeer() (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return a.InvitePeerAt(host)
+}
+
+// InvitePeerAt is InvitePeer for a host that no peer has used.
+func (a *Archive) InvitePeerAt(host Host) (*Peer, error) {
 	issuer, err := admin.LoadIssuer(a.operator, a.GetAuthorityPath())
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"custody/internal/bench/faultproxy"
+	"custody/internal/bench/homenet"
 )
 
 // clientHost is the source address of connections from processes that do not choose one.
@@ -36,11 +37,18 @@ func (a *Archive) Heal() { a.blockTraffic(func(_, _ netip.Addr) bool { return fa
 
 // LimitUplink caps the bytes per second that a peer sends, outside its process. Zero removes the cap.
 func (a *Archive) LimitUplink(peer *Peer, bytesPerSecond int64) {
+	if home := peer.Host.Home; home != nil {
+		home.UpdateLink(func(link *homenet.Link) { link.UplinkRate = bytesPerSecond })
+		return
+	}
 	a.network.LimitUplink(peer.Host.Listen.Addr(), bytesPerSecond)
 }
 
-// CheckNetwork returns an error once the proxy or the packet filter has failed, which invalidates an experiment.
+// CheckNetwork returns an error once the proxy, the packet filter or the home network has failed, which invalidates an experiment.
 func (a *Archive) CheckNetwork() (err error) {
+	if a.Homes != nil {
+		return a.Homes.GetFailure()
+	}
 	if a.network != nil {
 		err = a.network.GetFailure()
 	}
@@ -51,6 +59,10 @@ func (a *Archive) CheckNetwork() (err error) {
 }
 
 func (a *Archive) blockTraffic(isBlocked faultproxy.Rule) {
+	if a.Homes != nil {
+		a.blockHomes(isBlocked)
+		return
+	}
 	if a.filter == nil {
 		a.network.Block(isBlocked)
 		return
@@ -71,4 +83,4 @@ func collectHosts(peers []*Peer) map[netip.Addr]bool {
 }
 
 // isPeerHost relies on a peer dialing from the address on which it listens.
-func isPeerHost(host netip.Addr) bool { return host.As4()[1] == peerSubnet }
+func isPeerHost(host netip.Addr) bool { return host.IsPrivate() || host.As4()[1] == peerSubnet }

@@ -1,6 +1,8 @@
 package testbed
 
 import (
+	"fmt"
+
 	"custody/internal/operator/localarchive"
 	"custody/internal/protocol"
 	"custody/internal/storage/blobstore"
@@ -26,6 +28,12 @@ func (p *Peer) MoveTo(host Host) error {
 		return err
 	}
 	p.Host, config.Listen, config.Advertise = host, host.Listen.String(), host.Advertise.String()
+	if host.Home != nil {
+		p.CommandPrefix, config.Listen = host.Home.GetCommandPrefix(), fmt.Sprint(":", host.Listen.Port())
+		if !host.Home.GetSpec().ForwardsPort {
+			config.Advertise = ""
+		}
+	}
 	return directory.WriteConfig(config)
 }
 

@@ -19,6 +19,8 @@ type PeerSpec struct {
 	LogPath       string   // Standard output and standard error are appended to this file.
 	Arguments     []string // Appended to Config.Arguments.
 	Environment   []string // Appended to Config.Environment.
+	// CommandPrefix is a command, such as nsenter, that replaces itself with the peer.
+	CommandPrefix []string
 }
 
 // Peer controls the successive processes of one data directory. Its methods are safe for concurrent use.
@@ -82,8 +84,8 @@ func (p *Peer) spawnProcess() (*process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat([]string{"peer", "--data-dir", p.DataDirectory}, p.config.Arguments, p.Arguments)
-	command := exec.Command(p.config.Binary, arguments...)
+	arguments := slices.Concat(p.CommandPrefix, []string{p.config.Binary, "peer", "--data-dir", p.DataDirectory}, p.config.Arguments, p.Arguments)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = slices.Concat(os.Environ(), p.config.Environment, p.Environment)
 	command.Stdout, command.Stderr = logFile, logFile
 	if err := startDependentProcess(command); err != nil {

@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os/exec"
+	"time"
+
+	"custody/client"
+)
+
+const (
+	// probeRate is the number of probes of each kind per second.
+	probeRate = 0.5
+	// maxProbeSize fits in TCP's initial window, so that the first byte and the last arrive together.
+	maxProbeSize = 8 << 10
+)
+
+// drawSmallIndex returns the smallest of many objects, or the first of them with at most maxProbeSize bytes.
+func (t *traffic) drawSmallIndex() int {
+	const maxAttemptCount = 1000
+	smallest := rand.IntN(t.objectCount)
+	for attempt := 0; attempt < maxAttemptCount && t.Dataset.GetSize(smallest) > maxProbeSize; attempt++ {
+		if index := rand.IntN(t.objectCount); t.Dataset.GetSize(index) < t.Dataset.GetSize(smallest) {
+			smallest = index
+		}
+	}
+	return smallest
+}
+
+// probeNewHolder times a read by a client that is connected to the document's witnesses, but has read nothing yet.
+func (t *traffic) probeNewHolder(ctx context.Context) {
+	index, counter := t.drawSmallIndex(), t.series[SeriesNewHolder]
+	reader, closeClient, err := t.openClient(ctx)
+	if err != nil {
+		t.recordResult(operationResult{verdict: VerdictOtherRefusal, err: err}, counter)
+		return
+	}
+	defer closeClient()
+	// A lookup of the document itself would cache its holder.
+	absentName, group := "", reader.GetGroup(t.Dataset.GetName(index))
+	for number := 0; absentName == "" || reader.GetGroup(absentName) != group; number++ {
+		absentName = fmt.Sprint("bench-absent/", number)
+	}
+	for range 2 { // The first reply names the leader.
+		_, _ = reader.Get(ctx, absentName, client.GetOptions{})
+	}
+	t.measureOperation(time.Now(), func() (Verdict, error) { return t.readObjectWith(index, newOpener(ctx, reader)) }, counter)
+}
+
+// probeOneOffGet times "custody get" from its start to its first byte of output. The commands share a cache directory.
+func (t *traffic) probeOneOffGet(ctx context.Context) {
+	start := time.Now()
+	var latency time.Duration
+	verdict, err := t.readObjectWith(t.drawSmallIndex(), func(name string) (io.ReadCloser, error) {
+		command := exec.CommandContext(ctx, t.local.GetBinary(), "get", "--profile", t.profilePath, "--timeout", (2 * operationTimeout).String(), name, "-")
+		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.local.GetCacheDirectory())
+		output, err := startGetCommand(command)
+		latency = time.Since(start)
+		return output, err
+	})
+	t.recordResult(operationResult{verdict: verdict, err: err, latency: latency}, t.series[SeriesOneOffGet])
+}
+
+// commandOutput is the standard output of a running command.
+type commandOutput struct {
+	*bufio.Reader
+	command *exec.Cmd
+}
+
+func (o commandOutput) Close() error {
+	_, _ = io.Copy(io.Discard, o.Reader)
+	return o.command.Wait()
+}
+
+// startGetCommand returns once the command has written a byte or has failed.
+func startGetCommand(command *exec.Cmd) (io.ReadCloser, error) {
+	const exitNotFound = 3
+	pipe, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	output := commandOutput{bufio.NewReader(pipe), command}
+	if _, err = output.Peek(1); err == nil {
+		return output, nil
+	}
+	if err = errors.Join(output.Close(), err); command.ProcessState.ExitCode() == exitNotFound {
+		return nil, client.ErrNotFound
+	}
+	return nil, fmt.Errorf("custody get: %w", err)
+}
