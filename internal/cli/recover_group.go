@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/core/witness"
+	"custody/internal/core/recovery"
 	"custody/internal/operator/admin"
 )
 
@@ -37,7 +37,7 @@ command or is revoked. Repeating the command resumes the recovery.`,
 			return err
 		}
 		report, err := archive.RecoverGroup(ctx, group, options)
-		if errors.Is(err, witness.ErrGroupIsAlive) {
+		if errors.Is(err, recovery.ErrGroupIsAlive) {
 			return newExitError(exitFailure, errorGroupIsAlive, "%w", err)
 		} else if err != nil {
 			return err

@@ -2326,9 +2326,10 @@ func (z *EventPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z FinishRecovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendBool(o, z.RetainsEvidence)
 	return
 }
 
@@ -2353,6 +2354,14 @@ func (z *FinishRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainsEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainsEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2367,7 +2376,7 @@ func (z *FinishRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FinishRecovery) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -2937,8 +2946,8 @@ func (z *GroupResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -2968,6 +2977,7 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.NamelessCount)
 	return
 }
 
@@ -3134,6 +3144,14 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NamelessCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamelessCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3148,7 +3166,7 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupStatus) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Holders {
 		s += z.Holders[za0001].Msgsize()
 	}
@@ -3156,6 +3174,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -3591,8 +3610,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -3671,6 +3690,12 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendBool(o, z.RetainsEvidence)
+	o = msgp.AppendBool(o, z.LacksSurvivor)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerWitnesses)))
+	for za0010 := range z.FormerWitnesses {
+		o = msgp.AppendUint64(o, uint64(z.FormerWitnesses[za0010]))
+	}
 	return
 }
 
@@ -3976,6 +4001,47 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainsEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainsEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksSurvivor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSurvivor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerWitnesses")
+			return
+		}
+		if cap(z.FormerWitnesses) >= int(zb0017) {
+			z.FormerWitnesses = (z.FormerWitnesses)[:zb0017]
+		} else {
+			z.FormerWitnesses = make([]PeerID, zb0017)
+		}
+		for za0010 := range z.FormerWitnesses {
+			{
+				var zb0018 uint64
+				zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerWitnesses", za0010)
+					return
+				}
+				z.FormerWitnesses[za0010] = PeerID(zb0018)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4018,7 +4084,7 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0009 := range z.UndecidedCopies {
 		s += z.UndecidedCopies[za0009].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size))
 	return
 }
 
@@ -6044,8 +6110,8 @@ func (z Precondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Attempt.Boot)
@@ -6059,6 +6125,7 @@ func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsRescue)
 	return
 }
 
@@ -6138,6 +6205,14 @@ func (z *PrepareHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRescue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRescue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6156,6 +6231,7 @@ func (z *PrepareHandoff) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -7774,8 +7850,8 @@ func (z RecoverGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
 		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
@@ -7783,6 +7859,11 @@ func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsOpen)
 	o = msgp.AppendInt64(o, z.UnrecoveredCount)
 	o = msgp.AppendBool(o, z.IsFinished)
+	o = msgp.AppendBool(o, z.LacksSurvivor)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerWitnesses)))
+	for za0002 := range z.FormerWitnesses {
+		o = msgp.AppendUint64(o, uint64(z.FormerWitnesses[za0002]))
+	}
 	return
 }
 
@@ -7844,6 +7925,39 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksSurvivor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSurvivor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerWitnesses")
+			return
+		}
+		if cap(z.FormerWitnesses) >= int(zb0004) {
+			z.FormerWitnesses = (z.FormerWitnesses)[:zb0004]
+		} else {
+			z.FormerWitnesses = make([]PeerID, zb0004)
+		}
+		for za0002 := range z.FormerWitnesses {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerWitnesses", za0002)
+					return
+				}
+				z.FormerWitnesses[za0002] = PeerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7858,7 +7972,7 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryProgress) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size))
 	return
 }
 

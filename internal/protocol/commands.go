@@ -31,6 +31,8 @@ type PrepareHandoff struct {
 	Attempt  Attempt
 	Receiver PeerID
 	Copies   []CopyRef
+	// IsRescue also admits the copies whose status is CopyStatusSpare or CopyStatusUnadopted.
+	IsRescue bool
 }
 
 // StoreItem is one object of a PrepareStore.
@@ -148,6 +150,10 @@ type RecoveryProgress struct {
 	IsOpen           bool
 	UnrecoveredCount int64 // Records for which no copy was adopted.
 	IsFinished       bool  // The group has applied FinishRecovery, and has discarded AskedPeers.
+	// LacksSurvivor means that the group was rebuilt from labels alone, so it has no record of the objects on a revoked peer.
+	LacksSurvivor bool
+	// FormerWitnesses were the members of the generation that left no survivor. They held none of its objects.
+	FormerWitnesses []PeerID
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.
@@ -161,6 +167,8 @@ type Describe struct {
 // FinishRecovery declares that the copies of every peer were offered to the group. The reply is Done.
 type FinishRecovery struct {
 	Generation Generation // As in Adopt.
+	// RetainsEvidence keeps what distinguishes an obsolete copy from an orphaned one. Only stored entries may lack it.
+	RetainsEvidence bool
 }
 
 func (*PrepareHandoff) markCommand() {}

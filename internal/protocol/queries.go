@@ -65,7 +65,7 @@ type RecordPage struct {
 	Directories []SealedName // Distinct within the page.
 	HasMore     bool
 	Next        ObjectID // Start of the next page.
-	// Incomplete is set if the group is recovering, or if the page omits a record that has no name.
+	// Incomplete is set if the group is recovering. A record without a name is in no page of a query with Prefix or Shallow.
 	Incomplete bool
 }
 
@@ -85,7 +85,16 @@ const (
 	CopyStatusPending                    // The transfer that created the copy may still commit.
 	CopyStatusCurrent                    // The copy is the recognized one.
 	CopyStatusLeaving                    // The copy is the recognized one, and a handoff of it is pending.
-	CopyStatusObsolete                   // The copy is not current and can never become current.
+	CopyStatusObsolete                   // The copy is not current, can never become current, and is not needed for a rescue.
+	// CopyStatusSpare means that the copy has the record's version, and that the recognized copy is damaged, or was
+	// adopted and is not yet verified. The holder rescues it at once.
+	CopyStatusSpare
+	// CopyStatusUnadopted means that the copy has the version of an unrecovered record, and that the running recovery
+	// can still adopt it. The holder rescues it when its handoff is due.
+	CopyStatusUnadopted
+	// CopyStatusOrphaned means that the copy is from an earlier generation, that nothing shows it to be deleted,
+	// aborted or superseded by a readable version, and that it is not adopted. It is kept, and never served.
+	CopyStatusOrphaned
 )
 
 // CopyStatuses has one element per requested copy.
@@ -128,6 +137,7 @@ type GroupStatus struct {
 	Recovering           bool
 	Holders              []HolderLoad
 	Transfers            []TransferStatus
+	NamelessCount        int64 // Records of adopted objects whose header no recovery has read.
 }
 
 // HolderLoad counts one holder's objects in one group.

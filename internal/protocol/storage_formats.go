@@ -24,9 +24,12 @@ type LedgerSnapshot struct {
 	RecoveryHorizons []Position
 	UndecidedCopies  []CopyRef // Sorted by transfer and object, without versions.
 	IsComplete       bool      // As in RecordProgress.
+	RetainsEvidence  bool      // RecoveryBase, Tombstones, RecoveryHorizons and UndecidedCopies outlast the finished recovery.
+	LacksSurvivor    bool      // As in RecoveryProgress.
+	FormerWitnesses  []PeerID  // As in RecoveryProgress.
 }
 
-// Tombstone records a delete during a recovery.
+// Tombstone records a delete during a recovery, or a later delete or overwrite of a recovered version.
 type Tombstone struct {
 	Object     ObjectID
 	MinVersion Version // The lowest version that a store can commit after the delete.

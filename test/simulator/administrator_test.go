@@ -8,7 +8,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
-	"custody/internal/core/witness"
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
 
@@ -20,7 +20,7 @@ type recoveryRun struct {
 	*client
 	acceptsStale      bool
 	unresponsivePeers map[protocol.PeerID]bool
-	plan              *witness.GenerationPlan
+	plan              *recovery.GenerationPlan
 	route             protocol.Route
 	listedPeers       []protocol.PeerID
 	// candidates are the listed copies of earlier generations, the newest first.
@@ -91,11 +91,11 @@ func (r *recoveryRun) visitPeers(peers []protocol.PeerID, call func(peer protoco
 	r.cluster.assertTrue(r.cluster.RunUntil(5*time.Minute, func() bool { return activeCount == 0 }), "%d calls of the administrator never ended", activeCount)
 }
 
-func (r *recoveryRun) pollReplicas() (poll witness.GroupPoll) {
+func (r *recoveryRun) pollReplicas() (poll recovery.GroupPoll) {
 	r.visitPeers(r.listPeers(), func(peer protocol.PeerID, done func(error)) {
 		reactor.Call(r.process.Reactor, peer, &protocol.PollReplica{}, administratorTimeout, func(state *protocol.ReplicaState, err error) {
 			if err == nil {
-				poll.Answers = append(poll.Answers, witness.PolledReplica{Peer: peer, ReplicaState: state})
+				poll.Answers = append(poll.Answers, recovery.PolledReplica{Peer: peer, ReplicaState: state})
 				r.table.MergeRoute(state.Route)
 			}
 			done(err)
@@ -118,8 +118,8 @@ func (r *recoveryRun) requestStatus() (status *protocol.GroupStatus) {
 }
 
 // planGeneration reports whether the run may start a generation.
-func (r *recoveryRun) planGeneration(poll witness.GroupPoll) bool {
-	plan, err := witness.PlanGeneration(poll, r.cluster.Random)
+func (r *recoveryRun) planGeneration(poll recovery.GroupPoll) bool {
+	plan, err := recovery.PlanGeneration(poll, r.cluster.Random)
 	r.plan = plan
 	return err == nil && (len(plan.UnresponsiveWitnesses) == 0 || r.acceptsStale)
 }

@@ -106,7 +106,7 @@ func (c *cluster) checkQuiescence() error {
 			return fmt.Errorf("peer %s has not received the order to pause rotation", h)
 		}
 		for _, key := range h.disk.listCopyKeys() {
-			if object := c.oracle.objects[key.object]; object == nil || !object.exists || object.getCopyKey() != key {
+			if object := c.oracle.objects[key.object]; (object == nil || !object.exists || object.getCopyKey() != key) && !c.isRetainable(h, key) {
 				return fmt.Errorf("P3: peer %s has a spare copy of object %s from transfer %d", h, key.object, key.transfer)
 			}
 		}

@@ -115,7 +115,23 @@ var mutations = []mutation{
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",
-		original: " || l.isAdoptable(ref, current) {", replacement: " {",
+		original: "return l.getUnrecognizedStatus(ref, current)", replacement: "return protocol.CopyStatusObsolete",
+	},
+	{
+		name: "spare copy of a damaged record wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
+		original: "current.Damage != protocol.CodeOK || isUnverified", replacement: "isUnverified",
+	},
+	{
+		name: "spare copy of an unverified adoption wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
+		original: " || isUnverified", replacement: " || isUnverified && false",
+	},
+	{
+		name: "rescue from an overwritten version", file: "core/ledger/rescue.go", tests: "OverwrittenCopy",
+		original: " || ref.Version != current.Label.Version {", replacement: " {",
+	},
+	{
+		name: "undecided copies fill every check", file: "core/holder/reconcile.go", tests: "UndecidedCopies",
+		original: "cmp.Compare(left.checkAt, right.checkAt)", replacement: "cmp.Compare(0, 0)",
 	},
 	{
 		name: "recovery applies uncommitted entries", file: "core/witness/bootstrap.go", tests: "DeposedLeaderIgnores",
@@ -154,7 +170,7 @@ var mutations = []mutation{
 		original: "(memberships.SupportsClosedGroups ||", replacement: "(true ||",
 	},
 	{
-		name: "unresponsive witnesses ignored", file: "core/witness/generation_plan.go", tests: "WitnessesAreCutOff",
+		name: "unresponsive witnesses ignored", file: "core/recovery/plan.go", tests: "WitnessesAreCutOff",
 		original: "if slices.Contains(poll.UnresponsivePeers, member.Peer) {", replacement: "if false {",
 	},
 	{
@@ -163,11 +179,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "unapplied delete ignored", file: "core/ledger/recovery.go", tests: "SurvivorHasNotApplied",
-		original: "range deletes {", replacement: "range deletes[:0] {",
+		original: "l.applyUnconfirmedDelete(command)", replacement: "_ = command",
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
-		original: "l.recovery = newRecoveryState(0)", replacement: "",
+		original: "l.recovery.evidence = newEvidence(0)", replacement: "",
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",

@@ -157,6 +157,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	}
 	object.record, object.exists = *record, true
 	object.newest.observeRecord(record)
+	o.checkSparesAreKept(record)
 	return object
 }
 
@@ -186,7 +187,7 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	}
 }
 
-// checkPendingTransfer checks that a pending handoff moves only current copies of its sender.
+// checkPendingTransfer checks that a pending handoff moves only current copies of its sender, or rescues a record.
 func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 	if len(pending.Items) > 0 {
 		return
@@ -194,7 +195,7 @@ func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 	for index, id := range pending.Objects {
 		object := o.objects[id]
 		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
-		if pending.Codes[index] == protocol.CodeOK && !isCurrent {
+		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !o.isRescuable(object) {
 			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
 		}
 	}
@@ -242,6 +243,7 @@ func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
 		if !includesObject(&prepared, source.Object) || prepared.Sender != h.record.ID || prepared.Receiver != outgoing.Receiver {
 			o.cluster.failRun("I4: peer %s streams %+v to %s, which transfer %d does not permit", h, source, outgoing.Receiver, outgoing.Header.Transfer)
 		}
+		o.checkStreamedVersion(h, outgoing.Header.Transfer, source)
 	}
 }
 

@@ -59,7 +59,11 @@ func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 }
 
 func isObsolete(state *ledger.Ledger, ref protocol.CopyRef) bool {
-	return state.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0] == protocol.CopyStatusObsolete
+	return getCopyStatus(state, ref) == protocol.CopyStatusObsolete
+}
+
+func getCopyStatus(state *ledger.Ledger, ref protocol.CopyRef) protocol.CopyStatus {
+	return state.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0]
 }
 
 // checkBootstrapMember checks that a generation is founded only once.
@@ -95,7 +99,8 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 		for _, holder := range o.cluster.hosts {
 			for _, key := range holder.disk.listCopyKeys() {
 				ref := holder.disk.copies[key].label.GetRef()
-				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) {
+				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) &&
+					getCopyStatus(survivor, ref) != protocol.CopyStatusOrphaned {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
 				}
 			}

@@ -17,11 +17,12 @@ type handoff struct {
 	size     int64
 	deadline reactor.Instant
 	receiver protocol.PeerID
+	isRescue bool // The copies are not the recognized ones.
 
 	isAwaitingCopyStatuses bool
 }
 
-// startHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
+// startHandoff hands off the current copies of head, and those of other batches that fit.
 func (h *Holder) startHandoff(head *batch) {
 	now, hints := h.reactor.GetNow(), head.group.hints
 	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
@@ -31,6 +32,11 @@ func (h *Holder) startHandoff(head *batch) {
 		outgoing.purpose = protocol.PurposeBacklog
 	}
 	outgoing.copies, outgoing.size = selectCopies(head, hints.BatchLimit, now)
+	h.runHandoff(outgoing, hints)
+}
+
+// runHandoff reserves a slot, and runs the steps offer, prepare and stream in turn.
+func (h *Holder) runHandoff(outgoing *handoff, hints *protocol.PlacementHints) {
 	for _, held := range outgoing.copies {
 		held.setState(stateSending)
 	}
@@ -53,6 +59,7 @@ func (h *Holder) prepareHandoff(outgoing *handoff) {
 	h.lastAttempt++
 	command := &protocol.PrepareHandoff{
 		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: outgoing.receiver, Copies: getRefs(outgoing.copies),
+		IsRescue: outgoing.isRescue,
 	}
 	routing.Call(h.router, outgoing.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
 		h.recordGroupResult(outgoing.group, err)
@@ -115,6 +122,13 @@ func (h *Holder) awaitCopyStatuses(outgoing *handoff, transfer protocol.Transfer
 
 // finishHandoff frees the slot and moves the copies that are still being sent to the next state.
 func (h *Holder) finishHandoff(outgoing *handoff, next copyState, isSuccess bool) {
+	if outgoing.isRescue {
+		next = stateUnconfirmed
+		// The rescue may have replaced another copy on this peer.
+		for _, b := range outgoing.group.batches {
+			h.requestCheck(b, recheckInterval)
+		}
+	}
 	h.scheduler.handoffCount--
 	h.scheduler.handoffBytes -= outgoing.size
 	if !isSuccess {

@@ -16,7 +16,7 @@ const (
 	stateUnconfirmed copyState = iota // Waiting for a copy status.
 	stateCurrent                      // Ready for a handoff.
 	stateSending                      // Part of a running handoff.
-	stateDamaged                      // Unreadable, so it cannot move.
+	stateDamaged                      // Unreadable or orphaned, so it cannot move.
 	stateWiping                       // Obsolete, and the wipe is not yet durable.
 	stateWiped
 )
@@ -26,9 +26,10 @@ type heldCopy struct {
 	batch *batch
 	state copyState
 
-	damage     protocol.Code
-	isReported bool // The group has recorded the damage.
-	isAbsent   bool // The group lists the copy on this peer, but the disk has no label for it.
+	damage     protocol.Code // CodeMissing, CodeCorrupt, or CodeUnrecovered for an orphaned copy.
+	isReported bool          // The group has recorded the damage, or keeps the copy although it is not the current one.
+	isRetained bool          // isReported was set for a copy that was not the current one, so its record does not show the damage.
+	isAbsent   bool          // The group lists the copy on this peer, but the disk has no label for it.
 
 	sentAt reactor.Instant // When the last byte of the latest stream left, or zero.
 }
@@ -50,6 +51,7 @@ type batch struct {
 	failureCount int
 
 	needsCheck bool
+	checkAt    reactor.Instant // When the check is due, if needsCheck is set.
 	// isCommitting is set from the write of the keys until the reply to Commit. No copy status is requested meanwhile.
 	isCommitting bool
 }
@@ -88,6 +90,8 @@ func (c *heldCopy) setState(state copyState) {
 }
 
 func (c *heldCopy) isObsolete() bool { return c.state >= stateWiping }
+
+func (c *heldCopy) isOrphaned() bool { return c.damage == protocol.CodeUnrecovered }
 
 func getRefs(copies []*heldCopy) []protocol.CopyRef {
 	refs := make([]protocol.CopyRef, len(copies))

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,9 @@ func (h *Holder) scheduleSweep() {
 
 // requestCheck makes the holder ask for copy statuses on a batch within delay.
 func (h *Holder) requestCheck(b *batch, delay time.Duration) {
-	b.needsCheck = true
+	if checkAt := h.reactor.GetNow() + delay; !b.needsCheck || checkAt < b.checkAt {
+		b.needsCheck, b.checkAt = true, checkAt
+	}
 	b.group.checkTimer.RunWithin(delay)
 }
 
@@ -46,8 +49,11 @@ func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
 
 func (h *Holder) sendCheck(g *group, done func()) {
 	var copies []*heldCopy
-	for _, b := range g.batches {
-		if !b.isCheckDue() || len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
+	// The earliest requests go first, so that copies which stay undecided cannot fill every check.
+	due := slices.DeleteFunc(slices.Clone(g.batches), func(b *batch) bool { return !b.isCheckDue() })
+	slices.SortStableFunc(due, func(left, right *batch) int { return cmp.Compare(left.checkAt, right.checkAt) })
+	for _, b := range due {
+		if len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
 			continue
 		}
 		b.needsCheck = false
@@ -70,7 +76,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		}
 		for _, b := range g.batches {
 			if b.needsCheck {
-				g.checkTimer.RunWithin(0) // It was requested during this check, or did not fit.
+				g.checkTimer.RunWithin(max(b.checkAt-h.reactor.GetNow(), 0)) // It was requested during this check, or did not fit.
 			}
 		}
 		h.applyCopyStatuses(g, copies, statuses)
@@ -93,13 +99,18 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 
 // applyCopyStatuses is the only code that decides to wipe a copy.
 func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
-	var obsolete, undecided, pending, unreported, unrecoverable []*heldCopy
+	var obsolete, undecided, pending, unreported, unrecoverable, spares []*heldCopy
 	generation := h.table.GetRoute(g.id).Position.GetGeneration()
 	for index, held := range copies {
 		if held.isObsolete() {
 			continue
 		}
-		switch copyStatus := statuses[index]; copyStatus {
+		copyStatus := statuses[index]
+		if held.isOrphaned() && copyStatus != protocol.CopyStatusOrphaned {
+			held.setState(stateUnconfirmed)
+			held.damage, held.isReported, held.isRetained = protocol.CodeOK, false, false
+		}
+		switch copyStatus {
 		case protocol.CopyStatusObsolete:
 			obsolete = append(obsolete, held)
 		case protocol.CopyStatusCurrent, protocol.CopyStatusLeaving:
@@ -108,7 +119,8 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 				held.setState(stateCurrent)
 				held.sentAt = 0
 			}
-			if held.state == stateDamaged && !held.isReported {
+			if held.state == stateDamaged && (!held.isReported || held.isRetained) {
+				held.isReported, held.isRetained = false, false
 				unreported = append(unreported, held)
 			}
 			if copyStatus == protocol.CopyStatusLeaving && held.state != stateSending {
@@ -116,6 +128,18 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			}
 		case protocol.CopyStatusPending:
 			pending, undecided = append(pending, held), append(undecided, held)
+		case protocol.CopyStatusSpare, protocol.CopyStatusUnadopted, protocol.CopyStatusOrphaned:
+			switch {
+			case held.isAbsent:
+				unrecoverable = append(unrecoverable, held)
+			case held.state == stateSending:
+			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned:
+				h.retainCopy(held)
+			case copyStatus == protocol.CopyStatusSpare || h.isHandoffDue(held.batch):
+				spares, undecided = append(spares, held), append(undecided, held)
+			default:
+				undecided = append(undecided, held)
+			}
 		default:
 			// A recovery cannot adopt a copy that is not on the disk, so its copy status would stay unknown for good.
 			if held.isAbsent && protocol.Position(held.label.Transfer).GetGeneration() < generation {
@@ -135,6 +159,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 	h.removeCopies(unrecoverable)
 	h.wipeCopies(g.id, obsolete)
 	h.sendDamageReports(g, unreported)
+	h.rescueCopies(g, spares)
 	h.requestScheduling()
 }
 

@@ -6,6 +6,7 @@
 //   - An object has one current copy, named by the transfer that created it.
 //   - An object has at most one pending handoff. A store or delete cancels it.
 //   - A copy that is neither current nor pending never becomes either again in the same generation.
+//     A rescue is no exception: it is a handoff that makes a new copy from a spare one.
 package ledger
 
 import (
@@ -90,8 +91,7 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.Describe:
 		return l.describeObject(command)
 	case *protocol.FinishRecovery:
-		l.recovery = recoveryState{}
-		return &protocol.Done{}
+		return l.finishRecovery(command)
 	default:
 		return protocol.NewError(protocol.CodeInvalid, "%s is not a command", protocol.GetMessageName(command))
 	}

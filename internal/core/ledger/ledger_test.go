@@ -310,7 +310,7 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 	for range 10 {
 		f.applyCommand(witnessPeer, &protocol.ConfirmWipes{})
 	}
-	f.expectCopyStatus("moved", lostHandoff, first, unknown)
+	f.expectCopyStatus("moved", lostHandoff, first, unadopted)
 	f.expectCopyStatus("created", lostStore, lostStore, unknown)
 	f.expectCopyStatus("deleted", first, first, obsolete)
 	f.expectLookup("moved", protocol.CodeUnrecovered)

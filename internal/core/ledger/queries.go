@@ -85,10 +85,10 @@ func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
 
 // getCopyStatus compares ref with its object, which is nil if it has no record.
 func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.CopyStatus {
-	if protocol.Position(ref.Transfer) > l.applied || l.isAdoptable(ref, current) {
+	if protocol.Position(ref.Transfer) > l.applied {
 		return protocol.CopyStatusUnknown
 	}
-	if current != nil && current.Label.Transfer == ref.Transfer {
+	if current != nil && current.Label.Transfer == ref.Transfer && current.Damage != protocol.CodeUnrecovered {
 		if current.handoff != nil {
 			return protocol.CopyStatusLeaving
 		}
@@ -99,7 +99,7 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.C
 			return protocol.CopyStatusPending
 		}
 	}
-	return protocol.CopyStatusObsolete
+	return l.getUnrecognizedStatus(ref, current)
 }
 
 // ListRecords returns one page of a listing.
@@ -118,7 +118,6 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			return true
 		}
 		if len(record.Name) == 0 && (len(query.Prefix) > 0 || query.Shallow) {
-			page.Incomplete = true
 			return true
 		}
 		if !bytes.HasPrefix(record.Name, query.Prefix) {

@@ -6,14 +6,24 @@ import (
 	"custody/internal/protocol"
 )
 
-// recoveryState exists from the start of a generation until every peer's copies have been offered to it.
+// recoveryState is the part of a ledger that only a rebuilt group has.
 type recoveryState struct {
+	// isActive holds from the start of a generation until every peer's copies have been offered to it.
 	isActive bool
 	// isClosed makes the group refuse all reads and writes, because a peer that was not asked may
 	// have a newer version, or may serve another generation. Adopted copies rotate meanwhile.
 	isClosed   bool
 	askedPeers []protocol.PeerID // Sorted.
 	isComplete bool              // Every peer has been asked.
+	// lacksSurvivor and formerWitnesses are as in protocol.RecoveryProgress.
+	lacksSurvivor   bool
+	formerWitnesses []protocol.PeerID
+	retainsEvidence bool // The recovery has finished, and evidence is still valid.
+	evidence
+}
+
+// evidence is what a generation knows about the copies of earlier ones.
+type evidence struct {
 	// The surviving replicas knew the outcome of every transfer below base, and in the generation of each horizon
 	// up to that horizon. The exceptions are the copies in undecided, whose keys have no version.
 	base       protocol.Position
@@ -22,12 +32,12 @@ type recoveryState struct {
 	tombstones map[protocol.ObjectID]protocol.Version // The lowest adoptable version of each object deleted since.
 }
 
-func newRecoveryState(base protocol.Position) recoveryState {
-	return recoveryState{isActive: true, base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
+func newEvidence(base protocol.Position) evidence {
+	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
 }
 
 // isDecided reports whether a surviving replica knew the outcome of the transfer that created a copy.
-func (s *recoveryState) isDecided(ref protocol.CopyRef) bool {
+func (s *evidence) isDecided(ref protocol.CopyRef) bool {
 	position := protocol.Position(ref.Transfer)
 	return position < s.base || !s.undecided[protocol.CopyRef{Object: ref.Object, Transfer: ref.Transfer}] &&
 		slices.ContainsFunc(s.horizons, func(horizon protocol.Position) bool {
@@ -41,6 +51,24 @@ func (l *Ledger) addTombstone(id protocol.ObjectID) {
 	}
 }
 
+// recordSupersession keeps a tombstone for a recovered version that is deleted or overwritten after the recovery.
+// Each recovered object gets at most one.
+func (l *Ledger) recordSupersession(target *object) {
+	if l.recovery.retainsEvidence && l.isInherited(protocol.Position(target.Label.Version)) {
+		l.recovery.tombstones[target.Label.Object] = l.getFirstVersion()
+	}
+}
+
+// getFirstVersion returns a version above those of earlier generations, and below those of this one.
+func (l *Ledger) getFirstVersion() protocol.Version {
+	return protocol.Version(protocol.NewPosition(l.applied.GetGeneration(), 0))
+}
+
+// isInherited reports whether a position belongs to an earlier generation.
+func (l *Ledger) isInherited(position protocol.Position) bool {
+	return position.GetGeneration() < l.applied.GetGeneration()
+}
+
 // getFirstUndecided returns the position below which every transfer has committed or aborted.
 func (l *Ledger) getFirstUndecided() protocol.Position {
 	if len(l.transfers) > 0 {
@@ -49,13 +77,20 @@ func (l *Ledger) getFirstUndecided() protocol.Position {
 	return l.applied + 1
 }
 
-// BeginGeneration turns the state of a surviving replica, or an empty ledger,
+// BeginGeneration turns the state of a surviving replica, or an empty ledger at position 0 with the lost members,
 // into the first state of the generation of route. The survivor may lack
 // committed entries, so each record is refused until Adopt confirms it.
 // deletes are those in the survivor's log that it does not know to be committed.
 func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delete) {
-	if !l.recovery.isActive {
-		l.recovery = newRecoveryState(l.getFirstUndecided())
+	if !l.recovery.isActive && !l.recovery.retainsEvidence {
+		l.recovery.evidence = newEvidence(l.getFirstUndecided())
+	}
+	l.recovery.isActive, l.recovery.retainsEvidence = true, false
+	if l.applied == 0 {
+		l.recovery.lacksSurvivor = true
+		for _, member := range l.route.Members {
+			l.recovery.formerWitnesses = append(l.recovery.formerWitnesses, member.Peer)
+		}
 	}
 	for _, command := range deletes {
 		l.applyUnconfirmedDelete(command)
@@ -72,7 +107,8 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 	}
 	if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {
 		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
-		l.recovery = newRecoveryState(0)
+		l.recovery.evidence = newEvidence(0)
+		l.recovery.lacksSurvivor = true
 	}
 	l.recovery.isClosed, l.recovery.askedPeers = true, nil
 	l.recovery.isComplete = false
@@ -82,6 +118,17 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 	})
 	l.applied, l.route = route.Position, route
 	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
+}
+
+// GetProvenCommit returns the highest Raft index that the unapplied deletes in this replica's log prove to be committed.
+// A leader appends a delete only after it has applied the position in the delete's token.
+func (l *Ledger) GetProvenCommit(deletes []*protocol.Delete) (index uint64) {
+	for _, command := range deletes {
+		if since := command.Token.Since; since.GetGeneration() == l.applied.GetGeneration() {
+			index = max(index, since.GetIndex())
+		}
+	}
+	return index
 }
 
 // applyUnconfirmedDelete deletes the recorded version, and no later one. If the lost majority committed
@@ -98,11 +145,17 @@ func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
 
 // CheckGeneration refuses a recovery command that was not prepared for this generation, or that would finish a closed one.
 // An earlier listing may lack copies that were made since, and name copies that were wiped since.
+// It also refuses a delete whose token is ahead of this ledger, on which GetProvenCommit relies.
 // Only the leader calls it, because stored entries may name no generation.
 func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	var expected protocol.Generation
 	isFinish := false
 	switch command := command.(type) {
+	case *protocol.Delete:
+		if since := command.Token.Since; since > l.applied {
+			return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least %d", l.route.Group, l.applied, since)
+		}
+		return nil
 	case *protocol.Adopt:
 		expected = command.Generation
 	case *protocol.RecordProgress:
@@ -120,7 +173,7 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.route.Group, actual, expected)
 	case isFinish && l.recovery.isClosed:
 		// The caller could read no header, so the adopted objects would stay nameless.
-		return newInvalidError("group %d is still closed, so run recover-group of a release that can open it", l.route.Group)
+		return newInvalidError("group %d is closed, expected RecordProgress to open it before FinishRecovery", l.route.Group)
 	default:
 		return nil
 	}
@@ -145,7 +198,7 @@ func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
 // Once false for a copy, it stays false.
 func (l *Ledger) isAdoptable(ref protocol.CopyRef, current *object) bool {
 	switch {
-	case protocol.Position(ref.Transfer).GetGeneration() >= l.applied.GetGeneration():
+	case !l.isInherited(protocol.Position(ref.Transfer)):
 		return false
 	case current != nil && current.Label.Transfer == ref.Transfer:
 		return current.Damage == protocol.CodeUnrecovered
@@ -188,13 +241,31 @@ func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Messa
 		state.isClosed = state.isClosed && !command.OpensGroup
 		state.isComplete = state.isComplete || command.IsComplete
 	}
-	progress := &protocol.RecoveryProgress{AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive}
+	progress := &protocol.RecoveryProgress{
+		AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive,
+		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses,
+	}
 	for record := range l.IterateRecords() {
 		if record.Damage == protocol.CodeUnrecovered {
 			progress.UnrecoveredCount++
 		}
 	}
 	return progress
+}
+
+func (l *Ledger) finishRecovery(command *protocol.FinishRecovery) protocol.Message {
+	switch {
+	case !command.RetainsEvidence:
+		l.recovery = recoveryState{}
+	case l.recovery.isActive:
+		l.recovery = recoveryState{retainsEvidence: true, evidence: l.recovery.evidence}
+		for record := range l.IterateRecords() {
+			if !l.isInherited(protocol.Position(record.Label.Version)) {
+				l.recovery.tombstones[record.Label.Object] = l.getFirstVersion()
+			}
+		}
+	}
+	return &protocol.Done{}
 }
 
 func (l *Ledger) describeObject(command *protocol.Describe) protocol.Message {

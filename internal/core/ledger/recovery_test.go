@@ -98,8 +98,8 @@ func TestUnconfirmedDeleteRemovesOnlyTheRecordedVersion(t *testing.T) {
 	f.expectCopyStatus("deleted", first, first, obsolete)
 	f.expectCopyStatus("deleted", lost, first, obsolete)
 	f.expectCopyStatus("deleted", lost, lost, unknown)
-	f.expectCopyStatus("guarded", first, first, unknown)
-	f.expectCopyStatus("repeated", first, first, unknown)
+	f.expectCopyStatus("guarded", first, first, unadopted)
+	f.expectCopyStatus("repeated", first, first, unadopted)
 }
 
 func TestUnreadableCopyOutranksOnlyOlderVersions(t *testing.T) {

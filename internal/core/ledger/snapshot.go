@@ -65,8 +65,9 @@ func DecodeSnapshot(encoded []byte) (*Ledger, error) {
 	}
 	l.outcomes = restoreOutcomeWindow(snapshot.Outcomes, snapshot.OutcomeHorizon)
 	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
-	if snapshot.Recovering {
-		l.recovery = newRecoveryState(snapshot.RecoveryBase)
+	if snapshot.Recovering || snapshot.RetainsEvidence {
+		l.recovery = recoveryState{isActive: snapshot.Recovering, retainsEvidence: snapshot.RetainsEvidence, evidence: newEvidence(snapshot.RecoveryBase)}
+		l.recovery.lacksSurvivor, l.recovery.formerWitnesses = snapshot.LacksSurvivor, snapshot.FormerWitnesses
 		l.recovery.isClosed, l.recovery.askedPeers, l.recovery.horizons = snapshot.IsClosed, snapshot.AskedPeers, snapshot.RecoveryHorizons
 		l.recovery.isComplete = snapshot.IsComplete
 		for _, ref := range snapshot.UndecidedCopies {

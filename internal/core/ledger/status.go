@@ -21,6 +21,9 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 		if status.OldestHeldSince == 0 || record.HeldSince < status.OldestHeldSince {
 			status.OldestHeldSince = record.HeldSince
 		}
+		if len(record.Name) == 0 {
+			status.NamelessCount++
+		}
 		if !query.IncludeHolders {
 			continue
 		}

@@ -92,9 +92,9 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 		opened.Objects[index] = ref.Object
 		held := cursor.findObject(ref.Object)
 		switch {
-		case !held.isHeld(sender, ref):
+		case !held.isHeld(sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)):
 			opened.Codes[index] = protocol.CodeNotHolder
-		case held.handoff != nil && !held.handoff.Attempt.IsLess(command.Attempt):
+		case held.handoff != nil && (held.handoff.Sender != sender || !held.handoff.Attempt.IsLess(command.Attempt)):
 			opened.Codes[index] = protocol.CodeSuperseded
 		default:
 			l.cancelHandoff(held)
@@ -172,6 +172,9 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 func (l *Ledger) commitHandoffObject(pending *transfer, target *object, digest protocol.Digest, now protocol.Timestamp) protocol.Code {
 	if digest != target.Label.Digest {
 		return protocol.CodeCorrupt
+	}
+	if target.GetHolder() != pending.Sender {
+		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
 	}
 	label := target.Label
 	label.Transfer = pending.ID

@@ -24,6 +24,11 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		if command.Damage != protocol.CodeMissing && command.Damage != protocol.CodeCorrupt {
 			return newInvalidError("damage is %s, expected missing or corrupt", command.Damage)
 		}
+		for _, ref := range command.Copies {
+			if err := checkGroup(ref.Object, isLocal); err != nil {
+				return err
+			}
+		}
 		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
 	case *protocol.Adopt:
 		if command.Holder == 0 {

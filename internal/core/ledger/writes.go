@@ -94,6 +94,7 @@ func (l *Ledger) commitStoreItem(
 		return protocol.CodeSuperseded
 	default:
 		outcome.KeptHolder = outcome.KeptHolder || target.GetHolder() == pending.Receiver
+		l.recordSupersession(target)
 		l.releaseCopy(target)
 	}
 	target.Name, target.Attributes = item.Name, item.Attributes
@@ -119,6 +120,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	if code == protocol.CodeOK {
 		l.addTombstone(command.Object)
 		if target != nil {
+			l.recordSupersession(target)
 			l.releaseCopy(target)
 			l.cancelOlderStores(target)
 			l.removeObject(target)

@@ -94,7 +94,7 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 			switch copyStatus {
 			case protocol.CopyStatusObsolete:
 				suspects[copiesByGroup[group][index]] = FindingDuplicate
-			case protocol.CopyStatusUnknown:
+			case protocol.CopyStatusUnknown, protocol.CopyStatusSpare, protocol.CopyStatusUnadopted, protocol.CopyStatusOrphaned:
 				suspects[copiesByGroup[group][index]] = FindingUndecided
 			}
 		}

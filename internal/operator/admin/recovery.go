@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 
 	"custody/internal/base/concurrency"
-	"custody/internal/core/witness"
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
 
@@ -43,12 +43,12 @@ type RecoveryReport struct {
 
 // RecoverGroup rebuilds a group whose majority is gone for good, under a new generation, from the freshest surviving
 // replica and the labels on all disks. For a group that is already recovering, it resumes.
-// The error for a group that needs no recovery matches witness.ErrGroupIsAlive.
+// The error for a group that needs no recovery matches recovery.ErrGroupIsAlive.
 func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, options RecoveryOptions) (*RecoveryReport, error) {
 	if err := cmp.Or(a.checkAdministrator(), a.checkGroupID(group)); err != nil {
 		return nil, err
 	}
-	run := &recovery{admin: a, options: options, report: RecoveryReport{Group: group, IsDryRun: options.IsDryRun, Survivors: []protocol.PeerID{}}}
+	run := &recoveryRun{admin: a, options: options, report: RecoveryReport{Group: group, IsDryRun: options.IsDryRun, Survivors: []protocol.PeerID{}}}
 	if err := run.discoverPeers(ctx); err != nil {
 		return nil, err
 	}
@@ -73,8 +73,8 @@ func (a *Admin) RecoverGroup(ctx context.Context, group protocol.GroupID, option
 	return &run.report, err
 }
 
-// recovery is the state of one RecoverGroup call.
-type recovery struct {
+// recoveryRun is the state of one RecoverGroup call.
+type recoveryRun struct {
 	admin   *Admin
 	options RecoveryOptions
 	report  RecoveryReport
@@ -86,7 +86,7 @@ type recovery struct {
 
 // discoverPeers pulls the directory from every peer, including those that it learns of on the way.
 // One peer's directory may lack a recent joiner, whose copies the finished recovery would make obsolete.
-func (r *recovery) discoverPeers(ctx context.Context) error {
+func (r *recoveryRun) discoverPeers(ctx context.Context) error {
 	var askedPeers concurrentSet[protocol.PeerID]
 	for {
 		peers := slices.DeleteFunc(r.admin.listShuffledPeers(), func(peer Peer) bool { return askedPeers.hasElement(peer.ID) })
@@ -106,7 +106,7 @@ func (r *recovery) discoverPeers(ctx context.Context) error {
 }
 
 // establishGeneration finds the generation that an earlier run created, or else creates the next one.
-func (r *recovery) establishGeneration(ctx context.Context) error {
+func (r *recoveryRun) establishGeneration(ctx context.Context) error {
 	group := r.report.Group
 	poll, err := r.pollReplicas(ctx)
 	if err != nil {
@@ -119,11 +119,11 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 		r.report.Generation, r.report.IsResumed = generation, true
 		return nil
 	case err == nil:
-		return fmt.Errorf("%w: group %d has a majority and is not recovering", witness.ErrGroupIsAlive, group)
+		return fmt.Errorf("%w: group %d has a majority and is not recovering", recovery.ErrGroupIsAlive, group)
 	case protocol.GetCode(err) != protocol.CodeNoMajority || ctx.Err() != nil:
 		return err
 	}
-	plan, err := witness.PlanGeneration(poll, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	plan, err := recovery.PlanGeneration(poll, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return err
 	}
@@ -140,25 +140,25 @@ func (r *recovery) establishGeneration(ctx context.Context) error {
 }
 
 // pollReplicas asks every peer, because the known route may be older than the last one that the group committed.
-func (r *recovery) pollReplicas(ctx context.Context) (witness.GroupPoll, error) {
+func (r *recoveryRun) pollReplicas(ctx context.Context) (recovery.GroupPoll, error) {
 	peers := r.admin.listShuffledPeers()
-	answers := make([]witness.PolledReplica, len(peers))
+	answers := make([]recovery.PolledReplica, len(peers))
 	err := r.visitPeers(ctx, peers, func(ctx context.Context, index int, peer protocol.PeerID) error {
 		state, err := callPeer[*protocol.ReplicaState](ctx, r.admin, peer, &protocol.PollReplica{Group: r.report.Group})
 		if err == nil {
-			answers[index] = witness.PolledReplica{Peer: peer, ReplicaState: state}
+			answers[index] = recovery.PolledReplica{Peer: peer, ReplicaState: state}
 			r.admin.mergeRoute(state.Route)
 		}
 		return err
 	})
-	return witness.GroupPoll{
+	return recovery.GroupPoll{
 		Route: r.admin.getRoute(r.report.Group), UnresponsivePeers: r.unresponsivePeers.listSorted(),
-		Answers: slices.DeleteFunc(answers, func(answer witness.PolledReplica) bool { return answer.Peer == 0 }),
+		Answers: slices.DeleteFunc(answers, func(answer recovery.PolledReplica) bool { return answer.Peer == 0 }),
 	}, err
 }
 
 // visitPeers calls visit for each of peers that is not unresponsive. A peer for which visit fails becomes unresponsive.
-func (r *recovery) visitPeers(ctx context.Context, peers []Peer, visit func(ctx context.Context, index int, peer protocol.PeerID) error) error {
+func (r *recoveryRun) visitPeers(ctx context.Context, peers []Peer, visit func(ctx context.Context, index int, peer protocol.PeerID) error) error {
 	return concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, index int, peer Peer) error {
 		if !r.unresponsivePeers.hasElement(peer.ID) && visit(ctx, index, peer.ID) != nil {
 			r.unresponsivePeers.addElement(peer.ID)
@@ -168,7 +168,7 @@ func (r *recovery) visitPeers(ctx context.Context, peers []Peer, visit func(ctx 
 }
 
 // foundGeneration claims the planned generation at every peer, and starts it if enough of them grant the claim.
-func (r *recovery) foundGeneration(ctx context.Context, plan *witness.GenerationPlan) error {
+func (r *recoveryRun) foundGeneration(ctx context.Context, plan *recovery.GenerationPlan) error {
 	var grantCount atomic.Int64
 	err := r.visitPeers(ctx, r.admin.listShuffledPeers(), func(ctx context.Context, _ int, peer protocol.PeerID) error {
 		_, err := callPeer[*protocol.Done](ctx, r.admin, peer, &plan.Claim)
@@ -235,7 +235,7 @@ type candidateSource struct {
 }
 
 // gatherCandidates returns each object's copies from earlier generations, the newest version first, and within it the readable ones.
-func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID][]candidate, error) {
+func (r *recoveryRun) gatherCandidates(ctx context.Context) (map[protocol.ObjectID][]candidate, error) {
 	var mutex sync.Mutex
 	candidates := map[protocol.ObjectID][]candidate{}
 	query := protocol.ListCopies{Start: protocol.CopyCursor{Group: r.report.Group}, IsSingleGroup: true}
@@ -272,7 +272,7 @@ func (r *recovery) gatherCandidates(ctx context.Context) (map[protocol.ObjectID]
 
 // postponeReadErrors leaves the copies with a read error, and their holders, to a later run. The error
 // may be permanent, and adopting such a copy would make an intact one on an unresponsive peer obsolete.
-func (r *recovery) postponeReadErrors(candidates map[protocol.ObjectID][]candidate) {
+func (r *recoveryRun) postponeReadErrors(candidates map[protocol.ObjectID][]candidate) {
 	for _, copies := range candidates {
 		for index := range copies {
 			if found := &copies[index]; found.state == copyHasReadError {

@@ -17,7 +17,7 @@ import (
 const recoveryConcurrency = 64
 
 // commitCommand waits without a reply timeout, because a rebuilt group accepts commands only once it has recruited voters.
-func commitCommand[Reply protocol.Message](ctx context.Context, r *recovery, command protocol.Command) (Reply, error) {
+func commitCommand[Reply protocol.Message](ctx context.Context, r *recoveryRun, command protocol.Command) (Reply, error) {
 	for {
 		reply, err := session.CallGroup[Reply](ctx, r.admin.session, r.report.Group, command)
 		if protocol.GetCode(err) != protocol.CodeNoMajority {
@@ -32,7 +32,7 @@ func commitCommand[Reply protocol.Message](ctx context.Context, r *recovery, com
 
 // adoptCandidates offers each object's copies one at a time, the newest first.
 // The ledger refuses a copy that it knows to be obsolete, such as that of an aborted transfer.
-func (r *recovery) adoptCandidates(ctx context.Context, candidates map[protocol.ObjectID][]candidate) error {
+func (r *recoveryRun) adoptCandidates(ctx context.Context, candidates map[protocol.ObjectID][]candidate) error {
 	for len(candidates) > 0 {
 		commands := createAdoptCommands(r.report.Generation, candidates)
 		outcomes := make([]*protocol.Outcome, len(commands))
@@ -72,7 +72,7 @@ func createAdoptCommands(generation protocol.Generation, candidates map[protocol
 }
 
 // recordProgress tells the group which peers this run has asked, and opens it once all runs together have asked every peer.
-func (r *recovery) recordProgress(ctx context.Context) error {
+func (r *recoveryRun) recordProgress(ctx context.Context) error {
 	progress := &protocol.RecoveryProgress{}
 	commitProgress := func(command protocol.RecordProgress) (err error) {
 		command.Generation = r.report.Generation
@@ -102,7 +102,7 @@ func (r *recovery) recordProgress(ctx context.Context) error {
 
 // describeRecords restores the names of adopted objects from their headers.
 // isRetryable reports that a later run could read a header that this one could not.
-func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err error) {
+func (r *recoveryRun) describeRecords(ctx context.Context) (isRetryable bool, err error) {
 	reader, err := client.NewFromSession(r.admin.session, r.admin.profile.SealingKey, client.Options{})
 	if err != nil {
 		return false, err
@@ -147,7 +147,7 @@ func (r *recovery) describeRecords(ctx context.Context) (isRetryable bool, err e
 	return hasTransientFailure.Load(), nil
 }
 
-func (r *recovery) describeObject(ctx context.Context, reader *client.Client, object protocol.ObjectID) error {
+func (r *recoveryRun) describeObject(ctx context.Context, reader *client.Client, object protocol.ObjectID) error {
 	header, err := reader.ReadHeader(ctx, object)
 	if err != nil {
 		return err

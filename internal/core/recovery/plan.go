@@ -1,4 +1,5 @@
-package witness
+// Package recovery rebuilds witness groups whose majority is gone for good.
+package recovery
 
 import (
 	"cmp"
@@ -57,7 +58,7 @@ func PlanGeneration(poll GroupPoll, random *rand.Rand) (*GenerationPlan, error) 
 	}
 	replaced := route.Position.GetGeneration()
 	plan.BootstrapMember = poll.Answers[0].Peer
-	plan.Claim = protocol.GenerationClaim{Group: route.Group, Generation: replaced + 1, Replaced: replaced, Claimant: newReplicaID(random)}
+	plan.Claim = protocol.GenerationClaim{Group: route.Group, Generation: replaced + 1, Replaced: replaced, Claimant: protocol.ReplicaID(random.Uint64() | 1)}
 	survivors := slices.DeleteFunc(slices.Clone(poll.Answers), func(answer PolledReplica) bool { return answer.Replica == 0 })
 	slices.SortFunc(survivors, compareFreshness)
 	for _, survivor := range survivors {

@@ -1,0 +1,43 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// retainedCheckInterval is the pause between checks of a copy that can be neither sent nor wiped.
+const retainedCheckInterval = 10 * time.Second
+
+// retainCopy lists a copy among the damaged ones: an orphaned copy, or a damaged one that the group does not recognize but still needs.
+func (h *Holder) retainCopy(held *heldCopy) {
+	if held.state != stateDamaged {
+		held.setState(stateDamaged)
+		held.damage = protocol.CodeUnrecovered
+	}
+	held.isReported, held.isRetained = true, true
+	h.requestCheck(held.batch, retainedCheckInterval)
+}
+
+func (h *Holder) isHandoffDue(b *batch) bool {
+	return h.isEvacuating() || !h.table.GetSettings().RotationPaused && b.deadline <= h.reactor.GetNow()
+}
+
+// rescueCopies hands off spare copies, also while rotation is paused. The next check retries those that do not start or fail.
+func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
+	now := h.reactor.GetNow()
+	spares = slices.DeleteFunc(spares, func(held *heldCopy) bool { return held.batch.retryAt > now })
+	for len(spares) > 0 && h.hasFreeSlot() {
+		outgoing := &handoff{group: g, purpose: protocol.PurposeEvacuation, deadline: now, isRescue: true}
+		for _, held := range spares[:min(len(spares), protocol.MaxBatchCount)] {
+			if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > protocol.MaxBatchSize {
+				break
+			}
+			outgoing.copies, outgoing.size = append(outgoing.copies, held), outgoing.size+held.label.Size
+		}
+		spares = spares[len(outgoing.copies):]
+		// This peer's own load estimates the fair one, which saves a request to the group.
+		h.runHandoff(outgoing, &protocol.PlacementHints{FairLoad: h.inventory.copyCount})
+	}
+}

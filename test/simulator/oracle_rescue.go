@@ -1,0 +1,59 @@
+package simulator
+
+import "custody/internal/protocol"
+
+// isRescuable reports whether another peer than its holder may hand off an object, which may be nil.
+func (o *oracle) isRescuable(object *objectState) bool {
+	if object == nil || !object.exists {
+		return false
+	}
+	label := object.record.Label
+	isAdopted := protocol.Position(label.Transfer).GetGeneration() < o.getGroupState(label.Object).position.GetGeneration()
+	return isAdopted || object.record.Damage != protocol.CodeOK
+}
+
+// listIntactCopies returns the intact copies of a label's version on all disks.
+func (c *cluster) listIntactCopies(label protocol.Label) (intact []protocol.CopyRef) {
+	for _, h := range c.hosts {
+		for _, key := range h.disk.listCopyKeys() {
+			if ref := h.disk.copies[key].label.GetRef(); ref.Object == label.Object && ref.Version == label.Version && h.disk.checkCopy(ref) == protocol.CodeOK {
+				intact = append(intact, ref)
+			}
+		}
+	}
+	return intact
+}
+
+// checkSparesAreKept checks that a ledger with a damaged record orders no wipe of an intact copy of that version.
+func (o *oracle) checkSparesAreKept(record *protocol.Record) {
+	if record.Damage == protocol.CodeOK {
+		return
+	}
+	for _, ref := range o.cluster.listIntactCopies(record.Label) {
+		if isObsolete(o.getGroupState(ref.Object).ledger, ref) {
+			o.cluster.failRun("I2: intact copy %+v is obsolete, although its record is %s", ref, record.Damage)
+		}
+	}
+}
+
+// checkStreamedVersion checks that a handoff which can still commit streams the recorded version.
+func (o *oracle) checkStreamedVersion(h *host, transfer protocol.TransferID, source protocol.CopyRef) {
+	for pending := range o.getGroupState(source.Object).ledger.IterateTransfers() {
+		if pending.ID == transfer && includesObject(pending, source.Object) && o.objects[source.Object].record.Label.Version != source.Version {
+			o.cluster.failRun("I4: peer %s streams %+v, which does not have the recorded version", h, source)
+		}
+	}
+}
+
+// isRetainable reports whether a disk may keep a copy that is not current: a damaged copy of a lost version, which
+// may become readable again, or any copy from before a recovery while its object is lost.
+func (c *cluster) isRetainable(h *host, key copyKey) bool {
+	object, ref := c.oracle.objects[key.object], h.disk.copies[key].label.GetRef()
+	if object == nil || !object.exists || object.record.Damage == protocol.CodeOK {
+		return false
+	}
+	if ref.Version == object.record.Label.Version {
+		return h.disk.checkCopy(ref) != protocol.CodeOK
+	}
+	return protocol.Position(ref.Transfer).GetGeneration() < c.oracle.getGroupState(key.object).position.GetGeneration()
+}

@@ -1,0 +1,92 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// handOffWithoutWipe moves the first object, and stops its sender before the wipe.
+func (c *cluster) handOffWithoutWipe() (sender, receiver *host) {
+	sender = c.getHolder(c.objects[0])
+	sender.setState(protocol.PeerDanger)
+	receiver = c.waitForStep(stepCommitSent)
+	sender.crashPeer(false)
+	sender.record.State = protocol.PeerActive
+	c.waitForCondition(time.Minute, "the handoff has committed", func() bool { return c.getHolder(c.objects[0]) == receiver })
+	return sender, receiver
+}
+
+// corruptFirstObject returns once the record shows the damage.
+func (c *cluster) corruptFirstObject() {
+	c.getHolder(c.objects[0]).disk.corruptCopy(c.oracle.objects[c.objects[0]].getCopyKey())
+	c.assertResult(c.readFirstObject(), resultRefused)
+	c.waitUntil(time.Minute, c.checkDamageReports)
+}
+
+func (c *cluster) waitUntilEmpty(hosts ...*host) {
+	for _, h := range hosts {
+		c.waitForCondition(time.Minute, "peer "+h.String()+" has no copy", func() bool { return len(h.disk.copies) == 0 })
+	}
+}
+
+func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, receiver := c.handOffWithoutWipe()
+		c.corruptFirstObject()
+		sender.startPeer()
+		c.waitUntilEmpty(sender)
+		c.assertFirstObjectIs(1)
+		c.waitForCondition(10*time.Second, "the corrupt copy is wiped", func() bool { return len(receiver.node.Holder.GetStatus().Damaged) == 0 })
+	})
+}
+
+func TestOverwrittenCopyDoesNotRescueCorruptRecord(t *testing.T) {
+	runPausedScript(t, spareShape, func(c *cluster) {
+		stale := c.getHolder(c.objects[0])
+		stale.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.corruptFirstObject()
+		stale.startPeer()
+		c.waitUntilEmpty(stale)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestSpareCopyReplacesAdoptedCopyThatIsCorrupt(t *testing.T) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender, receiver := c.handOffWithoutWipe()
+		receiver.disk.corruptCopy(receiver.disk.listCopyKeys()[0])
+		c.destroyWitnesses()
+		c.requirePlan().executePlan()
+		sender.startPeer()
+		c.resumeRecovery(sender)
+		c.waitUntilEmpty(sender)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestUndecidedCopiesDoNotStarveOtherChecks(t *testing.T) {
+	runScript(t, spareShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		stale := c.getHolder(c.objects[0])
+		stale.crashPeer(false)
+		// The group has reached none of these transfers but the last, whose copy has the highest object ID.
+		var last copyKey
+		for index := range 2*protocol.MaxCopyRefCount + 1 {
+			last.transfer = protocol.TransferID(protocol.NewPosition(1, uint64(index/protocol.MaxBatchCount)))
+			if index == 2*protocol.MaxCopyRefCount {
+				last.transfer = 1
+			}
+			binary.BigEndian.PutUint32(last.object[8:], uint32(index+1))
+			stale.disk.copies[last] = storedCopy{label: protocol.Label{Object: last.object, Transfer: last.transfer}}
+		}
+		delete(stale.disk.copies, c.oracle.objects[c.objects[0]].getCopyKey())
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		stale.startPeer()
+		c.waitForCondition(time.Minute, "the obsolete copy is wiped", func() bool { return len(stale.disk.copies) == 2*protocol.MaxCopyRefCount })
+	})
+}
