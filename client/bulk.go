@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"custody/internal/core/operation"
 )
 
 const (
@@ -37,11 +39,17 @@ type BulkWriter struct {
 }
 
 type bulkBatch struct {
-	batch
-	callbacks []func(Info, error) // One per write.
+	operation.Batch
+	writes []bulkWrite
 }
 
-func (b *bulkBatch) getSize() int64 { return b.byteCount + int64(len(b.writes))*writeOverhead }
+type bulkWrite struct {
+	*write
+	object *sealedObject
+	done   func(Info, error)
+}
+
+func (b *bulkBatch) getSize() int64 { return b.GetByteCount() + int64(len(b.writes))*writeOverhead }
 
 // NewBulkWriter returns a BulkWriter whose stores are bound to ctx. The caller must call Flush after the last Put.
 func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
@@ -64,7 +72,7 @@ func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done f
 		done(Info{}, wrapError("put", name, err))
 		return
 	}
-	for _, ready := range b.addWrite(newWrite(b.ctx, object, &options), done) {
+	for _, ready := range b.addWrite(bulkWrite{b.client.newWrite(b.ctx, object, &options), object, done}) {
 		b.startTransfer(ready)
 	}
 }
@@ -89,22 +97,22 @@ func (b *BulkWriter) Flush() {
 }
 
 // addWrite returns the batches that must be sent now.
-func (b *BulkWriter) addWrite(added *write, done func(Info, error)) (ready []*bulkBatch) {
+func (b *BulkWriter) addWrite(added bulkWrite) (ready []*bulkBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	group := added.object.group
 	current := b.pending[group]
-	if current != nil && !current.tryAdd(added) {
+	if current != nil && !current.TryAdd(added.state) {
 		ready, current = append(ready, b.takeBatch(group)), nil
 	}
 	if current == nil {
 		current = &bulkBatch{}
-		current.tryAdd(added)
+		current.TryAdd(added.state)
 		b.pending[group] = current
 	}
-	current.callbacks = append(current.callbacks, done)
+	current.writes = append(current.writes, added)
 	b.pendingSize += added.object.item.Size + writeOverhead
-	if current.isFull() {
+	if current.IsFull() {
 		ready = append(ready, b.takeBatch(group))
 	}
 	for b.pendingSize > maxBulkPendingSize {
@@ -135,28 +143,25 @@ func (b *BulkWriter) takeBatch(group GroupID) *bulkBatch {
 
 func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 	weight := min(ready.getSize(), maxBulkTransferWeight)
-	if b.capacity.Acquire(b.ctx, weight) != nil {
-		for _, w := range ready.writes {
-			w.finishWrite()
-		}
-		ready.reportResults()
+	if b.client.lifetime.Err() != nil || b.capacity.Acquire(b.ctx, weight) != nil {
+		ready.reportResults(b.ctx)
 		return
 	}
 	b.window.acquireSlot()
 	b.transfers.Go(func() {
-		go func() {
-			defer b.capacity.Release(weight)
-			start := time.Now()
-			b.client.storeBatch(ready.writes, func() {})
-			b.window.releaseSlot(start, time.Now())
-		}()
-		ready.reportResults()
+		start, ended := time.Now(), make(chan struct{})
+		b.client.session.RunEvent(func() { b.client.operations.StoreBatch(&ready.Batch, func() { close(ended) }) })
+		_, _ = awaitValue(b.ctx, b.client, ended) // Each write reports an interruption.
+		b.window.releaseSlot(start, time.Now())
+		b.capacity.Release(weight)
+		ready.reportResults(b.ctx)
 	})
 }
 
-func (b *bulkBatch) reportResults() {
-	for index, w := range b.writes {
-		info, err := w.waitForResult()
-		b.callbacks[index](info, wrapError("put", w.object.name, err))
+func (b *bulkBatch) reportResults(ctx context.Context) {
+	for _, w := range b.writes {
+		info, err := w.waitForResult(ctx)
+		w.object.body.closeFile()
+		w.done(info, wrapError("put", w.object.name, err))
 	}
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +37,11 @@ type BulkReader struct {
 	open        map[readDestination]*readBatch // The batches that are not full.
 	queue       []*readBatch                   // Oldest first.
 	queuedCount int                            // Of the reads in queue.
+}
+
+type readDestination struct {
+	peer  PeerID
+	group GroupID
 }
 
 type readBatch struct {
@@ -120,9 +124,7 @@ func (b *readBatch) isFull() bool {
 
 func (b *BulkReader) startFetch(started *readBatch) {
 	b.fetches.Go(func() error {
-		if holder := started.destination.peer; !slices.Contains(b.client.suspects.getPeers(), holder) {
-			b.client.suspects.recordError(holder, b.fetchPrefixes(holder, started.reads))
-		}
+		b.fetchPrefixes(started.destination.peer, started.reads)
 		for _, read := range started.reads {
 			b.ready <- read
 		}
@@ -131,29 +133,39 @@ func (b *BulkReader) startFetch(started *readBatch) {
 }
 
 // fetchPrefixes makes one attempt. A read that gets no prefix is repeated alone, which finds its holder or the reason for a refusal.
-func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) error {
+func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	c := b.client
 	request := &protocol.ReadBatchRequest{Objects: make([]ObjectID, len(reads)), Length: prefetchSize}
 	for index, read := range reads {
 		request.Objects[index] = read.object.id
 	}
-	ctx, monitor := c.monitorPeer(b.ctx, holder, 0, c.options.Timeout)
-	defer monitor.releaseContext()
-	exchange, err := c.openStream(ctx, holder)
+	handle := newExchangeHandle(b.ctx)
+	defer handle.Cancel()
+	var finish func(error)
+	if c.session.RunEvent(func() { finish = c.operations.AttemptExchange(holder, handle, c.options.Timeout) }); finish == nil {
+		return
+	}
+	var redirects []protocol.Location
+	exchange, err := c.openStream(handle.ctx, holder)
 	if err == nil {
 		err = stream.RequestReadBatch(exchange, request, func(index int, header *protocol.ReadHeader, body []byte) {
-			monitor.recordProgress()
+			handle.byteCount.Add(header.Length)
 			if read := reads[index]; header.Location.Holder == holder {
 				read.version, read.prefix = header.Location.Copy.Version, body
 			} else {
-				c.holders.setHolder(read.object.id, header.Location.Holder, c.getUnknownHoldDurationLifetime())
+				redirects = append(redirects, header.Location)
 			}
 		})
 	}
 	if b.ctx.Err() != nil {
-		return nil // The holder is not at fault.
+		err = nil // The holder is not at fault.
 	}
-	return monitor.explainError(err)
+	c.session.RunEvent(func() {
+		for _, location := range redirects {
+			c.operations.SuggestHolder(location.Copy.Object, location.Holder)
+		}
+		finish(err)
+	})
 }
 
 func (b *BulkReader) consumeReads() {

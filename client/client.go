@@ -3,18 +3,19 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"custody/internal/access/profile"
 	"custody/internal/access/sealing"
+	"custody/internal/core/operation"
 	"custody/internal/network/session"
 )
 
 // DefaultTimeout is the default of Options.Timeout.
 const DefaultTimeout = 30 * time.Second
+
+// holderCacheSize is the number of objects whose holder a Client caches.
+const holderCacheSize = 1 << 18
 
 // Options are the optional parameters of a Client.
 type Options struct {
@@ -32,13 +33,10 @@ type Client struct {
 	ownsSession bool
 	keys        *sealing.Keys
 	groupCount  int
-	holders     *holderCache
-	writeQueues []writeQueue // One per group.
-	suspects    suspectList
-	reads       readLimiter
-	pings       singleflight.Group
+	holders     holderHints
+	operations  *operation.Client // May be used only inside the events of session.
 
-	lifetime    context.Context // Ends at Close.
+	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
 }
 
@@ -46,7 +44,7 @@ type Client struct {
 func Open(ctx context.Context, profilePath string, options Options) (*Client, error) {
 	loaded, err := profile.Load(profilePath)
 	if err != nil {
-		return nil, err
+		return nil, wrapError("open", profilePath, classifyProfileError(err))
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
 	defer cancel()
@@ -57,10 +55,17 @@ func Open(ctx context.Context, profilePath string, options Options) (*Client, er
 	c, err := NewFromSession(connection, loaded.SealingKey, options)
 	if err != nil {
 		connection.Close()
-		return nil, fmt.Errorf("profile %s: %w", profilePath, err)
+		return nil, wrapError("open", profilePath, classifyProfileError(err))
 	}
 	c.ownsSession = true
 	return c, nil
+}
+
+func classifyProfileError(err error) error {
+	if GetCode(err) == CodeDenied {
+		return err
+	}
+	return classifyError(CodeInvalid, err, "the profile is not usable")
 }
 
 // NewFromSession returns a Client that shares an open session, which Close leaves open.
@@ -72,12 +77,19 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	}
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	groupCount := connection.GetArchive().GroupCount
-	c := &Client{
-		options: options, session: connection, keys: keys, groupCount: groupCount,
-		holders: newHolderCache(), writeQueues: make([]writeQueue, groupCount),
-		reads: readLimiter{queues: map[readDestination]*readQueue{}},
-	}
+	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount}
+	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
+	config.Reactor, config.Table, config.Router = connection.GetCore()
+	c.holders = holderHints{c}
+	c.operations = operation.NewClient(config)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	go func() {
+		select {
+		case <-connection.GetStopSignal():
+			c.endLifetime()
+		case <-c.lifetime.Done():
+		}
+	}()
 	return c, nil
 }
 

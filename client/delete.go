@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"custody/internal/protocol"
+	"custody/internal/core/operation"
 )
 
 // DeleteOptions are the optional parameters of Delete.
@@ -11,12 +11,6 @@ type DeleteOptions struct {
 	Precondition Precondition
 	// Token makes a repetition of this Delete apply at most once.
 	Token *Token
-}
-
-// deletion is a delete command that may have reached the group.
-type deletion struct {
-	command *protocol.Delete
-	outcome *protocol.Outcome // Nil until the group replies.
 }
 
 // Delete removes a document, and returns ErrNotFound if there is none. It does not
@@ -37,53 +31,32 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 		return err
 	}
 	defer token.releaseLock()
-	isRepeated := token.deletion != nil
-	if !isRepeated {
-		command, err := c.prepareDeletion(ctx, object, options.Precondition.value, token)
-		if err != nil {
+	if token.deletion == nil {
+		if err := c.checkActive(ctx); err != nil {
 			return err
 		}
-		token.deletion = &deletion{command: command}
+		token.deletion = &operation.Deletion{Object: object.id, Precondition: options.Precondition.value, Key: token.deriveKey(object.id, deletionDomain)}
 	}
-	pending := token.deletion
-	if pending.outcome == nil {
-		outcome, err := callGroup[*protocol.Outcome](ctx, c, object.group, pending.command, c.options.Timeout)
-		if err == nil {
-			err = checkCodeCount(outcome.Codes, 1)
-		}
-		switch {
-		case GetCode(err) == CodeDenied && !isRepeated:
-			token.deletion = nil
-			return err
-		case err != nil:
-			return newUnknownOutcomeError(err)
-		}
-		pending.outcome = outcome
+	err := c.runDeletion(ctx, token.deletion)
+	if !token.deletion.IsSent() {
+		token.deletion = nil
 	}
-	return newWriteError(pending.outcome.Codes[0], pending.command.Precondition)
+	return addContextError(ctx, err)
 }
 
-// prepareDeletion reads the record first. That refreshes the group's applied position,
-// and turns the lack of a majority into a refusal instead of an unknown outcome.
-func (c *Client) prepareDeletion(ctx context.Context, object target, precondition protocol.Precondition, token *Token) (*protocol.Delete, error) {
-	_, err := c.fetchRecord(ctx, object)
-	switch GetCode(err) {
-	case CodeOK, CodeUnrecovered:
-	case CodeNotFound:
-		// With a key, the group may have recorded that an earlier process deleted the object.
-		if token.key == "" && precondition.Condition == protocol.ConditionNone {
-			return nil, err
-		}
+func (c *Client) runDeletion(ctx context.Context, deletion *operation.Deletion) error {
+	results := make(chan error, 1)
+	var cancel func()
+	c.session.RunEvent(func() {
+		cancel = c.operations.StartDeletion(deletion, c.getTimeout(ctx), func(err error) { results <- err })
+	})
+	result, err := awaitValue(ctx, c, results)
+	switch {
+	case err == nil:
+		return result
+	case c.session.RunEvent(cancel):
+		return <-results
 	default:
-		return nil, err
+		return deletion.GetResult(err)
 	}
-	writeToken := protocol.WriteToken{Request: token.deriveID(object.id, deletionDomain), Since: c.session.GetApplied(object.group)}
-	return &protocol.Delete{Token: writeToken, Object: object.id, Precondition: precondition}, nil
-}
-
-func checkCodeCount(codes []Code, expectedCount int) error {
-	if len(codes) != expectedCount {
-		return protocol.NewError(CodeInternal, "the reply has %d result codes, expected %d", len(codes), expectedCount)
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"custody/internal/access/sealing"
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ const (
 	CodePreconditionFailed = protocol.CodePreconditionFailed // See ErrPreconditionFailed.
 	CodeOutcomeUnknown     = protocol.CodeOutcomeUnknown     // See ErrOutcomeUnknown.
 	CodeNoMajority         = protocol.CodeNoMajority         // The witness group has no reachable majority.
-	CodeUnreachable        = protocol.CodeUnreachable        // No contact or receiver replied.
+	CodeUnreachable        = protocol.CodeUnreachable        // No contact or receiver replied before the call ended.
 	CodeHolderUnreachable  = protocol.CodeHolderUnreachable  // The recognized holder did not reply.
 	CodeOverloaded         = protocol.CodeOverloaded         // A peer's queue is full.
 	CodeIneligible         = protocol.CodeIneligible         // Each receiver refused the store.
@@ -36,7 +37,7 @@ const (
 // GetCode returns the code of an error from this package, and CodeOK for nil.
 func GetCode(err error) Code { return protocol.GetCode(err) }
 
-// Classes of failure, for errors.Is.
+// Classes of failure, for errors.Is. Every error of a call matches one of the first seven.
 var (
 	// ErrNotFound means that a witness majority confirmed the absence of the document or bucket.
 	ErrNotFound = errors.New("not found")
@@ -48,8 +49,10 @@ var (
 	ErrPreconditionFailed = errors.New("precondition failed")
 	// ErrDenied means that the profile's role or certificate does not permit the operation.
 	ErrDenied = errors.New("denied")
-	// ErrInvalid means that a name, size or option exceeds a limit. Nothing changed.
+	// ErrInvalid means that a name, size or option exceeds a limit, or that a profile is not usable. Nothing changed.
 	ErrInvalid = errors.New("invalid argument")
+	// ErrLocal means that this machine failed: the caller's reader, PutOptions.Finalize or a temporary file. Nothing changed.
+	ErrLocal = errors.New("local failure")
 	// ErrTooLarge is the case of ErrInvalid in which a document exceeds MaxDocumentSize.
 	ErrTooLarge = sealing.ErrTooLarge
 	// ErrBucketExists is the case of ErrPreconditionFailed that CreateBucket returns.
@@ -58,11 +61,13 @@ var (
 	ErrBucketNotEmpty = errors.New("the bucket is not empty")
 )
 
-// getErrorClass returns the class of a code, or nil for CodeOK and CodeInternal.
-func getErrorClass(code Code) error {
-	switch code {
-	case CodeOK, CodeInternal:
-		return nil
+// getErrorClass relies on every failure of the archive or the network having a code.
+func getErrorClass(err error) error {
+	classified, hasCode := errors.AsType[*protocol.Error](err)
+	if !hasCode {
+		return ErrLocal
+	}
+	switch classified.Code {
 	case CodeNotFound:
 		return ErrNotFound
 	case CodeOutcomeUnknown:
@@ -92,39 +97,17 @@ func (e *operationError) Error() string {
 
 func (e *operationError) Unwrap() error { return e.cause }
 
-func (e *operationError) Is(target error) bool { return target == getErrorClass(GetCode(e.cause)) }
+func (e *operationError) Is(target error) bool { return target == getErrorClass(e.cause) }
 
-// wrapError adds the operation and name to err. It returns nil for nil.
-func wrapError(operation, name string, err error) error {
+// wrapError adds the verb of the operation and the name to err. It returns nil for nil.
+func wrapError(verb, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return &operationError{operation: operation, name: name, cause: err}
+	return &operationError{operation: verb, name: name, cause: err}
 }
 
 // classifyError returns an error that has code, whatever the code of cause, and that wraps cause.
 func classifyError(code Code, cause error, format string, arguments ...any) error {
-	return fmt.Errorf("%w: %w", protocol.NewError(code, format, arguments...), cause)
-}
-
-func newUnknownOutcomeError(cause error) error {
-	return classifyError(CodeOutcomeUnknown, cause, "the write may or may not have been applied")
-}
-
-// newWriteError converts the code of one object in an Outcome. It returns nil for CodeOK.
-func newWriteError(code Code, precondition protocol.Precondition) error {
-	switch {
-	case code == CodeOK:
-		return nil
-	case code == CodePreconditionFailed && precondition.Version == 0:
-		return protocol.NewError(code, "the document exists, expected none")
-	case code == CodePreconditionFailed:
-		return protocol.NewError(code, "the current version is not the expected version %d", precondition.Version)
-	case code == CodeNotFound:
-		return protocol.NewError(code, "the document does not exist")
-	case code == CodeUnrecovered:
-		return protocol.NewError(code, "the group is being rebuilt and cannot yet confirm the state of the name")
-	default:
-		return protocol.NewError(code, "the group did not apply the write: %s", code)
-	}
+	return operation.ClassifyError(code, cause, format, arguments...)
 }

@@ -3,10 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 
 	"custody/internal/access/sealing"
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
@@ -54,17 +56,17 @@ func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Rea
 	if options.Length < 0 {
 		return nil, wrapError("get", name, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length))
 	}
-	object, retrier := c.resolveName(name), c.newRetrier()
+	source := &sealedReader{client: c, ctx: ctx, object: c.resolveName(name), viaPeer: options.ViaPeer}
 	for {
-		source := &sealedReader{client: c, ctx: ctx, object: object, viaPeer: options.ViaPeer}
 		reader, err := c.openDocument(source, options)
 		if err == nil {
 			return reader, nil
 		}
 		source.closeBody()
-		if GetCode(err) != CodeSuperseded || !retrier.waitForBackoff(ctx) {
-			return nil, wrapError("get", name, addContextError(ctx, err))
+		if !errors.Is(err, operation.ErrVersionReplaced) {
+			return nil, wrapError("get", name, err)
 		}
+		source.discardVersion()
 	}
 }
 
@@ -100,8 +102,9 @@ func newReader(source *sealedReader, prefix []byte, header *sealing.Header, opti
 // deleted, the code is CodeSuperseded; a new Get then reads the current version.
 func (r *Reader) Read(buffer []byte) (int, error) {
 	if r.plaintext == nil {
-		return 0, wrapError("get", r.Name, fs.ErrClosed)
+		return 0, wrapError("get", r.Name, classifyError(CodeInvalid, fs.ErrClosed, "Read was called after Close"))
 	}
+	r.source.startsNewCall = true
 	count, err := r.plaintext.Read(buffer)
 	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
 		err = wrapError("get", r.Name, err)

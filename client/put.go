@@ -34,6 +34,9 @@ type PutOptions struct {
 // Put reads body to its end before it sends anything. If body fails or exceeds MaxDocumentSize,
 // nothing is stored, and the error wraps the cause. A body above 1 MiB is kept, encrypted, in a temporary file.
 // Concurrent calls for one witness group share a transfer.
+//
+// A depositor cannot replace a document, and gets ErrDenied. If the document has
+// the same contents and can be read, Put instead returns its Info and changes nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.Reader, options PutOptions) (Info, error) {
 	if err := checkName(name); err != nil {
 		return Info{}, wrapError("put", name, err)
@@ -60,10 +63,10 @@ func (c *Client) putObject(ctx context.Context, name string, body io.Reader, opt
 	if err != nil {
 		return Info{}, err
 	}
-	if token.key != "" {
-		object.item.Key = token.deriveID(object.id, storeDomain)
-	}
-	token.store = newWrite(ctx, object, options)
-	c.submitWrite(token.store)
-	return token.store.waitForResult()
+	defer object.body.closeFile()
+	object.item.Key = token.deriveKey(object.id, storeDomain)
+	started := c.newWrite(ctx, object, options)
+	token.store = started
+	c.session.RunEvent(func() { c.operations.SubmitWrite(started.state) })
+	return started.waitForResult(ctx)
 }

@@ -31,15 +31,20 @@ func (o *sealedObject) newReader() io.Reader {
 	return io.MultiReader(bytes.NewReader(o.header.GetBytes()), o.body.newReader())
 }
 
-// sealDocument reads plaintext to its end. The caller must discard the body of the result.
+// sealDocument reads plaintext to its end. The caller must call closeFile on the body of the result.
 func (c *Client) sealDocument(ctx context.Context, name string, plaintext io.Reader, options *PutOptions) (*sealedObject, error) {
 	object := &sealedObject{target: c.resolveName(name), body: spool{directory: c.options.SpoolDirectory}}
 	err := c.encryptDocument(object, &contextReader{ctx, plaintext}, options)
 	if err == nil {
-		err = object.buildItem(options.Precondition)
+		err = object.buildItem(ctx, options.Precondition)
+	}
+	if err == nil {
+		err = c.checkActive(ctx)
+	} else if GetCode(err) == CodeInternal && getContextError(ctx) != nil {
+		err = addContextError(ctx, newCancellationError(err))
 	}
 	if err != nil {
-		object.body.discardContents()
+		object.body.closeFile()
 		return nil, err
 	}
 	return object, nil
@@ -73,12 +78,12 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 	return err
 }
 
-func (o *sealedObject) buildItem(precondition Precondition) (err error) {
+func (o *sealedObject) buildItem(ctx context.Context, precondition Precondition) (err error) {
 	o.item = protocol.StoreItem{
 		Object: o.id, Name: o.header.Name, Attributes: o.header.SealedAttributes, Precondition: precondition.value,
 	}
 	digest := sha256.New()
-	o.item.Size, err = copyPooled(digest, o.newReader())
+	o.item.Size, err = copyPooled(digest, &contextReader{ctx, o.newReader()})
 	digest.Sum(o.item.Digest[:0])
 	return err
 }

@@ -2,24 +2,42 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 
 	"custody/internal/access/sealing"
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
 // sealedReader reads a range of one version of a sealed object, from whichever peer holds it.
+// It is the operation.Downloader of its read, and runs each exchange on the goroutine of its caller.
 type sealedReader struct {
 	client  *Client
 	ctx     context.Context
 	object  target
 	viaPeer PeerID
 
+	read  *operation.Read // Nil before the first request. It may be used only inside events.
+	steps chan readStep   // The read requests one exchange at a time.
+	// retryCause is the reason for which the next request repeats an earlier one, or nil.
+	retryCause error
+	// startsNewCall is set if the next request is the first of a call of Reader.Read, which has a deadline of its own.
+	startsNewCall bool
+
 	version  Version // Zero until the first reply fixes it.
 	position int64
 	end      int64
-	body     io.ReadCloser // Nil between requests.
+	body     io.ReadCloser   // Nil between requests.
+	exchange *exchangeHandle // Of body.
+}
+
+// readStep is an exchange to run or, if runExchange is nil, the result of a request.
+type readStep struct {
+	runExchange func()
+	header      *protocol.ReadHeader
+	err         error
 }
 
 // readHeader requests the first length bytes, and reads up to prefetchSize of them, which it returns as prefix.
@@ -44,47 +62,92 @@ func (r *sealedReader) selectRange(start, end int64) error {
 	if r.position, r.end = start, end; start == end {
 		return nil
 	}
-	return r.openBody(r.client.newRetrier())
+	return r.openBody()
 }
 
-func (r *sealedReader) openBody(retrier *retrier) error {
-	search := copySearch{
-		client: r.client, group: r.object.group, retrier: retrier,
-		request: &protocol.ReadRequest{Object: r.object.id, Offset: r.position, Length: r.end - r.position},
+// discardVersion makes the next request read the current version, within the same deadline.
+func (r *sealedReader) discardVersion() {
+	r.version, r.position, r.end = 0, 0, 0
+	r.retryCause = protocol.NewError(CodeSuperseded, "the document was overwritten during each attempt")
+}
+
+func (r *sealedReader) openBody() error {
+	if err := r.client.checkActive(r.ctx); err != nil {
+		return addContextError(r.ctx, cmp.Or(r.retryCause, err))
 	}
-	header, body, err := search.openCopy(r.ctx, r.viaPeer)
-	switch {
-	case r.version != 0 && GetCode(err) == CodeNotFound:
-		return protocol.NewError(CodeSuperseded, "version %d was deleted during the read", r.version)
-	case err != nil:
-		return err
-	case r.version != 0 && header.Location.Copy.Version != r.version:
-		_ = body.Close()
-		return protocol.NewError(CodeSuperseded, "version %d was overwritten during the read", r.version)
+	r.client.session.RunEvent(r.startRequest)
+	step := r.awaitStep()
+	for ; step.runExchange != nil; step = r.awaitStep() {
+		step.runExchange()
 	}
-	r.version, r.body, r.end = header.Location.Copy.Version, body, r.position+header.Length
+	if step.err != nil {
+		r.closeBody()
+		return addContextError(r.ctx, step.err)
+	}
+	r.version, r.end = step.header.Location.Copy.Version, r.position+step.header.Length
 	return nil
+}
+
+// startRequest must run as an event.
+func (r *sealedReader) startRequest() {
+	if timeout := r.client.getTimeout(r.ctx); r.read == nil {
+		r.steps = make(chan readStep, 2) // A cancellation may follow a request for an exchange.
+		r.read = r.client.operations.NewRead(operation.ReadOptions{Object: r.object.id, ViaPeer: r.viaPeer, Timeout: timeout, Downloader: r})
+	} else if r.startsNewCall {
+		r.read.RenewDeadline(timeout)
+	}
+	selection := operation.Range{Offset: r.position, Length: r.end - r.position, Version: r.version}
+	r.read.Open(selection, r.retryCause, func(header *protocol.ReadHeader, err error) { r.steps <- readStep{header: header, err: err} })
+	r.retryCause, r.startsNewCall = nil, false
+}
+
+func (r *sealedReader) awaitStep() readStep {
+	step, err := awaitValue(r.ctx, r.client, r.steps)
+	switch {
+	case err == nil:
+		return step
+	case r.client.session.RunEvent(r.read.Cancel):
+		return <-r.steps
+	default:
+		return readStep{err: err}
+	}
+}
+
+// RequestCopy implements operation.Downloader.
+func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) operation.Exchange {
+	exchange := newExchangeHandle(r.ctx)
+	r.steps <- readStep{runExchange: func() {
+		r.closeBody() // The read may have cancelled the previous exchange just as its reply arrived.
+		header, body, err := r.client.requestRead(exchange.ctx, peer, request)
+		if r.body, r.exchange = body, exchange; err != nil || header.Length == 0 {
+			r.closeBody()
+		}
+		r.client.session.RunEvent(func() {
+			if err != nil && r.ctx.Err() != nil {
+				r.read.Cancel() // The peer is not at fault.
+			}
+			done(header, err)
+		})
+	}}
+	return exchange
 }
 
 // Read resumes a broken stream at its offset; if the copy is damaged, the new request says so.
 // It returns io.EOF only at the end of the range.
 func (r *sealedReader) Read(buffer []byte) (int, error) {
-	var retrier *retrier
 	for r.position < r.end && len(buffer) > 0 {
 		if r.body == nil {
-			if retrier == nil {
-				retrier = r.client.newRetrier()
-			}
-			if !retrier.waitForBackoff(r.ctx) {
-				return 0, addContextError(r.ctx, protocol.NewError(CodeHolderUnreachable, "the stream from the holder ended at byte %d", r.position))
-			}
-			if err := r.openBody(retrier); err != nil {
+			if err := r.openBody(); err != nil {
 				return 0, err
 			}
+			continue
 		}
 		count, err := r.body.Read(buffer)
-		if r.position += int64(count); err != nil || r.position == r.end {
+		if r.position += int64(count); r.position == r.end {
 			r.closeBody()
+		} else if err != nil {
+			r.closeBody()
+			r.retryCause = protocol.NewError(CodeHolderUnreachable, "the stream from the holder ended at byte %d: %v", r.position, err)
 		}
 		if count > 0 {
 			return count, nil
@@ -99,6 +162,9 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 func (r *sealedReader) closeBody() {
 	if r.body != nil {
 		_ = r.body.Close()
-		r.body = nil
 	}
+	if r.exchange != nil {
+		r.exchange.Cancel()
+	}
+	r.body, r.exchange = nil, nil
 }

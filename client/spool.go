@@ -49,10 +49,9 @@ func (s *spool) newReader() io.Reader {
 	return io.NewSectionReader(s.file, 0, s.size)
 }
 
-// discardContents frees the memory or file.
-func (s *spool) discardContents() {
+// closeFile deletes the temporary file, if there is one. A stream that is still reading it then fails.
+func (s *spool) closeFile() {
 	if s.file != nil {
 		_ = s.file.Close()
 	}
-	s.memory, s.file = nil, nil
 }

@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
@@ -17,7 +17,7 @@ type Token struct {
 
 	name     string
 	store    *write
-	deletion *deletion
+	deletion *operation.Deletion
 }
 
 // NewToken returns a Token that is valid within this process.
@@ -35,7 +35,7 @@ func (t *Token) acquireLock(ctx context.Context, name string) error {
 		select {
 		case t.lock <- struct{}{}:
 		case <-ctx.Done():
-			return newUnknownOutcomeError(ctx.Err())
+			return operation.NewUnknownOutcomeError(ctx.Err())
 		}
 	}
 	if t.name != "" && t.name != name {
@@ -56,16 +56,11 @@ const (
 	deletionDomain
 )
 
-// deriveID returns a random ID, or, if the token is keyed, one that every process derives alike.
-func (t *Token) deriveID(object ObjectID, domain idDomain) protocol.RequestID {
+// deriveKey returns an ID that every process derives alike, or zero if the token is not keyed.
+func (t *Token) deriveKey(object ObjectID, domain idDomain) protocol.RequestID {
 	if t.key == "" {
-		return newRandomRequestID()
+		return protocol.RequestID{}
 	}
 	digest := sha256.Sum256(append(append(object[:], byte(domain)), t.key...))
 	return protocol.RequestID(digest[:len(protocol.RequestID{})])
-}
-
-func newRandomRequestID() (id protocol.RequestID) {
-	rand.Read(id[:])
-	return id
 }

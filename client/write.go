@@ -3,159 +3,112 @@ package client
 import (
 	"context"
 	"io"
-	"sync"
 
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
-// write is the store of one object. Its caller may stop waiting at any time: once ctx has ended
-// no further attempt sends the object, so a write that is not in doubt by then is never applied.
+// write is the caller's side of the store of one object. Once it has ended, it does not retain the object's bytes.
 type write struct {
-	ctx    context.Context
-	object *sealedObject
-	onSent func(byteCount int64)
-	done   chan struct{} // Closed by finishWrite.
-
-	mutex sync.Mutex
-	// doubt is set from the moment that a stream may carry the object until the group reports the result.
-	doubt   *doubt
-	version Version // Not zero once the write is applied.
-	err     error   // The latest failure.
+	client *Client
+	state  *operation.Write // May be used only inside the events of client.
+	ended  chan struct{}    // Closed once info and err are set.
+	info   Info
+	err    error
+	// acceptsIdentical is set for the unconditional store of a depositor.
+	acceptsIdentical bool
 }
 
-// doubt locates a write in the request that may have committed it.
-type doubt struct {
-	request *storeRequest
-	index   int
-}
-
-func newWrite(ctx context.Context, object *sealedObject, options *PutOptions) *write {
-	return &write{ctx: ctx, object: object, onSent: options.OnSent, done: make(chan struct{})}
-}
-
-func (w *write) isAbandoned() bool { return w.ctx.Err() != nil }
-
-// sendObject marks the write as in doubt and copies its bytes, unless the write is abandoned.
-func (w *write) sendObject(destination io.Writer, origin *doubt) error {
-	if err := w.beginDoubt(origin); err != nil {
-		return err
+func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *PutOptions) *write {
+	w := &write{
+		client: c, ended: make(chan struct{}), info: Info{Name: object.name, ObjectID: object.id, Attributes: object.header.Attributes},
+		acceptsIdentical: c.session.GetSelf().Role == protocol.RoleDepositor && options.Precondition == Precondition{},
 	}
-	var source io.Reader = &contextReader{w.ctx, w.object.newReader()}
-	if w.onSent != nil {
-		source = &countingReader{source: source, report: w.onSent}
-	}
-	_, err := copyPooled(destination, source)
-	return err
+	w.state = operation.NewWrite(object.item, &writeBody{ctx, object, options.OnSent}, func() {
+		w.info.Version, w.err = w.state.GetResult()
+		close(w.ended)
+	})
+	return w
 }
 
-func (w *write) beginDoubt(origin *doubt) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if err := w.ctx.Err(); err != nil {
-		return err
+// waitForResult abandons the write if ctx ends or the client is closed.
+func (w *write) waitForResult(ctx context.Context) (Info, error) {
+	if _, err := awaitValue(ctx, w.client, w.ended); err != nil && !w.client.session.RunEvent(w.state.Abandon) {
+		w.info.Version, w.err = w.state.GetResult()
 	}
-	if w.version != 0 {
-		// The group reported the key as applied, and has discarded it since.
-		return protocol.NewError(protocol.CodeAlreadyApplied, "the write has created version %d", w.version)
+	if w.acceptsIdentical && GetCode(w.err) == CodeDenied {
+		w.compareExisting(ctx)
 	}
-	w.doubt = origin
-	return nil
+	if w.err != nil {
+		return Info{}, addContextError(ctx, w.err)
+	}
+	return w.info, nil
 }
 
-// recordFailure remembers a failure that does not tell whether the write was applied.
-func (w *write) recordFailure(err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.err = err
-}
-
-// clearDoubt records that no stream so far has committed or can commit.
-func (w *write) clearDoubt() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.doubt = nil
-}
-
-// recordResult records the group's decision, and reports whether another request should try again.
-// index locates the write in the request that has outcome.
-func (w *write) recordResult(outcome *protocol.Outcome, index int) (isRetriable bool) {
-	code, version := outcome.Codes[index], Version(outcome.Transfer)
-	if code == protocol.CodeAlreadyApplied && index < len(outcome.EarlierVersions) {
-		code, version = CodeOK, outcome.EarlierVersions[index]
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.version != 0 {
-		return false
-	}
-	w.doubt, w.err = nil, newWriteError(code, w.object.item.Precondition)
-	if code == CodeOK {
-		w.version = version
-	}
-	return code == CodeSuperseded || code == CodeCorrupt
-}
-
-func (w *write) getDoubt() *doubt {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.doubt
-}
-
-func (w *write) finishWrite() {
-	w.object.body.discardContents()
-	close(w.done)
-}
-
-// waitForResult waits until the write has finished or is abandoned.
-func (w *write) waitForResult() (Info, error) {
-	select {
-	case <-w.done:
-	case <-w.ctx.Done():
-	}
-	return w.getResult()
-}
-
-// getResult requires that the write has finished or is abandoned.
-func (w *write) getResult() (Info, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.version != 0 {
-		return Info{Name: w.object.name, ObjectID: w.object.id, Version: w.version, Attributes: w.object.header.Attributes}, nil
-	}
-	err := w.err
+// compareExisting makes a denied write succeed if the existing document has the same contents.
+// It reads that document in full, because the caller may destroy its original after a success.
+func (w *write) compareExisting(ctx context.Context) {
+	reader, err := w.client.Get(ctx, w.info.Name, GetOptions{})
 	if err == nil {
-		err = protocol.NewError(CodeNoMajority, "group %d has not recorded the store", w.object.group)
+		defer reader.Close()
+		if reader.Fingerprint != w.info.Fingerprint {
+			return
+		}
+		_, err = reader.WriteTo(io.Discard)
 	}
-	err = addContextError(w.ctx, err)
-	if w.doubt != nil {
-		err = newUnknownOutcomeError(err)
+	switch code := GetCode(err); code {
+	case CodeOK:
+		w.info, w.err = reader.Info, nil
+	case CodeDenied, CodeNotFound:
+	default:
+		w.err = classifyError(code, err, "the document exists, and cannot be compared")
 	}
-	return Info{}, err
 }
 
-// resolveOutcome finds out whether a write whose caller has returned was applied.
+// resolveOutcome finds out whether a write whose waitForResult has returned was applied.
 // If it returns neither isApplied nor an error, the write can never be applied.
 func (w *write) resolveOutcome(ctx context.Context) (info Info, isApplied bool, err error) {
-	if w.getDoubt() != nil {
-		select {
-		case <-w.done:
-		case <-ctx.Done():
-			return Info{}, false, newUnknownOutcomeError(ctx.Err())
+	if GetCode(w.err) == CodeOutcomeUnknown {
+		type resolution struct {
+			version Version
+			err     error
 		}
-	}
-	if origin := w.getDoubt(); origin != nil {
-		outcome, err := origin.request.cancelTransfer(ctx)
-		switch {
-		case err != nil:
-			return Info{}, false, newUnknownOutcomeError(err)
-		case outcome != nil:
-			w.recordResult(outcome, origin.index)
-		default:
-			w.clearDoubt()
+		resolutions := make(chan resolution, 1)
+		w.client.session.RunEvent(func() {
+			w.state.ResolveOutcome(func() {
+				version, err := w.state.GetResult()
+				resolutions <- resolution{version, err}
+			})
+		})
+		resolved, err := awaitValue(ctx, w.client, resolutions)
+		if err != nil {
+			return Info{}, false, operation.NewUnknownOutcomeError(err)
 		}
+		w.info.Version, w.err = resolved.version, resolved.err
 	}
-	info, err = w.getResult()
-	return info, err == nil, nil
+	switch GetCode(w.err) {
+	case CodeOK:
+		return w.info, true, nil
+	case CodeOutcomeUnknown:
+		return Info{}, false, w.err
+	default:
+		return Info{}, false, nil
+	}
+}
+
+// writeBody writes a sealed object once for each attempt, and stops when ctx ends.
+type writeBody struct {
+	ctx    context.Context
+	object *sealedObject
+	onSent func(byteCount int64) // Optional.
+}
+
+func (b *writeBody) WriteTo(destination io.Writer) (int64, error) {
+	var source io.Reader = &contextReader{b.ctx, b.object.newReader()}
+	if b.onSent != nil {
+		source = &countingReader{source: source, report: b.onSent}
+	}
+	return copyPooled(destination, source)
 }
 
 // countingReader reports the cumulative number of bytes read.
