@@ -15,14 +15,19 @@ type ListOptions struct {
 	Prefix string
 	// Holder, if not zero, selects the documents of one peer.
 	Holder PeerID
-	// Stranded selects the documents whose holder does not answer this client, or whose copy is marked as damaged.
+	// Stranded selects the documents that cannot be read: those whose Damage is not CodeOK.
 	Stranded bool
+	// RecordsOnly asks no holder, as in StatRecord. That saves a disk read on a holder for each document, but a lost
+	// document may then have no Damage: use it for names and custody only. Stranded overrides it.
+	// journal/lost-documents-in-listings.md has the cost.
+	RecordsOnly bool
 	// ContinueOnError makes the listing yield the documents of every available group before its error.
 	ContinueOnError bool
 }
 
 // List yields documents at every depth, in no particular order and in bounded memory. A document that exists
 // throughout the call appears exactly once. If the listing is incomplete, its last element is an error.
+// Each Damage is that of Stat.
 func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Record, error] {
 	return c.listGroups(ctx, c.session.GetArchive().ListGroupIDs(), options)
 }

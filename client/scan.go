@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,10 +34,10 @@ type scan struct {
 	admission sync.Mutex
 	capacity  *semaphore.Weighted
 	// pageWeight is the weight of the latest page. Names are spread evenly, so it predicts the next page of any group.
-	pageWeight   atomic.Int64
-	pages        chan []Entry
-	directories  sync.Map // The sealed names, as strings, of the directories that were yielded.
-	reachability reachability
+	pageWeight  atomic.Int64
+	pages       chan []Entry
+	directories sync.Map     // The sealed names, as strings, of the directories that were yielded.
+	checker     *CopyChecker // Nil if no holder is asked.
 
 	mutex        sync.Mutex
 	failure      error // The first failure.
@@ -46,7 +47,7 @@ type scan struct {
 func (c *Client) newScan(options ListOptions, isShallow bool) *scan {
 	s := &scan{
 		client: c, options: options, query: protocol.ListRecords{Shallow: isShallow, Holder: options.Holder},
-		capacity: semaphore.NewWeighted(maxScanRecordCount), pages: make(chan []Entry), reachability: newReachability(c),
+		capacity: semaphore.NewWeighted(maxScanRecordCount), pages: make(chan []Entry),
 	}
 	if end := strings.LastIndex(options.Prefix, sealing.Separator); end >= 0 {
 		s.query.Prefix = c.keys.SealName(options.Prefix[:end])
@@ -60,6 +61,9 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 	return func(yield func(Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		if s.options.Stranded || !s.options.RecordsOnly {
+			s.checker = s.client.NewCopyChecker(ctx)
+		}
 		go s.readGroups(ctx, groups, cancel)
 		for page := range s.pages {
 			for _, entry := range page {
@@ -108,23 +112,20 @@ func (s *scan) recordFailure(err error) {
 }
 
 func (s *scan) readGroup(ctx context.Context, group GroupID) error {
-	if s.options.Stranded {
-		return s.readStranded(ctx, group)
-	}
 	if s.options.ContinueOnError {
 		// An unavailable group waits for its timeout here, where it holds no capacity that others need.
 		if _, err := callGroup[*protocol.RecordPage](ctx, s.client, group, protocol.NewMajorityProbe(), s.client.options.Timeout); err != nil {
 			return err
 		}
 	}
-	return s.readPages(ctx, group, s.query, nil)
+	return s.readPages(ctx, group, s.query)
 }
 
-// readPages passes all matching records to the consumer. isSelected may be nil.
-func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.ListRecords, isSelected func(*protocol.Record) bool) error {
+// readPages passes all matching records to the consumer.
+func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.ListRecords) error {
 	var incomplete error
 	for {
-		page, err := s.readPage(ctx, group, query, isSelected)
+		page, err := s.readPage(ctx, group, query)
 		if err != nil {
 			return err
 		}
@@ -138,9 +139,7 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 	}
 }
 
-func (s *scan) readPage(
-	ctx context.Context, group GroupID, query protocol.ListRecords, isSelected func(*protocol.Record) bool,
-) (*protocol.RecordPage, error) {
+func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListRecords) (*protocol.RecordPage, error) {
 	weight, err := s.acquireCapacity(ctx)
 	if err != nil {
 		return nil, newInterruptedError(group, err)
@@ -151,9 +150,12 @@ func (s *scan) readPage(
 		return nil, err
 	}
 	s.pageWeight.Store(min(max(int64(len(page.Records)+len(page.Directories)), minPageWeight), maxPageWeight))
-	entries, err := s.openPage(page, isSelected)
+	entries, err := s.openPage(page)
 	if err != nil || len(entries) == 0 {
 		return page, err
+	}
+	if entries = s.checkEntries(entries); ctx.Err() != nil {
+		return nil, newInterruptedError(group, ctx.Err()) // The interruption is not the holders' fault.
 	}
 	select {
 	case s.pages <- entries:
@@ -161,6 +163,21 @@ func (s *scan) readPage(
 	case <-ctx.Done():
 		return nil, newInterruptedError(group, ctx.Err())
 	}
+}
+
+// checkEntries completes the Damage of entries, and returns those that the options select.
+func (s *scan) checkEntries(entries []Entry) []Entry {
+	if s.checker == nil {
+		return entries
+	}
+	records := make([]*Record, 0, len(entries))
+	for index := range entries {
+		if entry := &entries[index]; !entry.IsDirectory && !sealing.IsBucketMarker(entry.ObjectID) {
+			records = append(records, &entry.Record)
+		}
+	}
+	s.checker.CheckRecords(records)
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return s.options.Stranded && entry.Damage == CodeOK })
 }
 
 // acquireCapacity admits one caller at a time, so that each uses the latest pageWeight.
@@ -180,13 +197,10 @@ func newInterruptedError(group GroupID, cause error) error {
 }
 
 // openPage decrypts a page, and marks it as incomplete if a record has no name.
-func (s *scan) openPage(page *protocol.RecordPage, isSelected func(*protocol.Record) bool) ([]Entry, error) {
+func (s *scan) openPage(page *protocol.RecordPage) ([]Entry, error) {
 	entries, holderLifetime := make([]Entry, 0, len(page.Records)), s.client.getUnknownHoldDurationLifetime()
 	for index := range page.Records {
 		sealed := &page.Records[index]
-		if isSelected != nil && !isSelected(sealed) {
-			continue
-		}
 		if len(sealed.Name) == 0 {
 			page.Incomplete = true
 			continue

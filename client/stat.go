@@ -7,8 +7,18 @@ import (
 	"custody/internal/protocol"
 )
 
-// Stat returns the majority-confirmed record of a document. It does not need the holder.
+// Stat returns the majority-confirmed record of a document, and asks the holder about its copy.
+// A document that cannot be read is no error: its record has a Damage.
 func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
+	record, err := c.StatRecord(ctx, name)
+	if err == nil {
+		c.NewCopyChecker(ctx).CheckRecords([]*Record{&record})
+	}
+	return record, err
+}
+
+// StatRecord is Stat without the holder. Damage is only what the witnesses have recorded, so CodeOK proves nothing.
+func (c *Client) StatRecord(ctx context.Context, name string) (Record, error) {
 	if err := checkName(name); err != nil {
 		return Record{}, wrapError("stat", name, err)
 	}

@@ -42,7 +42,41 @@ type Record struct {
 	Holder     PeerID
 	TransferID TransferID
 	HeldSince  time.Time // The last change of holder.
-	Damage     Code      // CodeOK, CodeMissing, CodeCorrupt or CodeUnrecovered.
+	// Damage is CodeOK, or the reason why the document cannot be read: CodeMissing, CodeCorrupt, CodeHolderRevoked,
+	// CodeUnrecovered, or CodeHolderUnreachable if the holder has not confirmed its copy.
+	Damage Code
+}
+
+// CodeHolderRevoked is the Damage of a document whose holder was revoked or has left.
+const CodeHolderRevoked = protocol.CodeHolderRevoked
+
+// IsLoss reports whether code means that a document cannot be read, and that waiting does not help.
+func IsLoss(code Code) bool {
+	return code == CodeMissing || code == CodeCorrupt || code == CodeHolderRevoked
+}
+
+// CheckDamage returns an error whose code is Damage, or nil if that is CodeOK.
+func (r Record) CheckDamage() error {
+	var format string
+	switch r.Damage {
+	case CodeOK:
+		return nil
+	case CodeMissing:
+		format = "the document is lost: holder %s does not have its copy"
+	case CodeCorrupt:
+		format = "the document is lost: the copy on holder %s is corrupt"
+	case CodeHolderRevoked:
+		format = "the document is lost: holder %s is revoked"
+	case CodeUnrecovered:
+		format = "the group was rebuilt and has not confirmed the copy on holder %s"
+	default:
+		format = "holder %s has not confirmed its copy"
+	}
+	return wrapError("check", r.Name, protocol.NewError(r.Damage, format, r.Holder))
+}
+
+func (r Record) getCopyRef() protocol.CopyRef {
+	return protocol.CopyRef{Object: r.ObjectID, Transfer: r.TransferID, Version: r.Version}
 }
 
 // Tenure is one custody epoch of a document.

@@ -70,6 +70,7 @@ var accessRules = map[string]accessRule{
 
 	"GetPeerStatus":    {roles: readerRoles, path: controlPath},
 	"VerifyCopies":     {roles: readerRoles, path: controlPath},
+	"FindRetiredPeers": {roles: readerRoles, path: controlPath},
 	"Locate":           {roles: readerRoles, path: groupPath},
 	"GetRecord":        {roles: readerRoles, path: groupPath},
 	"ListRecords":      {roles: readerRoles, path: groupPath},
@@ -94,7 +95,7 @@ var accessRules = map[string]accessRule{
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
-	"AbsentCopies": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {}, "RecoveryProgress": {},
+	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

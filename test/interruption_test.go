@@ -142,7 +142,7 @@ func (i *interruption) waitForProgressWithout(peer *testcluster.Peer) {
 	i.waitForTransfersWithout(peer)
 	expectedEpoch := i.StatDocument(interruptedName).Epoch + 2
 	i.WaitUntil("the document rotates or is stranded", func(ctx context.Context) error {
-		record, err := i.Client.Stat(ctx, interruptedName)
+		record, err := i.Client.StatRecord(ctx, interruptedName)
 		if err == nil && record.Holder != peer.ID && record.Epoch < expectedEpoch {
 			return fmt.Errorf("it has epoch %d on peer %s, expected %d", record.Epoch, record.Holder, expectedEpoch)
 		}

@@ -124,7 +124,7 @@ func newGenerators(count int) (generators []*rand.Rand) {
 func waitForEpoch(c *testcluster.Cluster, prefix string, expectedCount int, epoch uint64) {
 	c.WaitUntil(fmt.Sprintf("every document reaches epoch %d", epoch), func(ctx context.Context) error {
 		count := 0
-		for record, err := range c.Client.List(ctx, client.ListOptions{Prefix: prefix}) {
+		for record, err := range c.Client.List(ctx, client.ListOptions{Prefix: prefix, RecordsOnly: true}) {
 			if err != nil {
 				return err
 			}

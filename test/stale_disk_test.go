@@ -171,6 +171,14 @@ func TestHolderWithLostDiskRefusesAndListsWhatItLost(t *testing.T) {
 		lostNames := findLostNames(t, c, holder)
 		c.StartPeer(holder)
 
+		c.WaitUntil("the witnesses record each loss without a read", func(context.Context) error {
+			for _, name := range lostNames {
+				if damage := c.StatDocument(name).Damage; damage != client.CodeMissing {
+					return fmt.Errorf("%s has damage %s", name, damage)
+				}
+			}
+			return nil
+		})
 		c.WaitUntil("ls --stranded lists the lost documents", func(context.Context) error {
 			var listed []string
 			for _, row := range testcluster.ParseJSONLines[struct{ Name string }](c.RunCommand("ls", "--stranded", "--json").ExpectExitCode(0)) {

@@ -19,6 +19,7 @@ func (p *Peer) registerHandlers() {
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleObserveAddress)
 	reactor.Handle(r, p.handleListCopies)
+	reactor.Handle(r, p.handleFindRetiredPeers)
 	reactor.Handle(r, p.handleGenerationClaim)
 	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
@@ -166,7 +167,9 @@ func (p *Peer) findAbsentCopies(refs []protocol.CopyRef) (*protocol.AbsentCopies
 		}
 		switch protocol.GetCode(err) {
 		case protocol.CodeOK:
-		case protocol.CodeSuperseded, protocol.CodeMissing, protocol.CodeCorrupt:
+		case protocol.CodeCorrupt:
+			absent.Copies, absent.Corrupt = append(absent.Copies, ref), append(absent.Corrupt, ref)
+		case protocol.CodeSuperseded, protocol.CodeMissing:
 			absent.Copies = append(absent.Copies, ref)
 		default:
 			return nil, err

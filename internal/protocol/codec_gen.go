@@ -57,15 +57,23 @@ func (z Abort) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AbsentCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, (z.Copies[za0001].Object)[:])
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Corrupt)))
+	for za0002 := range z.Corrupt {
+		o, err = z.Corrupt[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Corrupt", za0002)
+			return
+		}
 	}
 	return
 }
@@ -91,52 +99,31 @@ func (z *AbsentCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copies = make([]CopyRef, zb0002)
 		}
 		for za0001 := range z.Copies {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Copies[za0001].Object)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "Object")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Transfer")
-						return
-					}
-					z.Copies[za0001].Transfer = TransferID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Version")
-						return
-					}
-					z.Copies[za0001].Version = Version(zb0005)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Corrupt")
+			return
+		}
+		if cap(z.Corrupt) >= int(zb0003) {
+			z.Corrupt = (z.Corrupt)[:zb0003]
+		} else {
+			z.Corrupt = make([]CopyRef, zb0003)
+		}
+		for za0002 := range z.Corrupt {
+			bts, err = z.Corrupt[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Corrupt", za0002)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -156,7 +143,14 @@ func (z *AbsentCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AbsentCopies) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Corrupt {
+		s += z.Corrupt[za0002].Msgsize()
+	}
 	return
 }
 
@@ -2320,6 +2314,70 @@ func (z *EventPage) Msgsize() (s int) {
 		s += z.Events[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FindRetiredPeers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FindRetiredPeers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0002) {
+			z.Peers = (z.Peers)[:zb0002]
+		} else {
+			z.Peers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.Peers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				z.Peers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FindRetiredPeers) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
 	return
 }
 
@@ -8742,6 +8800,70 @@ func (z *RequestOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RequestOutcome) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Outcome.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RetiredPeers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetiredPeers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0002) {
+			z.Peers = (z.Peers)[:zb0002]
+		} else {
+			z.Peers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.Peers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				z.Peers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RetiredPeers) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
 	return
 }
 

@@ -30,6 +30,7 @@ const (
 	CodeUnrecovered             // Group recovery cannot vouch for the object.
 	CodeNotHolder               // The peer is not the object's recognized holder.
 	CodeAlreadyApplied          // Another request applied a store item with the same key.
+	CodeHolderRevoked           // The recognized holder was revoked or has left, and never serves again.
 )
 
 var codeNames = map[Code]string{
@@ -39,6 +40,7 @@ var codeNames = map[Code]string{
 	CodeOverloaded: "overloaded", CodeIneligible: "ineligible", CodeNoReceiver: "no_receiver",
 	CodeSuperseded: "superseded", CodeOutcomeUnknown: "outcome_unknown", CodeMissing: "missing",
 	CodeCorrupt: "corrupt", CodeUnrecovered: "unrecovered", CodeNotHolder: "not_holder", CodeAlreadyApplied: "already_applied",
+	CodeHolderRevoked: "holder_revoked",
 }
 
 func (c Code) String() string { return getEnumName(codeNames, c) }

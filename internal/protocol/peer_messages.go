@@ -10,6 +10,8 @@ var peerRegistrations = []registration{
 	register[CopyPage](133, noRoles),
 	register[VerifyCopies](134, readerRoles),
 	register[AbsentCopies](135, noRoles),
+	register[FindRetiredPeers](45, readerRoles),
+	register[RetiredPeers](46, noRoles),
 	register[RenewCertificate](136, RoleAdministrator),
 	register[GetCertificate](137, RoleAdministrator),
 	register[PeerCertificate](138, noRoles),
@@ -124,7 +126,8 @@ type VerifyCopies struct {
 
 // AbsentCopies lists the requested copies whose key or bytes are not on the disk.
 type AbsentCopies struct {
-	Copies []CopyRef
+	Copies  []CopyRef
+	Corrupt []CopyRef // Those of Copies whose bytes fail verification.
 }
 
 // GetCertificate asks a peer for its PeerCertificate, whose public key the administrator certifies again.

@@ -73,7 +73,7 @@ func callLibrary(ctx context.Context, connection *client.Client, call *operation
 		call.Version, call.Digest = reader.Version, computeDigest(contents)
 		return err
 	default:
-		found, err := connection.Stat(ctx, call.Name)
+		found, err := connection.StatRecord(ctx, call.Name)
 		if err == nil {
 			call.setCustody(convertRecord(found))
 		}

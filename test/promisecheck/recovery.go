@@ -107,7 +107,7 @@ func (p *recoveryPhase) prepareSupersededCopies(ctx context.Context) error {
 func (p *recoveryPhase) killBusiestHolder(ctx context.Context, names []string, witnesses []*testbed.Peer) (busiest *testbed.Peer, heldNames []string, err error) {
 	err = testbed.WaitUntil(ctx, func() error {
 		namesByHolder, isIncluded := map[client.PeerID][]string{}, collectSet(names)
-		for found, err := range p.sweepWorkers[0].connection.ListGroup(ctx, p.loss.Group, client.ListOptions{Prefix: bulkPrefix}) {
+		for found, err := range p.sweepWorkers[0].connection.ListGroup(ctx, p.loss.Group, client.ListOptions{Prefix: bulkPrefix, RecordsOnly: true}) {
 			if err != nil {
 				return err
 			}

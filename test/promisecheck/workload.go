@@ -166,7 +166,7 @@ func (w *worker) performListing(ctx context.Context) {
 	var reads []operation
 	listed, start := map[string]bool{}, w.history.getNow()
 	var failure error
-	for found, err := range w.connection.List(ctx, client.ListOptions{Prefix: prefix, ContinueOnError: true}) {
+	for found, err := range w.connection.List(ctx, client.ListOptions{Prefix: prefix, ContinueOnError: true, RecordsOnly: true}) {
 		if failure = errors.Join(failure, err); err != nil {
 			continue
 		}

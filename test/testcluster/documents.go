@@ -58,7 +58,7 @@ func (c *Cluster) PutDocuments(documents Documents) {
 // StatDocument returns the record of a document that exists.
 func (c *Cluster) StatDocument(name string) client.Record {
 	c.t.Helper()
-	record, err := c.Client.Stat(c.t.Context(), name)
+	record, err := c.Client.StatRecord(c.t.Context(), name)
 	testassert.RequireNoError(c.t, err)
 	return record
 }

@@ -92,7 +92,7 @@ func (c *Cluster) WaitForHandoffs(count uint64, names ...string) {
 	}
 	for name, expected := range expectedEpochs {
 		c.WaitUntil(fmt.Sprintf("%s reaches epoch %d", name, expected), func(ctx context.Context) error {
-			record, err := c.Client.Stat(ctx, name)
+			record, err := c.Client.StatRecord(ctx, name)
 			if err == nil && record.Epoch < expected {
 				return fmt.Errorf("it has epoch %d on peer %s", record.Epoch, record.Holder)
 			}

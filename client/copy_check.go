@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/network/session"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxCheckedCopyCount bounds the disk reads that one request causes on a holder.
+	maxCheckedCopyCount = 512
+	maxActiveCheckCount = 256
+	maxRefetchCount     = 64
+	// A holder that has not replied after checkPingDelay gets a ping, which tells a slow disk from a paused process.
+	checkPingDelay   = 500 * time.Millisecond
+	checkPingTimeout = 4500 * time.Millisecond
+	checkRetryDelay  = 100 * time.Millisecond
+)
+
+// CopyChecker asks holders whether they have the copies that the witnesses record. It remembers which holders
+// are revoked or unreachable, so that each costs one timeout: use one for one pass over many records.
+// Concurrent checks share their requests to a holder. It is safe for concurrent use.
+type CopyChecker struct {
+	client   *Client
+	ctx      context.Context
+	capacity *semaphore.Weighted
+
+	mutex   sync.Mutex
+	holders map[PeerID]*checkedHolder // Only those whose revocation status is known.
+}
+
+type checkedHolder struct {
+	damage    Code // CodeHolderRevoked or CodeHolderUnreachable applies to every copy.
+	queue     []copyCheck
+	isRunning bool
+}
+
+type copyCheck struct {
+	record  *Record
+	pending *sync.WaitGroup
+}
+
+// NewCopyChecker returns a CopyChecker whose requests are bound to ctx.
+func (c *Client) NewCopyChecker(ctx context.Context) *CopyChecker {
+	return &CopyChecker{client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxActiveCheckCount), holders: map[PeerID]*checkedHolder{}}
+}
+
+// CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
+// if the holder has decrypted the start of the copy, or if the copy was handed off, replaced or deleted meanwhile.
+func (k *CopyChecker) CheckRecords(records []*Record) {
+	records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Damage != CodeOK })
+	for chunk := range slices.Chunk(records, protocol.MaxCopyRefCount) {
+		k.addHolders(chunk)
+	}
+	var pending sync.WaitGroup
+	k.enqueueChecks(records, &pending)
+	pending.Wait()
+	k.confirmDamage(records)
+}
+
+// addHolders finds out which holders are revoked. A revoked peer may be in hostile hands, so it gets no request.
+func (k *CopyChecker) addHolders(records []*Record) {
+	added := map[PeerID]bool{}
+	k.mutex.Lock()
+	for _, record := range records {
+		if k.holders[record.Holder] == nil {
+			added[record.Holder] = true
+		}
+	}
+	k.mutex.Unlock()
+	if len(added) == 0 {
+		return
+	}
+	retired, err := k.findRetiredPeers(records[0].Group, slices.Collect(maps.Keys(added)))
+	if err != nil {
+		return // enqueueChecks reports their copies as unconfirmed.
+	}
+	for id := range added {
+		holder := &checkedHolder{}
+		// The administrator who revokes a peer knows it before the leader does.
+		if slices.Contains(retired, id) || k.client.IsPeerRetired(id) {
+			holder.damage = CodeHolderRevoked
+		}
+		k.mutex.Lock()
+		if k.holders[id] == nil {
+			k.holders[id] = holder
+		}
+		k.mutex.Unlock()
+	}
+}
+
+// findRetiredPeers asks the leader of a group that has just answered.
+func (k *CopyChecker) findRetiredPeers(group GroupID, peers []PeerID) ([]PeerID, error) {
+	connection := k.client.session
+	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
+	defer cancel()
+	for {
+		reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, connection, connection.GetLeader(group), &protocol.FindRetiredPeers{Peers: peers})
+		if err == nil {
+			return reply.Peers, nil
+		}
+		if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+			return nil, err
+		}
+		if _, err := session.CallGroup[*protocol.RecordPage](ctx, connection, group, protocol.NewMajorityProbe()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (k *CopyChecker) enqueueChecks(records []*Record, pending *sync.WaitGroup) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, record := range records {
+		holder := k.holders[record.Holder]
+		if holder == nil {
+			record.Damage = CodeHolderUnreachable
+			continue
+		}
+		pending.Add(1)
+		holder.queue = append(holder.queue, copyCheck{record, pending})
+		if !holder.isRunning {
+			holder.isRunning = true
+			go k.drainQueue(record.Holder, holder)
+		}
+	}
+}
+
+// drainQueue is the only user of holder.damage while holder.isRunning is set.
+func (k *CopyChecker) drainQueue(id PeerID, holder *checkedHolder) {
+	for checks := k.takeChecks(holder); len(checks) > 0; checks = k.takeChecks(holder) {
+		if holder.damage == CodeOK && !k.verifyCopies(id, checks) {
+			holder.damage = CodeHolderUnreachable
+		}
+		for _, check := range checks {
+			if holder.damage != CodeOK {
+				check.record.Damage = holder.damage
+			}
+			check.pending.Done()
+		}
+	}
+}
+
+func (k *CopyChecker) takeChecks(holder *checkedHolder) (checks []copyCheck) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	count := min(len(holder.queue), maxCheckedCopyCount)
+	checks, holder.queue = holder.queue[:count], holder.queue[count:]
+	if count == 0 {
+		holder.queue, holder.isRunning = nil, false
+	}
+	return checks
+}
+
+// verifyCopies sets the Damage of the copies that a holder cannot read.
+func (k *CopyChecker) verifyCopies(holder PeerID, checks []copyCheck) (isReachable bool) {
+	request := &protocol.VerifyCopies{}
+	for _, check := range checks {
+		request.Copies = append(request.Copies, check.record.getCopyRef())
+	}
+	absent, err := k.requestVerification(holder, request)
+	switch code := GetCode(err); {
+	case code == CodeOK:
+		for index, ref := range request.Copies {
+			if slices.Contains(absent.Corrupt, ref) {
+				checks[index].record.Damage = CodeCorrupt
+			} else if slices.Contains(absent.Copies, ref) {
+				checks[index].record.Damage = CodeMissing
+			}
+		}
+	case code == CodeUnreachable, code == CodeDenied, code == CodeOverloaded, k.ctx.Err() != nil:
+		return false
+	case len(checks) == 1:
+		checks[0].record.Damage = CodeHolderUnreachable
+	default: // One read error fails the whole request.
+		return k.verifyCopies(holder, checks[:len(checks)/2]) && k.verifyCopies(holder, checks[len(checks)/2:])
+	}
+	return true
+}
+
+func (k *CopyChecker) requestVerification(holder PeerID, request *protocol.VerifyCopies) (*protocol.AbsentCopies, error) {
+	if err := k.capacity.Acquire(k.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer k.capacity.Release(1)
+	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
+	defer cancel()
+	for {
+		absent, err := callResponsivePeer[*protocol.AbsentCopies](ctx, k.client.session, holder, request)
+		if GetCode(err) != CodeOverloaded || concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+			return absent, err
+		}
+	}
+}
+
+// confirmDamage clears the damage of copies that are no longer current. No copy
+// becomes current twice, so any other was current when its holder could not read it.
+func (k *CopyChecker) confirmDamage(records []*Record) {
+	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
+	defer cancel()
+	var fetches errgroup.Group
+	fetches.SetLimit(maxRefetchCount)
+	for _, record := range records {
+		if record.Damage != CodeMissing && record.Damage != CodeCorrupt {
+			continue
+		}
+		fetches.Go(func() error {
+			current, err := session.CallGroup[*protocol.Record](ctx, k.client.session, record.Group, &protocol.GetRecord{Object: record.ObjectID})
+			switch {
+			case GetCode(err) == CodeNotFound:
+				record.Damage = CodeOK
+			case err != nil:
+				record.Damage = CodeHolderUnreachable
+			case current.Label.Transfer != record.TransferID:
+				record.Damage = current.Damage
+			}
+			return nil
+		})
+	}
+	_ = fetches.Wait() // A fetch returns no error.
+}
+
+// callResponsivePeer sends an idempotent request, and gives up early if the peer does not answer a ping.
+func callResponsivePeer[Reply protocol.Message](ctx context.Context, connection *session.Session, peer PeerID, request protocol.Message) (Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pingTimer := time.AfterFunc(checkPingDelay, func() {
+		pingContext, cancelPing := context.WithTimeout(ctx, checkPingTimeout)
+		defer cancelPing()
+		if _, err := session.Call[*protocol.Done](pingContext, connection, peer, &protocol.Ping{}); err != nil {
+			cancel()
+		}
+	})
+	defer pingTimer.Stop()
+	reply, err := session.Call[Reply](ctx, connection, peer, request)
+	if GetCode(err) == CodeUnreachable && ctx.Err() == nil {
+		// The first call fails at once on a connection that predates a restart of the peer.
+		return session.Call[Reply](ctx, connection, peer, request)
+	}
+	return reply, err
+}
