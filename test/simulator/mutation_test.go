@@ -49,8 +49,8 @@ var mutations = []mutation{
 		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
 	},
 	{
-		name: "read without ReadIndex", file: "core/witness/reads.go",
-		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { reply(evaluate()); return }\nif false {",
+		name: "read without ReadIndex", file: "core/multiraft/read_index.go",
+		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { done(nil); return }\nif false {",
 	},
 	{
 		name: "delete does not cancel a handoff", file: "core/ledger/writes.go",
@@ -73,7 +73,7 @@ var mutations = []mutation{
 		original: "target, item.Precondition); code != protocol.CodeOK {", replacement: "target, item.Precondition); code == protocol.CodeInternal {",
 	},
 	{
-		name: "acknowledgement before fsync", file: "core/witness/replica.go",
+		name: "acknowledgement before fsync", file: "core/multiraft/replica.go",
 		original: "r.submitWrite(write, message.GetResponses())", replacement: "r.submitWrite(write, nil)\nr.deliverResponses(message.GetResponses())",
 	},
 	{
@@ -81,37 +81,37 @@ var mutations = []mutation{
 		original: "h.requestCheck(restored, 0)", replacement: "",
 	},
 	{
-		name: "no restart check", file: "core/witness/restart.go", tests: "RolledBack",
+		name: "no restart check", file: "core/multiraft/restart.go", tests: "RolledBack",
 		original: "r.schedulePoll(0)", replacement: "r.startRaft()",
 	},
 	{
-		name: "watermarks ignored", file: "core/witness/watermarks.go", tests: "RolledBack|AcrossRollback",
+		name: "watermarks ignored", file: "core/multiraft/watermarks.go", tests: "RolledBack|AcrossRollback",
 		original: "mark).Sequence > r.durableSequence", replacement: "mark).Sequence > r.durableSequence && false",
 	},
 	{
-		name: "chunks of two snapshots combined", file: "core/witness/snapshot_sender.go", tests: "DelayedChunk",
-		original: "encodingID: l.reactor.Random.Uint64()", replacement: "encodingID: l.getAppliedIndex()",
+		name: "chunks of two snapshots combined", file: "core/multiraft/snapshot_sender.go", tests: "DelayedChunk",
+		original: "encodingID: l.reactor.Random.Uint64()", replacement: "encodingID: l.replica.getAppliedIndex()",
 	},
 	{
-		name: "boots of a watermark ignored", file: "core/witness/watermarks.go", tests: "WriteCountHasCaughtUp",
+		name: "boots of a watermark ignored", file: "core/multiraft/watermarks.go", tests: "WriteCountHasCaughtUp",
 		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
 	},
 	{
-		name: "vote not forfeited after restart", file: "core/witness/restart.go", tests: "VoteInFlight",
+		name: "vote not forfeited after restart", file: "core/multiraft/restart.go", tests: "VoteInFlight",
 		original: "r.forfeitVote(round.highestTerm)", replacement: "",
 	},
 	{
-		name: "floor includes a learner that cannot campaign", file: "core/witness/restart.go", tests: "UnawarePromotedLearner",
+		name: "floor includes a learner that cannot campaign", file: "core/multiraft/restart.go", tests: "UnawarePromotedLearner",
 		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
 	},
 	{
-		name: "floor never lowered", file: "core/witness/restart.go", tests: "UncommittedEntry",
+		name: "floor never lowered", file: "core/multiraft/restart.go", tests: "UncommittedEntry",
 		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
 	},
 	{
-		name: "removed witness deletes its replica at once", file: "core/witness/replica.go", tests: "RemovedWitness",
+		name: "removed witness deletes its replica at once", file: "core/multiraft/replica.go", tests: "RemovedWitness",
 		original:    "r.node.ApplyConfChange(applied.change)",
-		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.service.reactor.Defer(func() { r.service.deleteReplica(r) }) }",
+		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.host.reactor.Defer(func() { r.host.deleteReplica(r) }) }",
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",
@@ -134,7 +134,7 @@ var mutations = []mutation{
 		original: "cmp.Compare(left.checkAt, right.checkAt)", replacement: "cmp.Compare(0, 0)",
 	},
 	{
-		name: "recovery applies uncommitted entries", file: "core/witness/bootstrap.go", tests: "DeposedLeaderIgnores",
+		name: "recovery applies uncommitted entries", file: "core/multiraft/bootstrap.go", tests: "DeposedLeaderIgnores",
 		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
 	},
 	{
@@ -214,7 +214,7 @@ var mutations = []mutation{
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},
 	{
-		name: "stores never delayed for a reader", file: "core/witness/requests.go", tests: "HotKey",
+		name: "stores never delayed for a reader", file: "core/witness/reads.go", tests: "HotKey",
 		original: "if request.DelayStores {", replacement: "if false {",
 	},
 	{

@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
+	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/core/witness"
@@ -23,7 +24,7 @@ type Config struct {
 	// Self is the peer's directory entry. Its Revision must exceed that of every earlier start.
 	Self protocol.PeerRecord
 
-	WitnessLog     witness.Log
+	WitnessLog     multiraft.Log
 	WitnessRecords [][]byte
 
 	Store    holder.Store

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -18,24 +19,36 @@ type waitingCheck struct {
 	expiresAt reactor.Instant // Noticed at the next tick.
 }
 
-func (l *leadership) checkCopies(request *protocol.CheckCopies, reply replyFunc) {
+// copyChecker tells holders the status of their copies.
+type copyChecker struct {
+	leaderContext
+	checks []waitingCheck
+}
+
+func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc) {
 	switch {
 	case len(request.Copies) > protocol.MaxCopyRefCount:
 		reply(protocol.NewError(protocol.CodeInvalid, "check names %d copies, expected at most %d", len(request.Copies), protocol.MaxCopyRefCount))
-	case l.ledger.IsPending(request.AwaitedTransfer) && len(l.checks) < maxWaitingCheckCount:
-		l.checks = append(l.checks, waitingCheck{request, reply, l.reactor.GetNow() + tickInterval})
+	case c.leader.GetLedger().IsPending(request.AwaitedTransfer) && len(c.checks) < maxWaitingCheckCount:
+		c.checks = append(c.checks, waitingCheck{request, reply, c.reactor.GetNow() + timing.TickInterval})
 	default:
-		reply(l.ledger.CheckCopies(request.Copies))
+		reply(c.leader.GetLedger().CheckCopies(request.Copies))
 	}
 }
 
 // finishChecks answers the checks whose transfer has ended or whose wait has expired.
-func (l *leadership) finishChecks() {
-	l.checks = slices.DeleteFunc(l.checks, func(check waitingCheck) bool {
-		if l.ledger.IsPending(check.request.AwaitedTransfer) && l.reactor.GetNow() < check.expiresAt {
+func (c *copyChecker) finishChecks() {
+	c.checks = slices.DeleteFunc(c.checks, func(check waitingCheck) bool {
+		if c.leader.GetLedger().IsPending(check.request.AwaitedTransfer) && c.reactor.GetNow() < check.expiresAt {
 			return false
 		}
-		check.reply(l.ledger.CheckCopies(check.request.Copies))
+		check.reply(c.leader.GetLedger().CheckCopies(check.request.Copies))
 		return true
 	})
+}
+
+func (c *copyChecker) failChecks(err *protocol.Error) {
+	for _, check := range c.checks {
+		check.reply(err)
+	}
 }

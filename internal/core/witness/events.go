@@ -21,32 +21,42 @@ type eventBuffer struct {
 	lastPollTime reactor.Instant
 }
 
-func (l *leadership) getEvents(after protocol.Position) *protocol.EventPage {
-	applied := l.ledger.GetApplied()
-	if l.events == nil {
-		l.events = &eventBuffer{horizon: applied}
-		l.ledger.ObserveCommits(l.recordEvent)
+// eventFeed answers GetEvents.
+type eventFeed struct {
+	leaderContext
+	buffer *eventBuffer // Nil while no client polls.
+}
+
+func (f *eventFeed) getEvents(after protocol.Position) *protocol.EventPage {
+	applied := f.leader.GetLedger().GetApplied()
+	if f.buffer == nil {
+		f.buffer = &eventBuffer{horizon: applied}
+		f.leader.GetLedger().ObserveCommits(f.recordEvent)
 	}
-	l.events.lastPollTime = l.reactor.GetNow()
+	f.buffer.lastPollTime = f.reactor.GetNow()
 	if after == 0 {
 		after = applied
 	}
-	first, _ := slices.BinarySearch(l.events.positions, after+1)
-	return &protocol.EventPage{Events: slices.Clone(l.events.events[first:]), Next: max(applied, after), HasGap: after < l.events.horizon}
+	first, _ := slices.BinarySearch(f.buffer.positions, after+1)
+	return &protocol.EventPage{Events: slices.Clone(f.buffer.events[first:]), Next: max(applied, after), HasGap: after < f.buffer.horizon}
 }
 
-func (l *leadership) recordEvent(record *protocol.Record) {
-	buffer := l.events
+func (f *eventFeed) recordEvent(record *protocol.Record) {
+	buffer := f.buffer
 	if len(buffer.events) == maxEventCount {
 		buffer.horizon, buffer.events, buffer.positions = buffer.positions[0], buffer.events[1:], buffer.positions[1:]
 	}
 	buffer.events = append(buffer.events, protocol.Event{Object: record.Label.Object, Epoch: record.Epoch, EpochRecord: record.History[0]})
-	buffer.positions = append(buffer.positions, l.ledger.GetApplied())
+	buffer.positions = append(buffer.positions, f.leader.GetLedger().GetApplied())
 }
 
-func (l *leadership) expireEvents() {
-	if l.events != nil && l.reactor.GetNow()-l.events.lastPollTime > eventsIdleTimeout {
-		l.events = nil
-		l.ledger.ObserveCommits(nil)
+func (f *eventFeed) expireEvents() {
+	if f.buffer != nil && f.reactor.GetNow()-f.buffer.lastPollTime > eventsIdleTimeout {
+		f.stopRecording()
 	}
+}
+
+func (f *eventFeed) stopRecording() {
+	f.buffer = nil
+	f.leader.GetLedger().ObserveCommits(nil)
 }

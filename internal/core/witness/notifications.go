@@ -27,7 +27,14 @@ type notification struct {
 	message *protocol.CopyNotification
 }
 
-type notificationState struct {
+// peerChanges records when each peer last restarted or changed state.
+type peerChanges map[protocol.PeerID]reactor.Instant
+
+// notifier sends holders the lists of their copies.
+type notifier struct {
+	leaderContext
+	peerChanges peerChanges // Maintained by the Service.
+
 	changedHolders map[protocol.PeerID]bool // Peers that restarted or changed state since the last scan.
 	// Each queue has the result of at most one scan.
 	changedQueue, overdueQueue []notification
@@ -36,47 +43,58 @@ type notificationState struct {
 	epoch                      time.Duration // The setting at the last tick.
 }
 
-func newNotificationState(r *reactor.Reactor, epoch time.Duration) notificationState {
-	return notificationState{epoch: epoch, changedHolders: map[protocol.PeerID]bool{}, nextOverdueScanAt: r.GetNow() + r.AddJitter(overdueScanInterval)}
+func newNotifier(shared leaderContext, changes peerChanges) *notifier {
+	n := &notifier{leaderContext: shared, peerChanges: changes, epoch: shared.table.GetSettings().Epoch, changedHolders: map[protocol.PeerID]bool{}}
+	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
+	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
+	return n
 }
 
-func (l *leadership) notifyHolders() {
-	state, settings, now := &l.notifications, l.service.table.GetSettings(), l.reactor.GetNow()
-	if settings.Epoch != state.epoch {
+// markChanged includes holder in the next scan.
+func (n *notifier) markChanged(holder protocol.PeerID) { n.changedHolders[holder] = true }
+
+func (n *notifier) hasChangedRecently(peer protocol.PeerID) bool {
+	changedAt, found := n.peerChanges[peer]
+	return found && n.reactor.GetNow()-changedAt < notificationPeriod
+}
+
+func (n *notifier) notifyHolders() {
+	settings, now := n.table.GetSettings(), n.reactor.GetNow()
+	if settings.Epoch != n.epoch {
 		// Holders spread their copies over the new epoch, and notifications would turn that into one wave.
-		state.epoch, state.nextOverdueScanAt, state.overdueQueue = settings.Epoch, now+min(settings.Epoch, state.epoch), nil
+		n.epoch, n.nextOverdueScanAt, n.overdueQueue = settings.Epoch, now+min(settings.Epoch, n.epoch), nil
 	}
-	scansOverdue := now >= state.nextOverdueScanAt && !settings.RotationPaused && len(state.overdueQueue) == 0
-	if len(state.changedQueue) > 0 || !scansOverdue && len(state.changedHolders) == 0 {
+	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && len(n.overdueQueue) == 0
+	if len(n.changedQueue) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
 		return
 	}
 	if scansOverdue {
-		state.nextOverdueScanAt = now + l.reactor.ScaleTimeout(overdueScanInterval)
+		n.nextOverdueScanAt = now + n.reactor.ScaleTimeout(overdueScanInterval)
 	}
-	changed, overdue := l.findCopiesToNotify(scansOverdue)
+	changed, overdue := n.findCopiesToNotify(scansOverdue)
 	// A Commit that the peer sent before its restart may still add records.
-	for pending := range l.ledger.IterateTransfers() {
-		if state.changedHolders[pending.Receiver] {
-			l.repeatNotification(pending.Receiver)
+	for pending := range n.leader.GetLedger().IterateTransfers() {
+		if n.changedHolders[pending.Receiver] {
+			n.repeatNotification(pending.Receiver)
 		}
 	}
-	clear(state.changedHolders)
-	state.changedQueue = l.listNotifications(changed, false)
-	state.overdueQueue = append(state.overdueQueue, l.listNotifications(overdue, true)...)
-	l.sendNotifications()
+	clear(n.changedHolders)
+	n.changedQueue = n.listNotifications(changed, false)
+	n.overdueQueue = append(n.overdueQueue, n.listNotifications(overdue, true)...)
+	n.sendNotifications()
 }
 
-func (l *leadership) findCopiesToNotify(scansOverdue bool) (changed, overdue copiesByHolder) {
+func (n *notifier) findCopiesToNotify(scansOverdue bool) (changed, overdue copiesByHolder) {
 	changed, overdue = copiesByHolder{}, copiesByHolder{}
-	now, state := l.reactor.Clock.GetWallTime(), &l.notifications
-	for record := range l.ledger.IterateRecords() {
+	now := n.reactor.Clock.GetWallTime()
+	for record := range n.leader.GetLedger().IterateRecords() {
 		holder := record.GetHolder()
 		switch {
 		case record.Damage == protocol.CodeUnrecovered:
 		// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
-		case state.changedHolders[holder], scansOverdue && record.Damage == protocol.CodeOK && record.HeldSince.Sub(now) > overdueScanInterval:
+		case n.changedHolders[holder], scansOverdue && record.Damage == protocol.CodeOK && record.HeldSince.Sub(now) > overdueScanInterval:
 			changed[holder] = append(changed[holder], record.Label.GetRef())
-		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > state.epoch+overdueScanInterval:
+		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > n.epoch+overdueScanInterval:
 			overdue[holder] = append(overdue[holder], record.Label.GetRef())
 		}
 	}
@@ -84,11 +102,11 @@ func (l *leadership) findCopiesToNotify(scansOverdue bool) (changed, overdue cop
 }
 
 // listNotifications puts suspect holders last, because each occupies a call until its timeout.
-func (l *leadership) listNotifications(copies copiesByHolder, isOverdue bool) []notification {
+func (n *notifier) listNotifications(copies copiesByHolder, isOverdue bool) []notification {
 	var preferred, suspect []notification
 	copies.forEachChunk(func(holder protocol.PeerID, chunk []protocol.CopyRef) {
-		listed := notification{holder, &protocol.CopyNotification{Group: l.group, Copies: chunk, IsOverdue: isOverdue}}
-		if l.reactor.IsSuspect(holder) {
+		listed := notification{holder, &protocol.CopyNotification{Group: n.group, Copies: chunk, IsOverdue: isOverdue}}
+		if n.reactor.IsSuspect(holder) {
 			suspect = append(suspect, listed)
 		} else {
 			preferred = append(preferred, listed)
@@ -97,44 +115,38 @@ func (l *leadership) listNotifications(copies copiesByHolder, isOverdue bool) []
 	return append(preferred, suspect...)
 }
 
-func (l *leadership) sendNotifications() {
-	state := &l.notifications
-	for l.isCurrent() && state.callCount < l.reactor.ScaleConcurrency(maxNotificationCallCount) {
-		queue := &state.changedQueue
+func (n *notifier) sendNotifications() {
+	for n.leader.IsCurrent() && n.callCount < n.reactor.ScaleConcurrency(maxNotificationCallCount) {
+		queue := &n.changedQueue
 		if len(*queue) == 0 {
-			queue = &state.overdueQueue
+			queue = &n.overdueQueue
 		}
 		if len(*queue) == 0 {
 			return
 		}
 		next := (*queue)[0]
 		*queue = slices.Delete(*queue, 0, 1)
-		state.callCount++
-		reactor.Call(l.reactor, next.holder, next.message, l.reactor.ScaleTimeout(notificationRetryDelay), func(_ *protocol.Done, err error) {
-			if state.callCount--; err != nil && !next.message.IsOverdue {
-				l.repeatNotification(next.holder)
+		n.callCount++
+		reactor.Call(n.reactor, next.holder, next.message, n.reactor.ScaleTimeout(notificationRetryDelay), func(_ *protocol.Done, err error) {
+			if n.callCount--; err != nil && !next.message.IsOverdue {
+				n.repeatNotification(next.holder)
 			}
-			l.sendNotifications()
+			n.sendNotifications()
 		})
 	}
 }
 
 // inheritNotifications covers the restarts whose notification the previous leader may not have delivered.
-func (l *leadership) inheritNotifications() {
-	for peer := range l.service.changeTimes {
-		if l.service.hasChangedRecently(peer) {
-			l.notifications.changedHolders[peer] = true
+func (n *notifier) inheritNotifications() {
+	for peer := range n.peerChanges {
+		if n.hasChangedRecently(peer) {
+			n.markChanged(peer)
 		}
 	}
 }
 
-func (s *Service) hasChangedRecently(peer protocol.PeerID) bool {
-	changedAt, found := s.changeTimes[peer]
-	return found && s.reactor.GetNow()-changedAt < notificationPeriod
-}
-
-func (l *leadership) repeatNotification(holder protocol.PeerID) {
-	if l.service.hasChangedRecently(holder) {
-		l.reactor.RunAfter(notificationRetryDelay, func() { l.notifications.changedHolders[holder] = true })
+func (n *notifier) repeatNotification(holder protocol.PeerID) {
+	if n.hasChangedRecently(holder) {
+		n.reactor.RunAfter(notificationRetryDelay, func() { n.markChanged(holder) })
 	}
 }

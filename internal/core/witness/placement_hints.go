@@ -18,27 +18,27 @@ type collector struct {
 	trustedUntil reactor.Instant
 }
 
-func (l *leadership) getHints() *protocol.PlacementHints {
-	table := l.service.table
-	fairLoad := l.ledger.GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
+func (p *placer) getHints() *protocol.PlacementHints {
+	table := p.table
+	fairLoad := p.leader.GetLedger().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
-	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / l.ledger.GetMeanObjectSize())
+	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / p.leader.GetLedger().GetMeanObjectSize())
 	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
-	isWitness := l.getRoute().HasPeer(l.collector.peer)
-	if l.reactor.GetNow() < l.collector.expiresAt && l.collector.count < hints.BatchLimit && table.IsEligible(l.collector.peer) && !isWitness {
-		hints.Collector, hints.CollectorRoom = l.collector.peer, hints.BatchLimit-l.collector.count
+	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)
+	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.IsEligible(p.collector.peer) && !isWitness {
+		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count
 	}
 	return hints
 }
 
-func (l *leadership) recordBatch(receiver protocol.PeerID, count int) {
-	hints := l.getHints()
+func (p *placer) recordBatch(receiver protocol.PeerID, count int) {
+	hints := p.getHints()
 	switch {
 	case receiver == hints.Collector:
-		l.collector.count += count
+		p.collector.count += count
 	case count <= hints.BatchLimit/2:
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
-		lifetime := l.service.table.GetSettings().Epoch * 3 / 4
-		l.collector = collector{peer: receiver, count: count, expiresAt: l.reactor.GetNow() + lifetime}
+		lifetime := p.table.GetSettings().Epoch * 3 / 4
+		p.collector = collector{peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
 	}
 }

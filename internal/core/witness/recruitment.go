@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -22,27 +20,27 @@ const (
 )
 
 // getReplicaPenalty ranks a peer as the successor of replaced: a distinct failure domain first, then few replicas.
-func (l *leadership) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
-	candidate, _ := l.service.table.GetPeer(peer)
-	for _, member := range l.getRoute().Members {
-		if record, _ := l.service.table.GetPeer(member.Peer); member != replaced && record.Domain == candidate.Domain {
+func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
+	candidate, _ := r.table.GetPeer(peer)
+	for _, member := range r.leader.GetRoute().Members {
+		if record, _ := r.table.GetPeer(member.Peer); member != replaced && record.Domain == candidate.Domain {
 			return sharedDomainPenalty + replicaCount
 		}
 	}
 	return replicaCount
 }
 
-func (l *leadership) chooseCandidates(replaced protocol.Member) []protocol.PeerID {
-	table := l.service.table
-	return placement.ChoosePeers(l.reactor, table, l.getRoute(), probedCandidateCount, func(protocol.PeerID) bool { return true },
+func (r *repairer) chooseCandidates(replaced protocol.Member) []protocol.PeerID {
+	table := r.table
+	return placement.ChoosePeers(r.reactor, table, r.leader.GetRoute(), probedCandidateCount, func(protocol.PeerID) bool { return true },
 		func(record protocol.PeerRecord) int {
-			return l.getReplicaPenalty(record.ID, table.GetReplicaCount(record.ID), replaced)
+			return r.getReplicaPenalty(record.ID, table.GetReplicaCount(record.ID), replaced)
 		})
 }
 
 // getRequiredCandidateCount returns how many non-witnesses must answer before one of them may take a replica.
-func (l *leadership) getRequiredCandidateCount(reason removalReason) int {
-	switch voterCount := l.getRoute().CountVoters(); {
+func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
+	switch voterCount := r.leader.GetRoute().CountVoters(); {
 	case voterCount < protocol.MinVoterCount:
 		return 1
 	case reason == removalReasonGone || reason == removalReasonOverloaded:
@@ -57,90 +55,90 @@ func (l *leadership) getRequiredCandidateCount(reason removalReason) int {
 }
 
 // recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.
-func (l *leadership) recruitWitness(replaced protocol.Member, reason removalReason) {
-	candidates, requiredCount := l.chooseCandidates(replaced), l.getRequiredCandidateCount(reason)
+func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason) {
+	candidates, requiredCount := r.chooseCandidates(replaced), r.getRequiredCandidateCount(reason)
 	if len(candidates) < requiredCount {
-		l.failRecruitment()
+		r.failRecruitment()
 		return
 	}
-	l.repair.isRecruiting = true
+	r.isRecruiting = true
 	var best protocol.PeerID
 	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
-	probe := &protocol.ProbeMembership{Group: l.group, RoutePosition: l.getRoute().Position}
+	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	for _, candidate := range candidates {
-		reactor.Call(l.reactor, candidate, probe, l.reactor.ScaleTimeout(recruitmentTimeout), func(memberships *protocol.ReplicaCount, err error) {
+		reactor.Call(r.reactor, candidate, probe, r.reactor.ScaleTimeout(recruitmentTimeout), func(replicas *protocol.ReplicaCount, err error) {
 			pendingCount--
-			if acceptedCount >= requiredCount || !l.isCurrent() {
+			if acceptedCount >= requiredCount || !r.leader.IsCurrent() {
 				return
 			}
-			if err == nil && (memberships.SupportsClosedGroups || !l.ledger.IsRecovering()) {
+			if err == nil && (replicas.SupportsClosedGroups || !r.leader.GetLedger().IsRecovering()) {
 				acceptedCount++
-				if penalty := l.getReplicaPenalty(candidate, memberships.Count, replaced); best == 0 || penalty < bestPenalty {
+				if penalty := r.getReplicaPenalty(candidate, replicas.Count, replaced); best == 0 || penalty < bestPenalty {
 					best, bestPenalty = candidate, penalty
 				}
 			}
 			switch {
-			case acceptedCount == requiredCount && (reason != removalReasonOverloaded || l.isBetterCandidate(bestPenalty, replaced)):
-				l.addLearner(best, replaced, reason)
+			case acceptedCount == requiredCount && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
+				r.addLearner(best, replaced, reason)
 			case acceptedCount == requiredCount && pendingCount > 0:
 				acceptedCount-- // A better candidate may still answer.
 			case pendingCount == 0:
-				l.failRecruitment()
+				r.failRecruitment()
 			}
 		})
 	}
 }
 
-func (l *leadership) addLearner(peer protocol.PeerID, replaced protocol.Member, reason removalReason) {
-	request := &protocol.CreateReplica{Group: l.group, RoutePosition: l.getRoute().Position}
-	reactor.Call(l.reactor, peer, request, l.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
-		if !l.isCurrent() {
+func (r *repairer) addLearner(peer protocol.PeerID, replaced protocol.Member, reason removalReason) {
+	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
+	reactor.Call(r.reactor, peer, request, r.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
+		if !r.leader.IsCurrent() {
 			return
 		}
-		if err != nil || l.getRoute().HasPeer(peer) || created.Replica == 0 {
-			l.failRecruitment()
+		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 {
+			r.failRecruitment()
 			return
 		}
-		l.repair.isRecruiting = false
+		r.isRecruiting = false
 		if reason == removalReasonOverloaded {
-			l.repair.overloaded = replaced.Replica
+			r.overloaded = replaced.Replica
 		}
-		l.proposeChange(raftpb.ConfChangeAddLearnerNode, protocol.Member{Peer: peer, Replica: created.Replica, IsLearner: true})
+		r.proposeMember(protocol.Member{Peer: peer, Replica: created.Replica, IsLearner: true})
 	})
 }
 
-func (l *leadership) failRecruitment() {
-	l.repair.isRecruiting = false
-	l.repair.failedRecruitmentCount++
-	l.repair.nextStepTime = l.reactor.GetNow() + l.reactor.AddJitter(recruitmentBackoff)
+func (r *repairer) failRecruitment() {
+	r.isRecruiting = false
+	r.failedRecruitmentCount++
+	r.nextStepTime = r.reactor.GetNow() + r.reactor.AddJitter(recruitmentBackoff)
 }
 
 // isBetterCandidate reports whether moving a member's replica to a candidate with the given penalty evens out the load.
-func (l *leadership) isBetterCandidate(penalty int, member protocol.Member) bool {
-	return penalty+2 <= l.getReplicaPenalty(member.Peer, l.service.table.GetReplicaCount(member.Peer), member)
+func (r *repairer) isBetterCandidate(penalty int, member protocol.Member) bool {
+	return penalty+2 <= r.getReplicaPenalty(member.Peer, r.table.GetReplicaCount(member.Peer), member)
 }
 
 // balanceReplicas moves one replica away from a follower that has more than its share, rounded up.
-func (l *leadership) balanceReplicas() {
-	l.repair.overloaded = 0
-	table, members := l.service.table, l.getRoute().Members
-	if slices.ContainsFunc(members, func(member protocol.Member) bool { return !l.isResponsive(member) }) {
+func (r *repairer) balanceReplicas() {
+	r.overloaded = 0
+	table, members := r.table, r.leader.GetRoute().Members
+	if slices.ContainsFunc(members, func(member protocol.Member) bool { return !r.leader.IsResponsive(member) }) {
 		return
 	}
 	archive, peerCount := table.GetArchive(), max(1, table.GetEligibleCount())
 	var fullest protocol.Member
 	replicaCount := (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
 	for _, member := range members {
-		if count := table.GetReplicaCount(member.Peer); count > replicaCount && member.Replica != l.id {
+		if count := table.GetReplicaCount(member.Peer); count > replicaCount && member.Replica != r.leader.GetReplicaID() {
 			fullest, replicaCount = member, count
 		}
 	}
 	if fullest.Replica == 0 {
 		return
 	}
-	if candidates := l.chooseCandidates(fullest); len(candidates) > 0 &&
-		l.isBetterCandidate(l.getReplicaPenalty(candidates[0], table.GetReplicaCount(candidates[0]), fullest), fullest) {
-		l.recruitWitness(fullest, removalReasonOverloaded)
+	if candidates := r.chooseCandidates(fullest); len(candidates) > 0 &&
+		r.isBetterCandidate(r.getReplicaPenalty(candidates[0], table.GetReplicaCount(candidates[0]), fullest), fullest) {
+		r.recruitWitness(fullest, removalReasonOverloaded)
 	}
 }
 
@@ -149,15 +147,15 @@ func (l *leadership) balanceReplicas() {
 func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
 	known := s.table.GetRoute(group)
 	isWitness := known.HasPeer(caller)
-	switch membership := s.replicas[group]; {
-	case !s.isValidGroup(group):
+	switch {
+	case int(group) >= s.table.GetArchive().GroupCount:
 		return protocol.NewError(protocol.CodeInvalid, "group %d does not exist", group)
 	case !isWitness && routePosition <= known.Position:
 		// This also keeps the bootstrap member of an abandoned recovery from forming a second group in one generation.
-		return newNonWitnessError(caller, group)
-	case s.isStopping || s.table.IsEvacuating(s.reactor.Self) || s.writer.isStalled():
+		return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", caller, group)
+	case s.host.IsStopping() || s.table.IsEvacuating(s.reactor.Self) || s.host.IsLogStalled():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is not taking replicas", s.reactor.Self)
-	case membership != nil && membership.ledger != nil:
+	case s.host.GetReplica(group) != nil:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s already has a replica of group %d", s.reactor.Self, group)
 	default:
 		return nil
@@ -165,8 +163,8 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	memberships := &protocol.ReplicaCount{Count: len(s.ordered), SupportsClosedGroups: true}
-	request.Reply(selectReply(memberships, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsClosedGroups: true}
+	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 
 func (s *Service) handleCreateReplica(request reactor.Request, message *protocol.CreateReplica) {
@@ -174,11 +172,5 @@ func (s *Service) handleCreateReplica(request reactor.Request, message *protocol
 		request.Reply(err)
 		return
 	}
-	if empty := s.replicas[message.Group]; empty != nil {
-		// An earlier leader may have added and removed this replica, so its ID must not return.
-		s.deleteReplica(empty)
-	}
-	membership := s.addReplica(newReplicaState(message.Group, newReplicaID(s.reactor.Random)))
-	membership.startRaft()
-	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: membership.id, IsLearner: true})
+	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: s.host.CreateReplica(message.Group), IsLearner: true})
 }

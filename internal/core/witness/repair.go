@@ -1,14 +1,12 @@
 package witness
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
+	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -17,11 +15,8 @@ import (
 // step is decided from the applied configuration, so a new leader continues it.
 
 const (
-	unreachableTimeout = 30 * time.Second
 	// learnerTimeout is how long a learner may be unresponsive before another candidate takes its place.
 	learnerTimeout = 10 * time.Second
-	// maxLearnerLag is how many entries behind the commit index a learner may be when it is promoted.
-	maxLearnerLag = 32
 	// changeTimeout is the wait for a proposed change, which Raft may drop silently.
 	changeTimeout         = 3 * time.Second
 	leaderTransferBackoff = 6 * time.Second
@@ -31,7 +26,12 @@ const (
 	maxFailedRecruitmentCount = 3
 )
 
-type repairState struct {
+// repairer replaces the members of a group that are unreachable, gone, evacuating or overloaded.
+type repairer struct {
+	leaderContext
+	host             *multiraft.Host
+	countReplacement func()
+
 	nextStepTime           reactor.Instant
 	nextTransferTime       reactor.Instant
 	nextBalanceTime        reactor.Instant
@@ -41,7 +41,14 @@ type repairState struct {
 	overloaded protocol.ReplicaID
 }
 
-// removal reason ranks the reasons to remove a voter. Removing unresponsive voters first keeps a majority available.
+func newRepairer(shared leaderContext, host *multiraft.Host, countReplacement func()) *repairer {
+	return &repairer{
+		leaderContext: shared, host: host, countReplacement: countReplacement,
+		nextBalanceTime: shared.reactor.GetNow() + shared.reactor.AddJitter(balanceInterval),
+	}
+}
+
+// removalReason ranks the reasons to remove a voter. Removing unresponsive voters first keeps a majority available.
 type removalReason int
 
 const (
@@ -52,15 +59,15 @@ const (
 	removalReasonGone
 )
 
-func (l *leadership) getRemovalReason(member protocol.Member) removalReason {
-	switch table := l.service.table; {
-	case l.getContact(member.Replica).isGone || table.IsRevoked(member.Peer):
+func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
+	switch table := r.table; {
+	case r.leader.IsGone(member) || table.IsRevoked(member.Peer):
 		return removalReasonGone
-	case l.isUnreachable(member):
+	case r.leader.IsUnreachable(member):
 		return removalReasonUnreachable
 	case table.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
-	case member.Replica == l.repair.overloaded:
+	case member.Replica == r.overloaded:
 		return removalReasonOverloaded
 	default:
 		return removalReasonNone
@@ -68,135 +75,124 @@ func (l *leadership) getRemovalReason(member protocol.Member) removalReason {
 }
 
 // findWorstVoter returns the voter to remove next. Among equals it prefers an unresponsive one, and never the leader.
-func (l *leadership) findWorstVoter() (protocol.Member, removalReason) {
+func (r *repairer) findWorstVoter() (protocol.Member, removalReason) {
 	var worst protocol.Member
 	worstRank := -1
-	for _, member := range l.getRoute().Members {
-		rank := 4 * int(l.getRemovalReason(member))
-		if !l.isResponsive(member) {
+	for _, member := range r.leader.GetRoute().Members {
+		rank := 4 * int(r.getRemovalReason(member))
+		if !r.leader.IsResponsive(member) {
 			rank += 2
 		}
-		if member.Replica != l.id {
+		if member.Replica != r.leader.GetReplicaID() {
 			rank++
 		}
 		if !member.IsLearner && rank > worstRank {
 			worst, worstRank = member, rank
 		}
 	}
-	return worst, l.getRemovalReason(worst)
+	return worst, r.getRemovalReason(worst)
 }
 
-func (l *leadership) repairGroup() {
-	if !l.isCurrent() || l.repair.isRecruiting || l.reactor.GetNow() < l.repair.nextStepTime {
+func (r *repairer) repairGroup() {
+	if !r.leader.IsCurrent() || r.isRecruiting || r.reactor.GetNow() < r.nextStepTime {
 		return
 	}
-	if (l.service.isStopping || l.service.table.IsEvacuating(l.reactor.Self)) && l.transferLeadership() {
+	if (r.host.IsStopping() || r.table.IsEvacuating(r.reactor.Self)) && r.transferLeadership() {
 		return
 	}
-	route, targetCount := l.getRoute(), l.service.table.GetArchive().WitnessCount
+	route, targetCount := r.leader.GetRoute(), r.table.GetArchive().WitnessCount
 	if index := slices.IndexFunc(route.Members, func(member protocol.Member) bool { return member.IsLearner }); index >= 0 {
-		l.advanceLearner(route.Members[index])
+		r.advanceLearner(route.Members[index])
 		return
 	}
-	worst, reason := l.findWorstVoter()
+	worst, reason := r.findWorstVoter()
 	switch voterCount := route.CountVoters(); {
 	case voterCount > targetCount:
-		l.removeVoter(worst)
-	case reason == removalReasonEvacuating && voterCount > protocol.MinVoterCount && l.repair.failedRecruitmentCount >= maxFailedRecruitmentCount:
-		l.removeVoter(worst)
+		r.removeVoter(worst)
+	case reason == removalReasonEvacuating && voterCount > protocol.MinVoterCount && r.failedRecruitmentCount >= maxFailedRecruitmentCount:
+		r.removeVoter(worst)
 	case reason > removalReasonOverloaded:
-		l.recruitWitness(worst, reason)
+		r.recruitWitness(worst, reason)
 	case voterCount < targetCount:
-		l.recruitWitness(protocol.Member{}, removalReasonNone)
-	case l.reactor.GetNow() >= l.repair.nextBalanceTime:
-		l.repair.nextBalanceTime = l.reactor.GetNow() + l.reactor.AddJitter(balanceInterval)
-		l.balanceReplicas()
+		r.recruitWitness(protocol.Member{}, removalReasonNone)
+	case r.reactor.GetNow() >= r.nextBalanceTime:
+		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
+		r.balanceReplicas()
 	}
 }
 
-func (l *leadership) advanceLearner(learner protocol.Member) {
-	progress := l.getProgress(learner.Replica)
+func (r *repairer) advanceLearner(learner protocol.Member) {
 	switch {
-	case l.getRemovalReason(learner) != removalReasonNone || l.getIdleDuration(learner) > learnerTimeout:
-		l.proposeChange(raftpb.ConfChangeRemoveNode, learner)
-	case l.isResponsive(learner) && progress.State == tracker.StateReplicate &&
-		progress.Match >= l.getRoute().Position.GetIndex() && progress.Match+maxLearnerLag >= l.commit:
+	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > learnerTimeout:
+		r.proposeRemoval(learner)
+	case r.leader.IsResponsive(learner) && r.leader.IsCaughtUp(learner):
 		learner.IsLearner = false
-		l.proposeChange(raftpb.ConfChangeAddNode, learner)
+		r.proposeMember(learner)
 	}
 }
 
 // removeVoter removes a voter if the rest still have a responsive majority, and otherwise an unresponsive voter instead.
-func (l *leadership) removeVoter(removed protocol.Member) {
+func (r *repairer) removeVoter(removed protocol.Member) {
 	responsiveCount, unresponsive := 0, protocol.Member{}
-	for _, member := range l.getRoute().Members {
+	for _, member := range r.leader.GetRoute().Members {
 		switch {
 		case member.IsLearner || member == removed:
-		case l.isResponsive(member):
+		case r.leader.IsResponsive(member):
 			responsiveCount++
 		default:
 			unresponsive = member
 		}
 	}
-	if voterCount := l.getRoute().CountVoters(); responsiveCount <= (voterCount-1)/2 {
-		if voterCount <= l.service.table.GetArchive().WitnessCount || unresponsive.Replica == 0 {
-			l.repair.failedRecruitmentCount = 0
+	if voterCount := r.leader.GetRoute().CountVoters(); responsiveCount <= (voterCount-1)/2 {
+		if voterCount <= r.table.GetArchive().WitnessCount || unresponsive.Replica == 0 {
+			r.failedRecruitmentCount = 0
 			return
 		}
 		removed = unresponsive
 	}
-	if removed.Replica == l.id {
-		l.transferLeadership()
+	if removed.Replica == r.leader.GetReplicaID() {
+		r.transferLeadership()
 		return
 	}
-	l.reactor.Logger.Info("removing a witness", "group", l.group, "peer", removed.Peer, "silence", l.getIdleDuration(removed))
-	l.service.counters.ReplacementCount++
-	l.proposeChange(raftpb.ConfChangeRemoveNode, removed)
+	r.reactor.Logger.Info("removing a witness", "group", r.group, "peer", removed.Peer, "idle_duration", r.leader.GetIdleDuration(removed))
+	r.countReplacement()
+	r.proposeRemoval(removed)
 }
 
-// proposeChange proposes one change. Its entry carries the resulting members, which map replicas to peers.
-func (l *leadership) proposeChange(changeType raftpb.ConfChangeType, changed protocol.Member) {
-	members := slices.DeleteFunc(slices.Clone(l.getRoute().Members), func(member protocol.Member) bool { return member.Replica == changed.Replica })
-	if changeType != raftpb.ConfChangeRemoveNode {
-		members = append(members, changed)
-	}
-	// Raft refuses the change while an earlier one is unapplied, so members is derived from the latest configuration.
-	_ = l.node.ProposeConfChange(&raftpb.ConfChange{
-		Type: changeType.Enum(), NodeId: new(uint64(changed.Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
-	})
-	l.repair.nextStepTime = l.reactor.GetNow() + changeTimeout
-	l.service.markDirty(l.replica)
+func (r *repairer) proposeMember(member protocol.Member) {
+	r.leader.ProposeMember(member)
+	r.nextStepTime = r.reactor.GetNow() + changeTimeout
 }
 
-func (l *leadership) handleConfigurationChange() {
-	maps.DeleteFunc(l.contacts, func(id protocol.ReplicaID, _ *contact) bool {
-		_, isMember := l.getRoute().FindReplica(id)
-		return !isMember
-	})
-	l.repair.nextStepTime, l.repair.failedRecruitmentCount = 0, 0
-	l.reactor.Defer(l.repairGroup)
+func (r *repairer) proposeRemoval(member protocol.Member) {
+	r.leader.ProposeRemoval(member)
+	r.nextStepTime = r.reactor.GetNow() + changeTimeout
+}
+
+func (r *repairer) handleConfigurationChange() {
+	r.nextStepTime, r.failedRecruitmentCount = 0, 0
+	r.reactor.Defer(r.repairGroup)
 }
 
 // transferLeadership reports whether it asked a healthy voter to take over.
-func (l *leadership) transferLeadership() bool {
-	now := l.reactor.GetNow()
-	if now < l.repair.nextTransferTime {
+func (r *repairer) transferLeadership() bool {
+	now := r.reactor.GetNow()
+	if now < r.nextTransferTime {
 		return false
 	}
-	var successor protocol.ReplicaID
-	for _, member := range l.getRoute().Members {
-		if member.IsLearner || member.Replica == l.id || l.getRemovalReason(member) != removalReasonNone || l.getIdleDuration(member) > 2*tickInterval {
+	var successor protocol.Member
+	for _, member := range r.leader.GetRoute().Members {
+		if member.IsLearner || member.Replica == r.leader.GetReplicaID() || r.getRemovalReason(member) != removalReasonNone || r.leader.GetIdleDuration(member) > 2*timing.TickInterval {
 			continue
 		}
-		if successor == 0 || l.getProgress(member.Replica).Match > l.getProgress(successor).Match {
-			successor = member.Replica
+		if successor.Replica == 0 || r.leader.GetMatchIndex(member) > r.leader.GetMatchIndex(successor) {
+			successor = member
 		}
 	}
-	if successor == 0 {
+	if successor.Replica == 0 {
 		return false
 	}
-	l.repair.nextTransferTime, l.repair.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
-	l.node.TransferLeader(uint64(successor))
-	l.service.markDirty(l.replica)
+	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
+	r.leader.TransferLeadership(successor.Replica)
 	return true
 }

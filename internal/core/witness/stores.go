@@ -25,51 +25,58 @@ const (
 	acceptanceLifetime = 250 * time.Millisecond
 )
 
+// placer chooses the first holders of stores, and gives holders their placement hints.
+type placer struct {
+	leaderContext
+	collector   collector
+	searchCount int // Stores that wait for a receiver.
+}
+
 // prepareStore proposes a store once a candidate has accepted an offer. That shows that the receiver can reach
 // this leader with its Commit, which a client that reaches both sides of a split could not tell.
-func (l *leadership) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, reply replyFunc) {
-	if l.searchCount == maxPrepareProposalCount {
-		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", l.group, l.searchCount))
+func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, reply replyFunc) {
+	if p.searchCount == maxPrepareProposalCount {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", p.group, p.searchCount))
 		return
 	}
-	l.searchCount++
-	l.findReceiver(request, 1, func(receiver protocol.PeerID) {
-		l.searchCount--
+	p.searchCount++
+	p.findReceiver(request, 1, func(receiver protocol.PeerID) {
+		p.searchCount--
 		if receiver == 0 {
-			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", l.group))
+			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", p.group))
 			return
 		}
 		placed := *request
 		placed.Receiver = receiver
-		l.proposeCommand(caller, &placed, maxPrepareProposalCount, reply)
+		p.leader.ProposeCommand(caller, &placed, maxPrepareProposalCount, reply)
 	})
 }
 
 // findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
-func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber int, done func(protocol.PeerID)) {
-	search, collector := l.planSearch(request)
+func (p *placer) findReceiver(request *protocol.PrepareStore, searchNumber int, done func(protocol.PeerID)) {
+	search, collector := p.planSearch(request)
 	if len(search.Candidates) == 0 {
 		done(0)
 		return
 	}
 	if collector != 0 {
 		// Concurrent stores must not all claim the same room.
-		l.recordBatch(collector, len(request.Items))
-		if l.reactor.GetNow() < l.collector.trustedUntil {
+		p.recordBatch(collector, len(request.Items))
+		if p.reactor.GetNow() < p.collector.trustedUntil {
 			done(collector)
 			return
 		}
 	}
 	selectReceiver := func(receiver protocol.PeerID) {
-		if receiver != collector && l.isCurrent() {
-			l.recordBatch(receiver, len(request.Items))
+		if receiver != collector && p.leader.IsCurrent() {
+			p.recordBatch(receiver, len(request.Items))
 		}
-		if receiver == l.collector.peer {
-			l.collector.trustedUntil = l.reactor.GetNow() + acceptanceLifetime
+		if receiver == p.collector.peer {
+			p.collector.trustedUntil = p.reactor.GetNow() + acceptanceLifetime
 		}
 		done(receiver)
 	}
-	placement.FindReceiver(l.reactor, search, func(receiver placement.Receiver) {
+	placement.FindReceiver(p.reactor, search, func(receiver placement.Receiver) {
 		if receiver.ID == 0 {
 			// The entry also resolves the earlier attempts of the request, and the stream tells the client why a peer refuses.
 			done(search.Candidates[0])
@@ -84,10 +91,10 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 		if searchNumber < maxSearchCount {
 			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.StoreCount
 		}
-		reactor.Call(l.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
+		reactor.Call(p.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
 			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
-			if isRefused && searchNumber < maxSearchCount && l.isCurrent() {
-				l.findReceiver(request, searchNumber+1, done)
+			if isRefused && searchNumber < maxSearchCount && p.leader.IsCurrent() {
+				p.findReceiver(request, searchNumber+1, done)
 			} else {
 				selectReceiver(receiver.ID)
 			}
@@ -96,14 +103,14 @@ func (l *leadership) findReceiver(request *protocol.PrepareStore, searchNumber i
 }
 
 // planSearch also returns the collector if it is the first candidate, and otherwise zero.
-func (l *leadership) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
-	search.Offer = protocol.Offer{Group: l.group, Purpose: protocol.PurposeStore, StoreCount: len(request.Items)}
+func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
+	search.Offer = protocol.Offer{Group: p.group, Purpose: protocol.PurposeStore, StoreCount: len(request.Items)}
 	var holders []protocol.PeerID
 	for index := range request.Items {
 		item := &request.Items[index]
 		search.Offer.ByteCount += item.Size
-		if location, err := l.locateObject(item.Object); err == nil && !slices.Contains(holders, location.Holder) {
-			holders = append(holders, location.Holder)
+		if record, err := p.leader.GetLedger().GetRecord(item.Object); err == nil && !slices.Contains(holders, record.GetHolder()) {
+			holders = append(holders, record.GetHolder())
 		}
 	}
 	getPenalty := func(peer protocol.PeerID) int {
@@ -116,11 +123,11 @@ func (l *leadership) planSearch(request *protocol.PrepareStore) (search placemen
 		}
 		return 0
 	}
-	hints := l.getHints()
-	if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !l.reactor.IsSuspect(hints.Collector) {
+	hints := p.getHints()
+	if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
 		collector = hints.Collector
 	}
-	search.Candidates = placement.ChoosePeers(l.reactor, l.service.table, l.getRoute(), placement.CandidateCount,
+	search.Candidates = placement.ChoosePeers(p.reactor, p.table, p.leader.GetRoute(), placement.CandidateCount,
 		func(peer protocol.PeerID) bool { return peer != collector },
 		func(record protocol.PeerRecord) int { return getPenalty(record.ID) })
 	search.ChoiceCount, search.TimeLimit = 1, searchTimeLimit

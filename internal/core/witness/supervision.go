@@ -19,82 +19,88 @@ const (
 	transferProbeTimeout  = 5 * time.Second
 )
 
-type supervisionState struct {
+// supervisor asks former holders to wipe their copies, and aborts abandoned transfers.
+type supervisor struct {
+	leaderContext
 	nextNoticeTimes map[protocol.CopyRef]reactor.Instant
 	newestWipe      protocol.CopyRef
 	confirmedWipes  []protocol.CopyRef
 	lastProbeTimes  map[protocol.TransferID]reactor.Instant
 }
 
-func (l *leadership) superviseHolders() {
-	if confirmed := l.supervision.confirmedWipes; len(confirmed) > 0 {
-		l.supervision.confirmedWipes = nil
-		l.proposeOwnCommand(&protocol.ConfirmWipes{Copies: confirmed})
+func (s *supervisor) superviseHolders() {
+	if confirmed := s.confirmedWipes; len(confirmed) > 0 {
+		s.confirmedWipes = nil
+		s.proposeOwnCommand(&protocol.ConfirmWipes{Copies: confirmed})
 	}
-	l.sendWipeNotices()
-	l.probeTransfers()
-	l.notifyHolders()
+	s.sendWipeNotices()
+	s.probeTransfers()
+}
+
+// proposeOwnCommand proposes a command on the leader's own behalf. The leader repeats it later if it is lost.
+func (s *supervisor) proposeOwnCommand(command protocol.Command) {
+	s.leader.ProposeCommand(protocol.Caller{ID: s.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
 }
 
 // scheduleWipeNotices notifies the former holder at once if the applied entry released a copy.
-func (l *leadership) scheduleWipeNotices() {
-	if wipes := l.ledger.GetUnconfirmedWipes(); len(wipes) > 0 && wipes[len(wipes)-1].Copy != l.supervision.newestWipe {
-		l.supervision.newestWipe = wipes[len(wipes)-1].Copy
-		l.reactor.Defer(l.sendWipeNotices)
+func (s *supervisor) scheduleWipeNotices() {
+	if wipes := s.leader.GetLedger().GetUnconfirmedWipes(); len(wipes) > 0 && wipes[len(wipes)-1].Copy != s.newestWipe {
+		s.newestWipe = wipes[len(wipes)-1].Copy
+		s.reactor.Defer(s.sendWipeNotices)
 	}
 }
 
-func (l *leadership) sendWipeNotices() {
-	state, now, table := &l.supervision, l.reactor.GetNow(), l.service.table
-	wipes := l.ledger.GetUnconfirmedWipes()
-	if len(wipes) == 0 || !l.isCurrent() {
-		state.nextNoticeTimes = nil
+func (s *supervisor) sendWipeNotices() {
+	now := s.reactor.GetNow()
+	wipes := s.leader.GetLedger().GetUnconfirmedWipes()
+	if len(wipes) == 0 || !s.leader.IsCurrent() {
+		s.nextNoticeTimes = nil
 		return
 	}
-	if state.nextNoticeTimes == nil || len(state.nextNoticeTimes) > 2*len(wipes)+protocol.MaxBatchCount {
-		state.nextNoticeTimes = map[protocol.CopyRef]reactor.Instant{}
+	if s.nextNoticeTimes == nil || len(s.nextNoticeTimes) > 2*len(wipes)+protocol.MaxBatchCount {
+		s.nextNoticeTimes = map[protocol.CopyRef]reactor.Instant{}
 	}
 	due := copiesByHolder{}
 	for _, wipe := range wipes {
-		if next, found := state.nextNoticeTimes[wipe.Copy]; !found || now >= next {
-			state.nextNoticeTimes[wipe.Copy] = now + wipeNoticeInterval
+		if next, found := s.nextNoticeTimes[wipe.Copy]; !found || now >= next {
+			s.nextNoticeTimes[wipe.Copy] = now + wipeNoticeInterval
 			due[wipe.Holder] = append(due[wipe.Holder], wipe.Copy)
 		}
 	}
 	due.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		if table.IsRetired(holder) {
-			state.confirmedWipes = append(state.confirmedWipes, copies...)
+		if s.table.IsRetired(holder) {
+			s.confirmedWipes = append(s.confirmedWipes, copies...)
 			return
 		}
-		reactor.Call(l.reactor, holder, &protocol.Recheck{Group: l.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
+		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
 			if err == nil {
-				state.confirmedWipes = append(state.confirmedWipes, copies...)
+				s.confirmedWipes = append(s.confirmedWipes, copies...)
 			}
 		})
 	})
 }
 
 // probeTransfers aborts each old transfer that its receiver is not working on.
-func (l *leadership) probeTransfers() {
-	now, previous := l.reactor.GetNow(), l.supervision.lastProbeTimes
-	l.supervision.lastProbeTimes = map[protocol.TransferID]reactor.Instant{}
-	for pending := range l.ledger.IterateTransfers() {
+func (s *supervisor) probeTransfers() {
+	now, previous := s.reactor.GetNow(), s.lastProbeTimes
+	s.lastProbeTimes = map[protocol.TransferID]reactor.Instant{}
+	for pending := range s.leader.GetLedger().IterateTransfers() {
 		id := pending.ID
 		// The interval is scaled anew at each tick, so that a slowdown that has ended delays no probe.
 		last, found := previous[id]
-		isDue := found && now-last >= l.reactor.ScaleTimeout(transferProbeInterval)
+		isDue := found && now-last >= s.reactor.ScaleTimeout(transferProbeInterval)
 		if isDue {
-			probe := &protocol.ProbeTransfer{Group: l.group, Transfer: id}
-			reactor.Call(l.reactor, pending.Receiver, probe, l.reactor.ScaleTimeout(transferProbeTimeout), func(_ *protocol.Done, err error) {
+			probe := &protocol.ProbeTransfer{Group: s.group, Transfer: id}
+			reactor.Call(s.reactor, pending.Receiver, probe, s.reactor.ScaleTimeout(transferProbeTimeout), func(_ *protocol.Done, err error) {
 				if err != nil {
-					l.proposeOwnCommand(&protocol.Abort{Transfer: id})
+					s.proposeOwnCommand(&protocol.Abort{Transfer: id})
 				}
 			})
 		}
 		if !found || isDue {
 			last = now
 		}
-		l.supervision.lastProbeTimes[id] = last
+		s.lastProbeTimes[id] = last
 	}
 }
 

@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"time"
@@ -21,34 +21,34 @@ const (
 )
 
 // handleDisconnect starts an election without waiting for the timeout if the leader's connection broke.
-func (r *replica) handleDisconnect(peer protocol.PeerID) {
-	if r.isActive() && r.leadership == nil && r.leader != 0 && r.findPeer(r.leader) == peer {
+func (r *Replica) handleDisconnect(peer protocol.PeerID) {
+	if r.IsActive() && r.leadership == nil && r.leader != 0 && r.findPeer(r.leader) == peer {
 		assertNoError(r.node.ForgetLeader())
-		r.service.markDirty(r)
+		r.host.markDirty(r)
 		r.scheduleCampaign()
 	}
 }
 
-func (r *replica) scheduleCampaign() {
+func (r *Replica) scheduleCampaign() {
 	r.campaignTimer.RunWithin(r.drawDelay(maxCampaignDelay))
 }
 
 // scheduleElectionRetry postpones this replica's next campaign until the election in progress has had time to succeed.
-func (r *replica) scheduleElectionRetry() {
+func (r *Replica) scheduleElectionRetry() {
 	if r.campaignCount < maxEarlyCampaignCount {
 		r.campaignTimer.Reset(electionRetryDelay + r.drawDelay(electionRetryDelay))
 	}
 }
 
-func (r *replica) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(r.service.reactor.Random.Int64N(int64(limit)))
+func (r *Replica) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(r.host.reactor.Random.Int64N(int64(limit)))
 }
 
 // campaignIfLeaderless does not abandon a candidacy, whose votes may only be slow. After a split vote the other voters campaign.
-func (r *replica) campaignIfLeaderless() {
-	if r.isActive() && r.leader == 0 && r.node.BasicStatus().RaftState != raft.StateCandidate {
+func (r *Replica) campaignIfLeaderless() {
+	if r.IsActive() && r.leader == 0 && r.node.BasicStatus().RaftState != raft.StateCandidate {
 		r.campaignCount++
 		assertNoError(r.node.Campaign())
-		r.service.markDirty(r)
+		r.host.markDirty(r)
 	}
 }

@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"slices"
@@ -21,20 +21,20 @@ type incomingSnapshot struct {
 	size       int
 }
 
-func (s *Service) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
-	membership := s.replicas[chunk.Group]
-	if membership != nil && !membership.acceptsPeer(request.Caller.ID) {
+func (h *Host) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
+	replica := h.replicas[chunk.Group]
+	if replica != nil && !replica.acceptsPeer(request.Caller.ID) {
 		request.Reply(newNonWitnessError(request.Caller.ID, chunk.Group))
-	} else if membership == nil || membership.id != chunk.Replica || !membership.isActive() {
+	} else if replica == nil || replica.id != chunk.Replica || !replica.IsActive() {
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "replica %d of group %d is not active", chunk.Replica, chunk.Group))
-	} else if err := membership.receiveSnapshotChunk(request.Caller.ID, chunk); err != nil {
+	} else if err := replica.receiveSnapshotChunk(request.Caller.ID, chunk); err != nil {
 		request.Reply(protocol.ConvertError(err))
 	} else {
 		request.Reply(&protocol.Done{})
 	}
 }
 
-func (r *replica) receiveSnapshotChunk(sender protocol.PeerID, chunk *protocol.SnapshotChunk) error {
+func (r *Replica) receiveSnapshotChunk(sender protocol.PeerID, chunk *protocol.SnapshotChunk) error {
 	if chunk.Offset == 0 {
 		r.snapshot = incomingSnapshot{sender: sender, encodingID: chunk.Index}
 	}

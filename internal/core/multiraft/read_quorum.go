@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"cmp"
@@ -40,14 +40,14 @@ func (q *readQuorum) findRank(id uint64) int {
 }
 
 // withholdHeartbeat reports whether the current round can probably do without a heartbeat, which it then retains.
-func (l *leadership) withholdHeartbeat(heartbeat *raftpb.Message) bool {
+func (l *Leader) withholdHeartbeat(heartbeat *raftpb.Message) bool {
 	q := &l.readQuorum
 	rank := q.findRank(heartbeat.GetTo())
 	if rank < 0 {
 		return false
 	}
 	follower, now := q.followers[rank], l.reactor.GetNow()
-	if len(heartbeat.GetContext()) == 0 || rank < l.getRoute().CountVoters()/2 || now-follower.sentAt >= maxHeartbeatGap {
+	if len(heartbeat.GetContext()) == 0 || rank < l.GetRoute().CountVoters()/2 || now-follower.sentAt >= maxHeartbeatGap {
 		follower.withheld, follower.sentAt = nil, now
 		return false
 	}
@@ -58,25 +58,25 @@ func (l *leadership) withholdHeartbeat(heartbeat *raftpb.Message) bool {
 
 func (q *readQuorum) getFallbackDelay() time.Duration { return minFallbackDelay + 2*q.roundDuration }
 
-func (l *leadership) sendWithheldHeartbeats() {
+func (l *Leader) sendWithheldHeartbeats() {
 	for _, follower := range l.readQuorum.followers {
-		if follower.withheld != nil && l.isCurrent() && l.isActive() {
+		if follower.withheld != nil && l.IsCurrent() && l.replica.IsActive() {
 			follower.sentAt = l.reactor.GetNow() - maxHeartbeatGap
-			l.sendMessage(follower.withheld)
-			l.service.markDirty(l.replica)
+			l.replica.sendMessage(follower.withheld)
+			l.replica.host.markDirty(l.replica)
 		}
 	}
 }
 
 // rankFollower moves a voter that has acknowledged a round ahead of those that have not.
-func (l *leadership) rankFollower(response *raftpb.Message) {
+func (l *Leader) rankFollower(response *raftpb.Message) {
 	q := &l.readQuorum
 	if response.GetType() != raftpb.MsgHeartbeatResp || len(response.GetContext()) == 0 || response.GetTerm() != l.term {
 		return
 	}
 	rank := q.findRank(response.GetFrom())
 	if rank < 0 {
-		if member, isMember := l.getRoute().FindReplica(protocol.ReplicaID(response.GetFrom())); !isMember || member.IsLearner {
+		if member, isMember := l.GetRoute().FindReplica(protocol.ReplicaID(response.GetFrom())); !isMember || member.IsLearner {
 			return
 		}
 		rank, q.followers = len(q.followers), append(q.followers, &readFollower{id: response.GetFrom()})

@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"go.etcd.io/raft/v3"
@@ -16,10 +16,10 @@ type outgoingBatch struct {
 	size  int
 }
 
-func (s *Service) enqueuePacket(peer protocol.PeerID, packet protocol.RaftPacket) {
+func (h *Host) enqueuePacket(peer protocol.PeerID, packet protocol.RaftPacket) {
 	size := packet.Msgsize()
-	for index := len(s.outbox) - 1; index >= 0; index-- {
-		if outgoing := &s.outbox[index]; outgoing.peer == peer {
+	for index := len(h.outbox) - 1; index >= 0; index-- {
+		if outgoing := &h.outbox[index]; outgoing.peer == peer {
 			if outgoing.size+size > protocol.MaxMessageSize/2 {
 				break
 			}
@@ -27,35 +27,35 @@ func (s *Service) enqueuePacket(peer protocol.PeerID, packet protocol.RaftPacket
 			return
 		}
 	}
-	s.outbox = append(s.outbox, outgoingBatch{peer, &protocol.RaftBatch{Packets: []protocol.RaftPacket{packet}}, size})
+	h.outbox = append(h.outbox, outgoingBatch{peer, &protocol.RaftBatch{Packets: []protocol.RaftPacket{packet}}, size})
 }
 
-func (s *Service) flushOutbox() {
-	for _, outgoing := range s.outbox {
-		s.reactor.Notify(outgoing.peer, outgoing.batch)
+func (h *Host) flushOutbox() {
+	for _, outgoing := range h.outbox {
+		h.reactor.Notify(outgoing.peer, outgoing.batch)
 	}
-	clear(s.outbox)
-	s.outbox = s.outbox[:0]
+	clear(h.outbox)
+	h.outbox = h.outbox[:0]
 }
 
 // findPeer returns the peer that runs a replica of the group, or zero.
-func (r *replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
+func (r *Replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
 	if member, found := r.getRoute().FindReplica(id); found {
 		return member.Peer
 	}
 	if r.lastSender.Replica == id {
 		return r.lastSender.Peer
 	}
-	member, _ := r.service.table.GetRoute(r.group).FindReplica(id)
+	member, _ := r.host.table.GetRoute(r.group).FindReplica(id)
 	return member.Peer
 }
 
 // acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. A leader that
 // is newer than the replica's configuration is accepted once gossip or a poll has delivered its route.
-func (r *replica) acceptsPeer(peer protocol.PeerID) bool {
+func (r *Replica) acceptsPeer(peer protocol.PeerID) bool {
 	_, isMember := r.getRoute().FindPeer(peer)
 	if !isMember {
-		_, isMember = r.service.table.GetRoute(r.group).FindPeer(peer)
+		_, isMember = r.host.table.GetRoute(r.group).FindPeer(peer)
 	}
 	return isMember || r.ledger == nil
 }
@@ -64,7 +64,7 @@ func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.
 	return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", peer, group)
 }
 
-func (r *replica) sendMessage(message *raftpb.Message) {
+func (r *Replica) sendMessage(message *raftpb.Message) {
 	peer := r.findPeer(protocol.ReplicaID(message.GetTo()))
 	if peer == 0 || isVoteRequest(message) && r.getTail().isBehind(r.floor) {
 		return
@@ -86,36 +86,36 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	}
 	encoded, err := proto.Marshal(message)
 	assertNoError(err)
-	r.service.enqueuePacket(peer, protocol.RaftPacket{Group: r.group, Watermarks: r.getWatermarks(), Message: encoded})
+	r.host.enqueuePacket(peer, protocol.RaftPacket{Group: r.group, Watermarks: r.getWatermarks(), Message: encoded})
 }
 
-func (s *Service) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatch) {
+func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatch) {
 	for _, packet := range batch.Packets {
 		message := &raftpb.Message{}
 		if proto.Unmarshal(packet.Message, message) != nil || message.GetType() == raftpb.MsgSnap {
 			continue
 		}
 		target := protocol.ReplicaID(message.GetTo())
-		membership := s.replicas[packet.Group]
-		if membership != nil && membership.id == target {
-			if !membership.acceptsPeer(request.Caller.ID) {
+		replica := h.replicas[packet.Group]
+		if replica != nil && replica.id == target {
+			if !replica.acceptsPeer(request.Caller.ID) {
 				continue
 			}
-			membership.mergeWatermarks(packet.Watermarks)
-			if !membership.isRetired {
-				membership.stepMessage(request.Caller.ID, message)
+			replica.mergeWatermarks(packet.Watermarks)
+			if !replica.isRetired {
+				replica.stepMessage(request.Caller.ID, message)
 				continue
 			}
 		}
-		s.reactor.Notify(request.Caller.ID, &protocol.ReplicaGone{Group: packet.Group, Replica: target})
+		h.reactor.Notify(request.Caller.ID, &protocol.ReplicaGone{Group: packet.Group, Replica: target})
 	}
 }
 
 // stepMessage passes a message from another witness to Raft, unless a rule of the restart check forbids it.
-func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
+func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	sender := protocol.ReplicaID(message.GetFrom())
 	if member, isKnown := r.getRoute().FindReplica(sender); isKnown && member.Peer != peer ||
-		!r.isActive() || !isWellFormed(message) || sender == r.id {
+		!r.IsActive() || !isWellFormed(message) || sender == r.id {
 		return
 	}
 	switch message.GetType() {
@@ -128,7 +128,7 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 			r.scheduleElectionRetry()
 		}
 	case raftpb.MsgTimeoutNow:
-		if r.service.isStopping || r.getTail().isBehind(r.floor) {
+		if r.host.isStopping || r.getTail().isBehind(r.floor) {
 			return
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
@@ -144,12 +144,12 @@ func (r *replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	}
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {
-		r.leadership.recordContact(message)
+		r.leadership.recordMessage(message)
 		r.leadership.rankFollower(message)
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)
-	r.service.markDirty(r)
+	r.host.markDirty(r)
 }
 
 func isVoteRequest(message *raftpb.Message) bool {

@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"slices"
@@ -26,7 +26,7 @@ const (
 
 // snapshotSender encodes one Raft snapshot message, sends it one chunk at a time, and reports the result to Raft.
 type snapshotSender struct {
-	leadership *leadership
+	leadership *Leader
 	peer       protocol.PeerID
 	message    *raftpb.Message // Without the snapshot's data.
 	encoder    *ledger.SnapshotEncoder
@@ -36,16 +36,16 @@ type snapshotSender struct {
 }
 
 // sendSnapshot sends the applied state, which Raft allows to be newer than the snapshot that it asked for.
-func (l *leadership) sendSnapshot(peer protocol.PeerID, message *raftpb.Message) {
-	snapshot, err := l.Snapshot()
+func (l *Leader) sendSnapshot(peer protocol.PeerID, message *raftpb.Message) {
+	snapshot, err := raftStorage{l.replica.replicaState}.Snapshot()
 	assertNoError(err)
 	message.Snapshot = snapshot
-	sender := &snapshotSender{leadership: l, peer: peer, message: message, encoder: l.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64()}
+	sender := &snapshotSender{leadership: l, peer: peer, message: message, encoder: l.replica.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64()}
 	sender.encodeNextPart()
 }
 
 func (s *snapshotSender) encodeNextPart() {
-	if !s.leadership.isCurrent() {
+	if !s.leadership.IsCurrent() {
 		s.encoder.Cancel()
 		return
 	}
@@ -76,21 +76,21 @@ func encodeSnapshotPrefix(message *raftpb.Message, dataSize int) []byte {
 func (s *snapshotSender) sendNextChunk() {
 	l, target := s.leadership, s.message.GetTo()
 	chunk := &protocol.SnapshotChunk{
-		Group: l.group, Replica: protocol.ReplicaID(target), Index: s.encodingID,
+		Group: l.replica.group, Replica: protocol.ReplicaID(target), Index: s.encodingID,
 		Offset: s.sentSize, IsLast: len(s.chunks) == 1, Data: s.chunks[0],
 	}
 	s.chunks, s.sentSize = slices.Delete(s.chunks, 0, 1), s.sentSize+len(chunk.Data)
 	reactor.Call(l.reactor, s.peer, chunk, snapshotChunkTimeout, func(_ *protocol.Done, err error) {
 		switch {
-		case !l.isCurrent():
+		case !l.IsCurrent():
 			return
 		case err != nil:
-			l.node.ReportSnapshot(target, raft.SnapshotFailure)
+			l.replica.node.ReportSnapshot(target, raft.SnapshotFailure)
 		case chunk.IsLast:
-			l.node.ReportSnapshot(target, raft.SnapshotFinish)
+			l.replica.node.ReportSnapshot(target, raft.SnapshotFinish)
 		default:
 			s.sendNextChunk()
 		}
-		l.service.markDirty(l.replica)
+		l.replica.host.markDirty(l.replica)
 	})
 }

@@ -1,9 +1,10 @@
-package witness
+package multiraft
 
 import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -24,8 +25,8 @@ type leaderGap struct {
 }
 
 // recordLeaderMessage ignores a gap during which this replica gave up on the leader, because that was an outage.
-func (r *replica) recordLeaderMessage(sender protocol.ReplicaID) {
-	now := r.service.reactor.GetNow()
+func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
+	now := r.host.reactor.GetNow()
 	if length := now - r.lastLeaderTime; sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
 		r.leaderGap = leaderGap{length: length, expiresAt: now + leaderGapLifetime}
 	}
@@ -33,7 +34,7 @@ func (r *replica) recordLeaderMessage(sender protocol.ReplicaID) {
 }
 
 // isAwaitingSlowLeader reports whether a follower must not yet advance Raft's election timer.
-func (r *replica) isAwaitingSlowLeader() bool {
-	delay := min(leaderGapFactor*(r.leaderGap.length-2*tickInterval), maxElectionDelay)
-	return r.leader != 0 && r.leadership == nil && r.service.reactor.GetNow()-r.lastLeaderTime < delay
+func (r *Replica) isAwaitingSlowLeader() bool {
+	delay := min(leaderGapFactor*(r.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
+	return r.leader != 0 && r.leadership == nil && r.host.reactor.GetNow()-r.lastLeaderTime < delay
 }

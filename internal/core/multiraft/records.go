@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"fmt"
@@ -38,11 +38,11 @@ func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
 }
 
 // encodeCheckpoint returns the records that replace the whole witness log.
-func (s *Service) encodeCheckpoint() [][]byte {
+func (h *Host) encodeCheckpoint() [][]byte {
 	var records [][]byte
-	for _, membership := range s.ordered {
-		if membership.ledger != nil {
-			records = append(records, encodeRecord(membership.newCompleteWrite()))
+	for _, replica := range h.ordered {
+		if replica.ledger != nil {
+			records = append(records, encodeRecord(replica.newCompleteWrite()))
 		}
 	}
 	return records
@@ -92,7 +92,7 @@ func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
 		if last := s.getTail().index; entry.Index <= s.getAppliedIndex() || entry.Index > last+1 {
 			return fmt.Errorf("entry %d does not follow applied index %d and last index %d", entry.Index, s.getAppliedIndex(), last)
 		}
-		assertNoError(s.Append([]*raftpb.Entry{{
+		assertNoError(s.entries.Append([]*raftpb.Entry{{
 			Term: new(entry.Term), Index: new(entry.Index), Type: raftpb.EntryType(entry.Type).Enum(), Data: entry.Data,
 		}}))
 	}

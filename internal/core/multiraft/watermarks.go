@@ -1,10 +1,11 @@
-package witness
+package multiraft
 
 import (
 	"math"
 	"slices"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -47,13 +48,13 @@ func (s *watermarkSet) mergeMarks(marks []protocol.Watermark) {
 	}
 }
 
-func (r *replica) getOwnWatermark() protocol.Watermark {
+func (r *Replica) getOwnWatermark() protocol.Watermark {
 	return protocol.Watermark{Replica: r.id, Sequence: r.durableSequence, Boot: r.boot, BootSequence: r.bootSequence}
 }
 
 // getWatermarks returns the replica's own watermark and those that it knows of the other members.
 // Every vote and acknowledgement carries them, so whoever counts one also has evidence of the write behind it.
-func (r *replica) getWatermarks() []protocol.Watermark {
+func (r *Replica) getWatermarks() []protocol.Watermark {
 	route := r.getRoute()
 	marks := append(make([]protocol.Watermark, 0, 1+len(route.Members)), r.getOwnWatermark())
 	for _, mark := range r.watermarks {
@@ -65,7 +66,7 @@ func (r *replica) getWatermarks() []protocol.Watermark {
 }
 
 // mergeWatermarks records what another peer knows, and retires the replica if that proves a rollback.
-func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
+func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
 			r.retireReplica("another peer remembers a write that the local log lacks")
@@ -74,30 +75,30 @@ func (r *replica) mergeWatermarks(marks []protocol.Watermark) {
 	r.watermarks.mergeMarks(marks)
 }
 
-func (s *Service) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
-	switch membership := s.replicas[message.Group]; {
-	case membership != nil && membership.acceptsPeer(request.Caller.ID):
-		membership.mergeWatermarks(message.Watermarks)
-	case membership == nil && s.isValidGroup(message.Group):
+func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
+	switch replica := h.replicas[message.Group]; {
+	case replica != nil && replica.acceptsPeer(request.Caller.ID):
+		replica.mergeWatermarks(message.Watermarks)
+	case replica == nil && h.isValidGroup(message.Group):
 		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
-		known := s.monitored[message.Group]
+		known := h.monitored[message.Group]
 		known.mergeMarks(message.Watermarks)
-		s.monitored[message.Group] = known
+		h.monitored[message.Group] = known
 	}
 }
 
 // reportWatermarks copies the watermarks to the group's monitors while some voter is not receiving them.
 // Without that, a rollback could go unnoticed whenever the few witnesses that saw a write are unreachable.
-func (l *leadership) reportWatermarks() {
-	isDegraded := slices.ContainsFunc(l.getRoute().Members, func(member protocol.Member) bool {
-		return !member.IsLearner && l.getIdleDuration(member) > 2*tickInterval
+func (l *Leader) reportWatermarks() {
+	isDegraded := slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
+		return !member.IsLearner && l.GetIdleDuration(member) > 2*timing.TickInterval
 	})
-	marks := l.getWatermarks()
+	marks := l.replica.getWatermarks()
 	if !isDegraded || slices.Equal(marks, l.reportedWatermarks) {
 		return
 	}
 	l.reportedWatermarks = marks
-	for _, monitor := range l.service.table.GetMonitors(l.group, reportedMonitorCount) {
-		l.reactor.Notify(monitor, &protocol.RecordWatermarks{Group: l.group, Watermarks: marks})
+	for _, monitor := range l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount) {
+		l.reactor.Notify(monitor, &protocol.RecordWatermarks{Group: l.replica.group, Watermarks: marks})
 	}
 }

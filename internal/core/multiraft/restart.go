@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"slices"
@@ -34,34 +34,34 @@ type poll struct {
 	pendingCount int
 }
 
-func (r *replica) beginRestartCheck() {
-	r.restartedAt = r.service.reactor.GetNow()
+func (r *Replica) beginRestartCheck() {
+	r.restartedAt = r.host.reactor.GetNow()
 	r.schedulePoll(0)
 }
 
-func (r *replica) schedulePoll(delay time.Duration) {
+func (r *Replica) schedulePoll(delay time.Duration) {
 	if r.poll == nil && !r.isDeleted {
-		r.pollTimer.RunWithin(r.service.reactor.AddJitter(delay))
+		r.pollTimer.RunWithin(r.host.reactor.AddJitter(delay))
 	}
 }
 
-func (r *replica) isCheckingRestart() bool { return r.node == nil && !r.isRetired }
+func (r *Replica) isCheckingRestart() bool { return r.node == nil && !r.isRetired }
 
-func (r *replica) startPoll() {
+func (r *Replica) startPoll() {
 	round := &poll{newest: r.getRoute(), answers: map[protocol.ReplicaID]*protocol.ReplicaState{}}
 	r.poll = round
 	r.askMembers(round, r.getRoute())
-	r.askMembers(round, r.service.table.GetRoute(r.group))
+	r.askMembers(round, r.host.table.GetRoute(r.group))
 	// Only such a poll can admit the replica or lower its floor, so it must find any evidence of a rollback.
 	if r.isCheckingRestart() || r.getTail().isBehind(r.floor) {
-		for _, monitor := range r.service.table.GetMonitors(r.group, polledMonitorCount) {
+		for _, monitor := range r.host.table.GetMonitors(r.group, polledMonitorCount) {
 			r.askPeer(round, monitor)
 		}
 	}
 	r.evaluatePoll(round)
 }
 
-func (r *replica) askMembers(round *poll, route protocol.Route) {
+func (r *Replica) askMembers(round *poll, route protocol.Route) {
 	if route.Position > round.newest.Position {
 		round.newest = route
 	}
@@ -70,13 +70,13 @@ func (r *replica) askMembers(round *poll, route protocol.Route) {
 	}
 }
 
-func (r *replica) askPeer(round *poll, peer protocol.PeerID) {
-	if peer == r.service.reactor.Self || slices.Contains(round.asked, peer) {
+func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
+	if peer == r.host.reactor.Self || slices.Contains(round.asked, peer) {
 		return
 	}
 	round.asked = append(round.asked, peer)
 	round.pendingCount++
-	reactor.Call(r.service.reactor, peer, &protocol.PollReplica{Group: r.group}, pollTimeout, func(answer *protocol.ReplicaState, err error) {
+	reactor.Call(r.host.reactor, peer, &protocol.PollReplica{Group: r.group}, pollTimeout, func(answer *protocol.ReplicaState, err error) {
 		round.pendingCount--
 		if err == nil && !r.isDeleted {
 			r.mergeWatermarks(answer.Watermarks)
@@ -92,7 +92,7 @@ func (r *replica) askPeer(round *poll, peer protocol.PeerID) {
 				round.highestTerm = max(round.highestTerm, answer.Term)
 			}
 			if answer.Route.Position > round.newest.Position {
-				r.service.table.MergeRoute(answer.Route)
+				r.host.table.MergeRoute(answer.Route)
 				r.askMembers(round, answer.Route)
 			}
 		}
@@ -100,7 +100,7 @@ func (r *replica) askPeer(round *poll, peer protocol.PeerID) {
 	})
 }
 
-func (r *replica) evaluatePoll(round *poll) {
+func (r *Replica) evaluatePoll(round *poll) {
 	var answeredCount, currentCount int // Voters that answered, and those of them that have applied round.newest.
 	var freshest logTail
 	hasLeader := false
@@ -126,14 +126,14 @@ func (r *replica) evaluatePoll(round *poll) {
 	voterCount := round.newest.CountVoters()
 	_, isMember := round.newest.FindReplica(r.id)
 	if !isMember && currentCount > voterCount/2 && round.newest.Position >= r.getRoute().Position {
-		r.service.deleteReplica(r)
+		r.host.deleteReplica(r)
 		return
 	}
 	if answeredCount < voterCount && round.pendingCount > 0 {
 		return
 	}
 	r.poll = nil
-	hasWaited := r.service.reactor.GetNow()-r.restartedAt >= restartTimeout
+	hasWaited := r.host.reactor.GetNow()-r.restartedAt >= restartTimeout
 	isSufficient := answeredCount == voterCount || hasWaited && answeredCount > voterCount/2
 	switch {
 	case r.isCheckingRestart() && isSufficient:
@@ -153,7 +153,7 @@ func (r *replica) evaluatePoll(round *poll) {
 // forfeitVote makes the replica act as if it had voted in term. A vote that it cast before a
 // rollback may still be in flight, in which case no peer has a watermark that reveals it.
 // Nothing is written, because the next restart polls again.
-func (r *replica) forfeitVote(term uint64) {
+func (r *Replica) forfeitVote(term uint64) {
 	if term > r.term || term == r.term && r.vote == 0 {
 		r.term, r.vote = term, r.id
 	}
@@ -161,12 +161,12 @@ func (r *replica) forfeitVote(term uint64) {
 
 // retireReplica permanently withdraws a replica whose disk may have lost promises.
 // Its log stays until the group has removed it, because a recovery may need it.
-func (r *replica) retireReplica(reason string) {
+func (r *Replica) retireReplica(reason string) {
 	if r.isRetired {
 		return
 	}
-	r.service.reactor.Logger.Warn("retiring a replica that was rolled back", "group", r.group, "evidence", reason)
-	r.service.counters.RetiredCount++
+	r.host.reactor.Logger.Warn("retiring a replica that was rolled back", "group", r.group, "evidence", reason)
+	r.host.counters.RetiredCount++
 	r.stopRaft()
 	r.isRetired = true
 	if r.ledger != nil {
@@ -174,19 +174,19 @@ func (r *replica) retireReplica(reason string) {
 	}
 }
 
-func (s *Service) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	membership, claim := s.replicas[query.Group], s.table.GetClaim(query.Group)
-	if membership == nil || membership.ledger == nil {
-		request.Reply(&protocol.ReplicaState{Route: s.table.GetRoute(query.Group), Watermarks: slices.Clone(s.monitored[query.Group]), Claim: claim})
+func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
+	replica, claim := h.replicas[query.Group], h.table.GetClaim(query.Group)
+	if replica == nil || replica.ledger == nil {
+		request.Reply(&protocol.ReplicaState{Route: h.table.GetRoute(query.Group), Watermarks: slices.Clone(h.monitored[query.Group]), Claim: claim})
 		return
 	}
-	tail := membership.getTail()
+	tail := replica.getTail()
 	request.Reply(&protocol.ReplicaState{
-		Replica: membership.id, Route: membership.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: membership.isRetired, Leader: membership.findPeer(membership.leader), Watermarks: slices.Clone(membership.watermarks), Term: membership.term, Claim: claim,
+		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
+		IsRetired: replica.isRetired, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term, Claim: claim,
 	})
-	member, isMember := membership.getRoute().FindPeer(request.Caller.ID)
-	if isMember && membership.leadership != nil {
-		membership.leadership.recordPoll(member.Replica)
+	member, isMember := replica.getRoute().FindPeer(request.Caller.ID)
+	if isMember && replica.leadership != nil {
+		replica.leadership.recordPoll(member.Replica)
 	}
 }

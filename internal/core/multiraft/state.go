@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"fmt"
@@ -12,9 +12,9 @@ import (
 	"custody/internal/protocol"
 )
 
-// replicaState is the part of a replica that the witness log makes durable. It implements raft.Storage.
+// replicaState is the part of a replica that the witness log makes durable.
 type replicaState struct {
-	*raft.MemoryStorage
+	entries *raft.MemoryStorage
 
 	group  protocol.GroupID
 	id     protocol.ReplicaID
@@ -29,7 +29,7 @@ type replicaState struct {
 }
 
 func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaState {
-	return &replicaState{MemoryStorage: raft.NewMemoryStorage(), group: group, id: id}
+	return &replicaState{entries: raft.NewMemoryStorage(), group: group, id: id}
 }
 
 // newBootstrapState returns the state of a replica that starts from a ledger instead of joining a leader.
@@ -39,19 +39,6 @@ func newBootstrapState(id protocol.ReplicaID, initial *ledger.Ledger) *replicaSt
 	state.installLedger(initial, bootstrapTerm)
 	state.term = bootstrapTerm
 	return state
-}
-
-// InitialState implements raft.Storage.
-func (s *replicaState) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, s.getConfState(), nil
-}
-
-// Snapshot implements raft.Storage. It returns only the metadata of the applied state; sendSnapshot adds the data.
-func (s *replicaState) Snapshot() (*raftpb.Snapshot, error) {
-	index := s.getAppliedIndex()
-	return &raftpb.Snapshot{
-		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(s.getTerm(index)), ConfState: s.getConfState()},
-	}, nil
 }
 
 func (s *replicaState) getRoute() protocol.Route {
@@ -88,13 +75,13 @@ func (t logTail) isBehind(other logTail) bool {
 }
 
 func (s *replicaState) getTail() logTail {
-	index, err := s.LastIndex()
+	index, err := s.entries.LastIndex()
 	assertNoError(err)
 	return logTail{term: s.getTerm(index), index: index}
 }
 
 func (s *replicaState) getTerm(index uint64) uint64 {
-	term, err := s.Term(index)
+	term, err := s.entries.Term(index)
 	assertNoError(err)
 	return term
 }
@@ -104,7 +91,7 @@ func (s *replicaState) getEntries(first, last uint64) []*raftpb.Entry {
 	if first > last {
 		return nil
 	}
-	entries, err := s.Entries(first, last+1, math.MaxUint64)
+	entries, err := s.entries.Entries(first, last+1, math.MaxUint64)
 	assertNoError(err)
 	return entries
 }
@@ -112,8 +99,8 @@ func (s *replicaState) getEntries(first, last uint64) []*raftpb.Entry {
 // installLedger replaces the ledger and discards all entries.
 func (s *replicaState) installLedger(installed *ledger.Ledger, term uint64) {
 	index := installed.GetApplied().GetIndex()
-	s.ledger, s.commit, s.MemoryStorage = installed, max(s.commit, index), raft.NewMemoryStorage()
-	assertNoError(s.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term)}}))
+	s.ledger, s.commit, s.entries = installed, max(s.commit, index), raft.NewMemoryStorage()
+	assertNoError(s.entries.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term)}}))
 }
 
 // appliedEntry is what applyEntry found in an entry.
@@ -162,6 +149,6 @@ func (s *replicaState) applyThrough(index uint64) error {
 // assertNoError stops the process if an operation failed whose preconditions this package guarantees.
 func assertNoError(err error) {
 	if err != nil {
-		panic(fmt.Sprintf("witness invariant violated: %v", err))
+		panic(fmt.Sprintf("multiraft invariant violated: %v", err))
 	}
 }

@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ var (
 	closedFixture = fixture{"testdata/v1/closed_record", "testdata/v1/closed_ledger", []protocol.Command{
 		&protocol.Adopt{Holder: 1, Labels: []protocol.Label{{Object: protocol.ObjectID{1}, Transfer: 7, Version: 6}}, Generation: 1},
 		&protocol.Adopt{Holder: 2, Labels: []protocol.Label{{Object: protocol.ObjectID{2}, Transfer: 9, Version: 8}}, Generation: 1, LacksBytes: true},
-		&protocol.Delete{Token: protocol.WriteToken{Since: protocol.NewPosition(1, bootstrapIndex)}, Object: protocol.ObjectID{1}},
+		&protocol.Delete{Token: protocol.WriteToken{Since: protocol.NewPosition(1, BootstrapIndex)}, Object: protocol.ObjectID{1}},
 		&protocol.RecordProgress{Generation: 1, AskedPeers: []protocol.PeerID{2, 1}},
 	}}
 )
@@ -39,10 +39,10 @@ var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that doe
 // listFixtureCommands returns the commands of the entries that follow the bootstrap snapshot of generation 1.
 func listFixtureCommands() []protocol.Command {
 	getTransfer := func(commandIndex uint64) protocol.TransferID {
-		return protocol.TransferID(protocol.NewPosition(1, bootstrapIndex+1+commandIndex))
+		return protocol.TransferID(protocol.NewPosition(1, BootstrapIndex+1+commandIndex))
 	}
 	newToken := func(id byte) protocol.WriteToken {
-		return protocol.WriteToken{Request: protocol.RequestID{id}, Since: protocol.NewPosition(1, bootstrapIndex)}
+		return protocol.WriteToken{Request: protocol.RequestID{id}, Since: protocol.NewPosition(1, BootstrapIndex)}
 	}
 	newStore := func(id byte) *protocol.PrepareStore {
 		item := protocol.StoreItem{Object: protocol.ObjectID{id}, Name: []byte("name"), Size: 5, Digest: protocol.Digest{id}, Key: protocol.RequestID{id}}
@@ -69,7 +69,7 @@ func listFixtureCommands() []protocol.Command {
 func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
 	initial := ledger.New(protocol.Route{})
-	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, bootstrapIndex), Members: members[:1]}, nil)
+	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, nil)
 	write := newBootstrapState(members[0].Replica, initial).newCompleteWrite()
 	appendEntry := func(entryType raftpb.EntryType, data []byte) {
 		write.Commit++

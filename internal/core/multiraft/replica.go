@@ -1,4 +1,4 @@
-package witness
+package multiraft
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 
 	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -21,15 +22,15 @@ const (
 	maxRetainedLogSize = 16 << 20
 )
 
-// replica is one replica in a group.
-type replica struct {
+// Replica is the local member of one group.
+type Replica struct {
 	*replicaState
-	service *Service
+	host *Host
 
 	// node is nil while the replica takes no part in Raft: during its restart check, and once retired or deleted.
 	node       *raft.RawNode
 	leader     protocol.ReplicaID
-	leadership *leadership // Set while this replica is the leader.
+	leadership *Leader // Set while this replica is the leader.
 	isDirty    bool
 	isDeleted  bool
 
@@ -51,9 +52,6 @@ type replica struct {
 	snapshot       incomingSnapshot
 	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
 
-	forwards      map[uint64]replyFunc // The requests that wait for the leader.
-	lastForwardID uint64
-
 	restartedAt reactor.Instant
 	// floor is the freshest log that the last restart poll found. A replica behind it may have been rolled back.
 	floor     logTail
@@ -61,20 +59,26 @@ type replica struct {
 	pollTimer *reactor.Timer
 }
 
-func newReplica(service *Service, state *replicaState) *replica {
-	r := &replica{
-		replicaState: state, service: service, durableSequence: state.sequence, durableRoute: state.getRoute(),
-		boot: service.reactor.Random.Uint32() | 1, bootSequence: state.sequence,
-		lastLeaderTime: service.reactor.GetNow(), forwards: map[uint64]replyFunc{},
+func newReplica(host *Host, state *replicaState) *Replica {
+	r := &Replica{
+		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getRoute(),
+		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence,
+		lastLeaderTime: host.reactor.GetNow(),
 	}
-	r.campaignTimer = service.reactor.NewTimer(r.campaignIfLeaderless)
-	r.pollTimer = service.reactor.NewTimer(r.startPoll)
+	r.campaignTimer = host.reactor.NewTimer(r.campaignIfLeaderless)
+	r.pollTimer = host.reactor.NewTimer(r.startPoll)
 	return r
 }
 
-func (r *replica) startRaft() {
+// GetLedger returns the applied state. The caller must not modify it.
+func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
+
+// GetLeaderPeer returns the peer that the replica believes to lead, or zero.
+func (r *Replica) GetLeaderPeer() protocol.PeerID { return r.findPeer(r.leader) }
+
+func (r *Replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(r.id), Storage: r.replicaState, Applied: r.getAppliedIndex(),
+		ID: uint64(r.id), Storage: raftStorage{r.replicaState}, Applied: r.getAppliedIndex(),
 		ElectionTick: electionTickCount, HeartbeatTick: 1,
 		PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
 		StepDownOnRemoval: true, DisableProposalForwarding: true,
@@ -82,38 +86,38 @@ func (r *replica) startRaft() {
 		AsyncStorageWrites: true,
 		MaxSizePerMsg:      256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 2 << 20,
 		MaxCommittedSizePerReady: 4 << 20, MaxUncommittedEntriesSize: 16 << 20,
-		Logger: raftLogger{r.service.reactor.Logger.With("group", r.group)},
+		Logger: raftLogger{r.host.reactor.Logger.With("group", r.group)},
 	})
 	assertNoError(err)
-	r.node, r.lastLeaderTime = node, r.service.reactor.GetNow()
+	r.node, r.lastLeaderTime = node, r.host.reactor.GetNow()
 }
 
-func (r *replica) stopRaft() {
+func (r *Replica) stopRaft() {
 	r.endLeadership()
 	r.node, r.leader = nil, 0
 	r.campaignTimer.Stop()
 }
 
-// isActive reports whether the replica may exchange Raft messages and answer requests.
-func (r *replica) isActive() bool {
-	generation := r.service.table.GetRoute(r.group).Position.GetGeneration()
-	return r.node != nil && !r.service.writer.isStalled() &&
+// IsActive reports whether the replica may exchange Raft messages and answer requests.
+func (r *Replica) IsActive() bool {
+	generation := r.host.table.GetRoute(r.group).Position.GetGeneration()
+	return r.node != nil && !r.host.writer.isStalled() &&
 		(r.ledger == nil || generation <= r.ledger.GetApplied().GetGeneration())
 }
 
-func (r *replica) tickReplica() {
-	now := r.service.reactor.GetNow()
+func (r *Replica) tickReplica() {
+	now := r.host.reactor.GetNow()
 	if r.ledger == nil {
 		if now-r.lastLeaderTime > emptyReplicaTimeout {
-			r.service.deleteReplica(r)
+			r.host.deleteReplica(r)
 		}
 		return
 	}
-	if r.isActive() {
+	if r.IsActive() {
 		if !r.isAwaitingSlowLeader() {
 			r.node.Tick()
 		}
-		r.service.markDirty(r)
+		r.host.markDirty(r)
 		r.compactLog()
 		if r.leadership != nil {
 			// The bootstrap member of a generation keeps polling until it has voters, because another recovery may have replaced it.
@@ -124,12 +128,12 @@ func (r *replica) tickReplica() {
 		}
 	}
 	// Without a leader the replica may have been removed, and only a poll can tell.
-	if now-r.lastLeaderTime > electionTickCount*tickInterval || r.getTail().isBehind(r.floor) {
+	if now-r.lastLeaderTime > timing.ElectionTimeout || r.getTail().isBehind(r.floor) {
 		r.schedulePoll(pollInterval)
 	}
 }
 
-func (r *replica) processReadies() {
+func (r *Replica) processReadies() {
 	for r.node != nil {
 		if r.leadership != nil {
 			r.leadership.startReadRound()
@@ -157,11 +161,11 @@ func (r *replica) processReadies() {
 	}
 }
 
-func (r *replica) updateLeadership() {
+func (r *Replica) updateLeadership() {
 	status := r.node.BasicStatus()
 	if leader := protocol.ReplicaID(status.Lead); leader != r.leader {
 		r.leader = leader
-		r.failForwards()
+		r.host.handleLeaderChange(r)
 	}
 	if r.leader != 0 {
 		r.campaignCount = 0
@@ -171,12 +175,13 @@ func (r *replica) updateLeadership() {
 		r.endLeadership()
 	}
 	if isLeader && r.leadership == nil {
-		r.leadership = newLeadership(r, status.GetTerm())
-		r.service.counters.ElectionCount++
+		r.leadership = newLeader(r, status.GetTerm())
+		r.leadership.observer = r.host.beginLeadership(r.leadership)
+		r.host.counters.ElectionCount++
 	}
 }
 
-func (r *replica) endLeadership() {
+func (r *Replica) endLeadership() {
 	if ended := r.leadership; ended != nil {
 		r.leadership = nil
 		ended.failRequests()
@@ -184,7 +189,7 @@ func (r *replica) endLeadership() {
 }
 
 // appendToStorage updates the state in memory, and releases the message's responses once the change is durable.
-func (r *replica) appendToStorage(message *raftpb.Message) {
+func (r *Replica) appendToStorage(message *raftpb.Message) {
 	needsWrite := len(message.GetEntries()) > 0 || message.GetSnapshot() != nil
 	if message.Term != nil {
 		vote := protocol.ReplicaID(message.GetVote())
@@ -195,12 +200,12 @@ func (r *replica) appendToStorage(message *raftpb.Message) {
 	snapshot := message.GetSnapshot()
 	if snapshot != nil {
 		if r.ledger == nil {
-			r.service.writer.postponeCheckpoint(len(snapshot.GetData()))
+			r.host.writer.postponeCheckpoint(len(snapshot.GetData()))
 		}
 		r.installLedger(r.receivedLedger, snapshot.GetMetadata().GetTerm())
-		r.service.table.MergeRoute(r.getRoute())
+		r.host.table.MergeRoute(r.getRoute())
 	}
-	assertNoError(r.Append(message.GetEntries()))
+	assertNoError(r.entries.Append(message.GetEntries()))
 	if r.leadership != nil {
 		r.leadership.recordEntries(message.GetEntries())
 	}
@@ -216,21 +221,21 @@ func (r *replica) appendToStorage(message *raftpb.Message) {
 	}
 }
 
-func (r *replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
+func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
 	r.sequence++
 	write.Sequence = r.sequence
 	sequence, route := r.sequence, r.getRoute()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
-	r.service.writer.enqueueWrite(write, func() {
+	r.host.writer.enqueueWrite(write, func() {
 		r.durableSequence, r.durableRoute = sequence, route
 		responses := r.unsyncedResponses[0]
 		r.unsyncedResponses = r.unsyncedResponses[1:]
 		r.deliverResponses(responses)
 	})
-	r.service.markDirty(r)
+	r.host.markDirty(r)
 }
 
-func (r *replica) deliverResponses(responses []*raftpb.Message) {
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	if r.node == nil {
 		return
 	}
@@ -242,13 +247,13 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 			r.sendMessage(response)
 		}
 	}
-	r.service.markDirty(r)
+	r.host.markDirty(r)
 }
 
 // applyCommittedCommands applies the entries that a majority of followers made durable before this replica did.
 // Raft releases them only after the local fsync, which would put the leader's disk on the path of every read and command.
 // It stops at a configuration change, whose application Raft must track.
-func (r *replica) applyCommittedCommands() {
+func (r *Replica) applyCommittedCommands() {
 	entries := r.getEntries(r.getAppliedIndex()+1, r.commit)
 	if index := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }); index >= 0 {
 		entries = entries[:index]
@@ -257,7 +262,7 @@ func (r *replica) applyCommittedCommands() {
 }
 
 // applyEntries skips the entries that are already applied.
-func (r *replica) applyEntries(entries []*raftpb.Entry) {
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if entry.GetIndex() <= r.getAppliedIndex() {
 			continue
@@ -265,14 +270,14 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
 		r.uncompactedSize += len(entry.GetData())
-		if observer := r.service.appliedObserver; observer != nil {
+		if observer := r.host.appliedObserver; observer != nil {
 			observer(r.group, r.ledger.GetApplied(), entry.GetTerm())
 		}
 		if applied.change != nil {
 			r.node.ApplyConfChange(applied.change)
 			// A removed witness deletes its replica only after a majority reports this write.
 			r.submitWrite(r.newWrite(nil), nil)
-			r.service.table.MergeRoute(r.getRoute())
+			r.host.table.MergeRoute(r.getRoute())
 		}
 		if r.leadership != nil {
 			r.leadership.handleApplied(applied)
@@ -281,7 +286,7 @@ func (r *replica) applyEntries(entries []*raftpb.Entry) {
 }
 
 // compactLog drops applied entries from memory. The log on disk shrinks at checkpoints instead.
-func (r *replica) compactLog() {
+func (r *Replica) compactLog() {
 	if r.uncompactedSize < retainedLogSize {
 		return
 	}
@@ -291,13 +296,13 @@ func (r *replica) compactLog() {
 	if r.leadership != nil {
 		needed = r.leadership.getLowestMatch()
 	}
-	first, err := r.FirstIndex()
+	first, err := r.entries.FirstIndex()
 	assertNoError(err)
 	entries, size := r.getEntries(first, applied), 0
 	for index := len(entries) - 1; index >= 0; index-- {
 		size += len(entries[index].GetData())
 		if size > maxRetainedLogSize || size > retainedLogSize && entries[index].GetIndex() <= needed {
-			assertNoError(r.Compact(entries[index].GetIndex()))
+			assertNoError(r.entries.Compact(entries[index].GetIndex()))
 			return
 		}
 	}

@@ -1,0 +1,64 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+)
+
+// BootstrapIndex is the Raft index of a generation's first snapshot. It is above
+// zero so that a new replica always starts from a snapshot, which has the configuration.
+const BootstrapIndex = 1
+
+// NewReplicaID returns a random ID that is neither zero nor one of Raft's reserved IDs.
+func NewReplicaID(random *rand.Rand) protocol.ReplicaID {
+	return protocol.ReplicaID(random.Uint64()>>1 | 1)
+}
+
+// EncodeBootstrapRecord returns the log record from which the member id of a new group starts.
+func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route) []byte {
+	return encodeRecord(newBootstrapState(id, ledger.New(route)).newCompleteWrite())
+}
+
+// BootstrapGeneration starts a generation of a group with this peer as its only member. The ledger continues that of
+// the local replica, if there is one. done receives the new route once the replica is durable.
+func (h *Host) BootstrapGeneration(group protocol.GroupID, generation protocol.Generation, done func(protocol.Route)) {
+	var deletes []*protocol.Delete
+	recovered := ledger.New(protocol.Route{Group: group})
+	if survivor := h.replicas[group]; survivor != nil {
+		h.deleteReplica(survivor)
+		if survivor.ledger != nil {
+			// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
+			assertNoError(survivor.applyThrough(survivor.commit))
+			recovered, deletes = survivor.ledger, survivor.listUnappliedDeletes()
+		}
+	}
+	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
+	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
+	recovered.BeginGeneration(route, deletes)
+	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
+	h.writer.enqueueWrite(replica.newCompleteWrite(), func() {
+		if !replica.isDeleted {
+			h.table.MergeRoute(route)
+			replica.beginRestartCheck()
+		}
+		done(route)
+	})
+	h.writer.startWrite()
+}
+
+func (s *replicaState) listUnappliedDeletes() (deletes []*protocol.Delete) {
+	for _, entry := range s.getEntries(s.getAppliedIndex()+1, s.getTail().index) {
+		var decoded protocol.LogEntry
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			assertNoError(protocol.Decode(entry.GetData(), &decoded))
+		}
+		if command, isDelete := decoded.Command.Message.(*protocol.Delete); isDelete {
+			deletes = append(deletes, command)
+		}
+	}
+	return deletes
+}

@@ -1,0 +1,130 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
+	"custody/internal/protocol"
+)
+
+const (
+	// unreachableTimeout is how long a member may be unresponsive before it is replaced.
+	unreachableTimeout = 30 * time.Second
+	// maxLearnerLag is how many entries behind the commit index a learner may be when it is promoted.
+	maxLearnerLag = 32
+)
+
+// followerState is what the leader knows about the liveness of one member.
+type followerState struct {
+	lastMessageTime reactor.Instant
+	// lastPollTime shows that a member is alive while its restart check keeps it out of Raft.
+	lastPollTime reactor.Instant
+	isGone       bool
+
+	appendedCommit uint64 // The commit index in Raft's last append for the member.
+	// mayLackAppend is set from a heartbeat response until the next append, which may be Raft's test for a lost one.
+	mayLackAppend bool
+}
+
+// getFollower treats a member as alive when the leader first considers it.
+func (l *Leader) getFollower(id protocol.ReplicaID) *followerState {
+	if l.followers[id] == nil {
+		l.followers[id] = &followerState{lastMessageTime: l.reactor.GetNow()}
+	}
+	return l.followers[id]
+}
+
+func (l *Leader) recordMessage(message *raftpb.Message) {
+	id := protocol.ReplicaID(message.GetFrom())
+	if _, isMember := l.GetRoute().FindReplica(id); isMember {
+		sender := l.getFollower(id)
+		sender.lastMessageTime = l.reactor.GetNow()
+		sender.mayLackAppend = sender.mayLackAppend || message.GetType() == raftpb.MsgHeartbeatResp
+	}
+}
+
+// skipAppend reports whether an append would only announce a commit index, which the next append or heartbeat
+// also carries. Only the leader answers requests, so only a configuration change is worth the two messages.
+func (l *Leader) skipAppend(message *raftpb.Message) bool {
+	id := protocol.ReplicaID(message.GetTo())
+	target := l.followers[id]
+	if target == nil {
+		return false
+	}
+	isRedundant := len(message.GetEntries()) == 0 && !target.mayLackAppend && target.appendedCommit >= l.lastChangeIndex &&
+		l.getProgress(id).State == tracker.StateReplicate
+	target.appendedCommit, target.mayLackAppend = message.GetCommit(), false
+	return isRedundant
+}
+
+func (l *Leader) recordPoll(id protocol.ReplicaID) {
+	l.getFollower(id).lastPollTime = l.reactor.GetNow()
+}
+
+// GetIdleDuration returns the time since a member's last Raft message.
+func (l *Leader) GetIdleDuration(member protocol.Member) time.Duration {
+	if member.Replica == l.replica.id {
+		return 0
+	}
+	return l.reactor.GetNow() - l.getFollower(member.Replica).lastMessageTime
+}
+
+// IsResponsive reports whether a member has answered within timing.ElectionTimeout and still has its replica.
+func (l *Leader) IsResponsive(member protocol.Member) bool {
+	return l.GetIdleDuration(member) < timing.ElectionTimeout && !l.getFollower(member.Replica).isGone
+}
+
+// IsUnreachable reports whether a member has been unresponsive for long enough to be replaced.
+func (l *Leader) IsUnreachable(member protocol.Member) bool {
+	idleDuration := l.GetIdleDuration(member)
+	isPolling := l.reactor.GetNow()-l.getFollower(member.Replica).lastPollTime < 2*pollTimeout
+	return idleDuration >= unreachableTimeout && (!isPolling || idleDuration >= unreachableTimeout+restartTimeout)
+}
+
+// IsGone reports whether a member's peer has answered that it no longer runs the replica.
+func (l *Leader) IsGone(member protocol.Member) bool { return l.getFollower(member.Replica).isGone }
+
+// GetMatchIndex returns the last index that a member has acknowledged.
+func (l *Leader) GetMatchIndex(member protocol.Member) uint64 {
+	return l.getProgress(member.Replica).Match
+}
+
+// IsCaughtUp reports whether a member has the applied configuration and lags by at most maxLearnerLag entries.
+func (l *Leader) IsCaughtUp(member protocol.Member) bool {
+	progress := l.getProgress(member.Replica)
+	return progress.State == tracker.StateReplicate &&
+		progress.Match >= l.GetRoute().Position.GetIndex() && progress.Match+maxLearnerLag >= l.replica.commit
+}
+
+func (h *Host) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {
+	if replica := h.replicas[message.Group]; replica != nil && replica.leadership != nil {
+		if member, found := replica.getRoute().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
+			replica.leadership.getFollower(member.Replica).isGone = true
+		}
+	}
+}
+
+func (l *Leader) getProgress(id protocol.ReplicaID) (found tracker.Progress) {
+	l.replica.node.WithProgress(func(candidate uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if candidate == uint64(id) {
+			found = progress
+		}
+	})
+	return found
+}
+
+// getLowestMatch returns the highest index that no member still needs from the leader's log.
+func (l *Leader) getLowestMatch() uint64 {
+	lowest := l.replica.getAppliedIndex()
+	for _, member := range l.GetRoute().Members {
+		if progress := l.getProgress(member.Replica); !l.IsUnreachable(member) {
+			lowest = min(lowest, max(progress.Match, progress.Next-1, progress.PendingSnapshot))
+		}
+	}
+	return lowest
+}

@@ -1,0 +1,162 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"custody/internal/core/ledger"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// LeaderObserver receives the events of one term in which a local replica leads.
+type LeaderObserver interface {
+	// HandleTick runs every timing.TickInterval.
+	HandleTick()
+	// HandleApplied runs after each entry is applied to the ledger.
+	HandleApplied(isConfigurationChange bool)
+	// HandleStepDown runs once, last. err is the reply for the requests that still wait.
+	HandleStepDown(err *protocol.Error)
+}
+
+// Leader is the volatile state of a replica during one term as leader.
+// Once IsCurrent is false, only the ledger may be read, and ProposeCommand replies with an error.
+type Leader struct {
+	replica  *Replica
+	reactor  *reactor.Reactor
+	term     uint64
+	observer LeaderObserver
+
+	proposals    map[uint64]func(protocol.Message)
+	lastProposal uint64
+	reads        readQueue
+	readQuorum   readQuorum
+
+	followers          map[protocol.ReplicaID]*followerState
+	lastChangeIndex    uint64 // No later entry is a configuration change.
+	reportedWatermarks []protocol.Watermark
+}
+
+func newLeader(r *Replica, term uint64) *Leader {
+	l := &Leader{
+		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().index,
+		proposals: map[uint64]func(protocol.Message){}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
+		followers: map[protocol.ReplicaID]*followerState{},
+	}
+	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
+	return l
+}
+
+// IsCurrent reports whether the term as leader still lasts. A callback must check it first.
+func (l *Leader) IsCurrent() bool { return l.replica.leadership == l }
+
+// GetTerm returns the Raft term.
+func (l *Leader) GetTerm() uint64 { return l.term }
+
+// GetReplicaID returns the ID of the leader's replica.
+func (l *Leader) GetReplicaID() protocol.ReplicaID { return l.replica.id }
+
+// GetLedger returns the applied state, which may be stale unless ConfirmRead has confirmed it.
+func (l *Leader) GetLedger() *ledger.Ledger { return l.replica.ledger }
+
+// GetRoute returns the applied configuration.
+func (l *Leader) GetRoute() protocol.Route { return l.replica.getRoute() }
+
+func (l *Leader) tickLeadership() {
+	l.reportWatermarks()
+	l.observer.HandleTick()
+}
+
+// failRequests ends the waiting requests. Their callers repeat them at the next leader.
+func (l *Leader) failRequests() {
+	err := protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
+	for _, id := range slices.Sorted(maps.Keys(l.proposals)) {
+		l.proposals[id](err)
+	}
+	l.reads.failReads(err)
+	l.observer.HandleStepDown(err)
+}
+
+// ProposeCommand appends a command to the log, unless limit proposals are waiting, and replies once it is applied.
+func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) {
+	if !l.IsCurrent() {
+		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self))
+		return
+	}
+	if len(l.proposals) >= limit {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals)))
+		return
+	}
+	l.lastProposal++
+	encoded := protocol.Encode(&protocol.LogEntry{
+		Proposal: l.lastProposal, Caller: caller, Time: l.reactor.Clock.GetWallTime(), Command: protocol.Operation{Message: command},
+	})
+	if len(encoded) > protocol.MaxCommandSize {
+		reply(protocol.NewError(protocol.CodeInvalid, "command has %d bytes, expected at most %d", len(encoded), protocol.MaxCommandSize))
+		return
+	}
+	if err := l.replica.node.Propose(encoded); err != nil {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err))
+		return
+	}
+	l.proposals[l.lastProposal] = reply
+	l.replica.host.markDirty(l.replica)
+}
+
+func (l *Leader) recordEntries(appended []*raftpb.Entry) {
+	for _, entry := range appended {
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.lastChangeIndex = entry.GetIndex()
+		}
+	}
+}
+
+func (l *Leader) handleApplied(applied appliedEntry) {
+	if reply := l.proposals[applied.proposal]; reply != nil {
+		delete(l.proposals, applied.proposal)
+		reply(applied.reply)
+	}
+	if applied.change != nil {
+		l.readQuorum.followers = nil
+		maps.DeleteFunc(l.followers, func(id protocol.ReplicaID, _ *followerState) bool {
+			_, isMember := l.GetRoute().FindReplica(id)
+			return !isMember
+		})
+	}
+	l.observer.HandleApplied(applied.change != nil)
+}
+
+// ProposeMember proposes to add a learner, or to promote one if member.IsLearner is false. Raft may drop the proposal.
+func (l *Leader) ProposeMember(member protocol.Member) {
+	if member.IsLearner {
+		l.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
+	} else {
+		l.proposeChange(raftpb.ConfChangeAddNode, member)
+	}
+}
+
+// ProposeRemoval proposes to remove a member. Raft may drop the proposal.
+func (l *Leader) ProposeRemoval(member protocol.Member) {
+	l.proposeChange(raftpb.ConfChangeRemoveNode, member)
+}
+
+// proposeChange proposes one change. Its entry carries the resulting members, which map replicas to peers.
+func (l *Leader) proposeChange(changeType raftpb.ConfChangeType, changed protocol.Member) {
+	members := slices.DeleteFunc(slices.Clone(l.GetRoute().Members), func(member protocol.Member) bool { return member.Replica == changed.Replica })
+	if changeType != raftpb.ConfChangeRemoveNode {
+		members = append(members, changed)
+	}
+	// Raft refuses the change while an earlier one is unapplied, so members is derived from the latest configuration.
+	_ = l.replica.node.ProposeConfChange(&raftpb.ConfChange{
+		Type: changeType.Enum(), NodeId: new(uint64(changed.Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
+	})
+	l.replica.host.markDirty(l.replica)
+}
+
+// TransferLeadership asks a voter to take over. Proposals fail until it has, or for timing.ElectionTimeout.
+func (l *Leader) TransferLeadership(successor protocol.ReplicaID) {
+	l.replica.node.TransferLeader(uint64(successor))
+	l.replica.host.markDirty(l.replica)
+}
