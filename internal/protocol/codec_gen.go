@@ -1652,10 +1652,11 @@ func (z *DirectoryEntries) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0003 := range z.Orders {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendBytes(o, z.Orders[za0003].Body)
 		o = msgp.AppendBytes(o, z.Orders[za0003].Signature)
+		o = msgp.AppendBytes(o, z.Orders[za0003].Certificate)
 	}
 	return
 }
@@ -1746,6 +1747,14 @@ func (z *DirectoryEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
+				z.Orders[za0003].Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Orders[za0003].Certificate)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0003, "Certificate")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1782,7 +1791,7 @@ func (z *DirectoryEntries) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Orders {
-		s += 1 + msgp.BytesPrefixSize + len(z.Orders[za0003].Body) + msgp.BytesPrefixSize + len(z.Orders[za0003].Signature)
+		s += 1 + msgp.BytesPrefixSize + len(z.Orders[za0003].Body) + msgp.BytesPrefixSize + len(z.Orders[za0003].Signature) + msgp.BytesPrefixSize + len(z.Orders[za0003].Certificate)
 	}
 	return
 }
@@ -4966,8 +4975,8 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -4977,6 +4986,12 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
+	o = msgp.AppendUint8(o, uint8(z.KeptSettings))
+	o = msgp.AppendUint8(o, uint8(z.Signer))
+	o = msgp.AppendUint64(o, uint64(z.Administrator))
+	o = msgp.AppendBytes(o, z.PackedPeers)
+	o = msgp.AppendBytes(o, z.UpheldOrders)
+	o = msgp.AppendBytes(o, z.SealedCredentials)
 	return
 }
 
@@ -5058,6 +5073,66 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptSettings")
+				return
+			}
+			z.KeptSettings = SettingSet(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signer")
+				return
+			}
+			z.Signer = SignerKind(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Administrator")
+				return
+			}
+			z.Administrator = PeerID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PackedPeers, bts, err = msgp.ReadBytesBytes(bts, z.PackedPeers)
+		if err != nil {
+			err = msgp.WrapError(err, "PackedPeers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UpheldOrders, bts, err = msgp.ReadBytesBytes(bts, z.UpheldOrders)
+		if err != nil {
+			err = msgp.WrapError(err, "UpheldOrders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SealedCredentials, bts, err = msgp.ReadBytesBytes(bts, z.SealedCredentials)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedCredentials")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5072,7 +5147,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials)
 	return
 }
 
@@ -9017,12 +9092,41 @@ func (z SealedName) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z SettingSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettingSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SettingSet(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SettingSet) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SignedOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Body)
 	o = msgp.AppendBytes(o, z.Signature)
+	o = msgp.AppendBytes(o, z.Certificate)
 	return
 }
 
@@ -9051,6 +9155,14 @@ func (z *SignedOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Certificate)
+		if err != nil {
+			err = msgp.WrapError(err, "Certificate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9065,7 +9177,35 @@ func (z *SignedOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SignedOrder) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Body) + msgp.BytesPrefixSize + len(z.Signature)
+	s = 1 + msgp.BytesPrefixSize + len(z.Body) + msgp.BytesPrefixSize + len(z.Signature) + msgp.BytesPrefixSize + len(z.Certificate)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SignerKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SignerKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SignerKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SignerKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

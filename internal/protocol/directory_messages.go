@@ -43,15 +43,17 @@ type OrderKind uint8
 
 // The kinds of order. A peer relays an order of a kind that it does not know, and ignores its effect.
 const (
-	OrderSettings   OrderKind = iota + 1 // Replaces the settings by Epoch and RotationPaused.
-	OrderAlert                           // Puts Peers, and every present or future peer of Domain, in danger.
-	OrderClearAlert                      // Cancels earlier alerts for Peers and for the peers of Domain.
-	OrderDrain                           // Makes Peers evacuate permanently.
-	OrderRevoke                          // Revokes the certificates of Peers, which may be clients, permanently.
+	OrderSettings    OrderKind = iota + 1 // Replaces the settings by Epoch and RotationPaused, except KeptSettings.
+	OrderAlert                            // Puts Peers, and every present or future peer of Domain, in danger.
+	OrderClearAlert                       // Cancels earlier alerts for Peers and for the peers of Domain.
+	OrderDrain                            // Makes Peers evacuate permanently.
+	OrderRevoke                           // Revokes the certificates of Peers, which may be clients, permanently.
+	OrderCredentials                      // Has no effect on peers. It carries SealedCredentials to the other administrators.
 )
 
 var orderKindNames = map[OrderKind]string{
 	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
+	OrderCredentials: "credentials",
 }
 
 func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }
@@ -64,12 +66,20 @@ type Order struct {
 	Domain         string // Empty means none.
 	Epoch          time.Duration
 	RotationPaused bool
+	KeptSettings   SettingSet // The settings that an OrderSettings leaves as they are.
+
+	Signer            SignerKind
+	Administrator     PeerID // Zero unless Signer is SignerAdministrator.
+	PackedPeers       []byte // Further Peers, as big-endian integers of 8 bytes in ascending order.
+	UpheldOrders      []byte // In the authority's OrderRevoke: the concatenated hashes of the revoked signers' orders that stand.
+	SealedCredentials []byte
 }
 
-// SignedOrder is an encoded Order with its Ed25519 signature under the archive's order key.
+// SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.
 type SignedOrder struct {
-	Body      []byte
-	Signature []byte
+	Body        []byte
+	Signature   []byte
+	Certificate []byte // That of Order.Administrator, in DER.
 }
 
 // CompareDirectory starts an anti-entropy exchange. The reply is DirectoryDigests.

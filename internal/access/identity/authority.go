@@ -83,6 +83,9 @@ func (a *Authority) Encode() string { return a.GetCertificate() + encodePrivateK
 // GetCertificate returns the authority's certificate as PEM text. It equals Credentials.Authority.
 func (a *Authority) GetCertificate() string { return encodeCertificate(a.certificate.Raw) }
 
+// GetKey returns the private key, which also signs the revocation of an administrator.
+func (a *Authority) GetKey() ed25519.PrivateKey { return a.key }
+
 // Issue returns credentials with a new key for subject, valid until expiry.
 func (a *Authority) Issue(subject protocol.Caller, expiry time.Time) (Credentials, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)

@@ -20,6 +20,25 @@ type Credentials struct {
 	PrivateKey  string `toml:"private_key,multiline"`
 }
 
+// GetAuthorityKey returns the authority's public key, or nil if the credentials are invalid.
+func (c Credentials) GetAuthorityKey() ed25519.PublicKey {
+	authority, err := parseCertificate(c.Authority)
+	if err != nil {
+		return nil
+	}
+	key, _ := authority.PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+// ParseKeyPair returns the certificate in DER, and its private key.
+func (c Credentials) ParseKeyPair() ([]byte, ed25519.PrivateKey, error) {
+	certificate, key, err := parseKeyPair(c.Certificate, c.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return certificate.Raw, key, nil
+}
+
 // Identity is the certificate and key of one peer or client. It is safe for concurrent use.
 type Identity struct {
 	protocol.Caller

@@ -47,6 +47,7 @@ func (m *Membership) GetArchive() directory.Archive {
 	return directory.Archive{
 		GroupCount: m.Archive.GroupCount, WitnessCount: m.Archive.WitnessCount,
 		Epoch: time.Duration(m.Archive.Epoch), OrderKey: ed25519.PublicKey(m.Archive.OrderKey),
+		AuthorityKey: m.Credentials.GetAuthorityKey(),
 	}
 }
 

@@ -30,7 +30,9 @@ func (t *Table) encodeWithPeers(peers []protocol.PeerRecord) []byte {
 		}
 	}
 	for _, order := range t.orders {
-		snapshot.Entries.Orders = append(snapshot.Entries.Orders, order.signed)
+		if !order.isVoid {
+			snapshot.Entries.Orders = append(snapshot.Entries.Orders, order.signed)
+		}
 	}
 	return frameFile(protocol.Encode(&snapshot))
 }

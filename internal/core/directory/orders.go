@@ -1,7 +1,7 @@
 package directory
 
 import (
-	"crypto/ed25519"
+	"bytes"
 	"slices"
 
 	"custody/internal/protocol"
@@ -10,22 +10,14 @@ import (
 const (
 	// MaxOrderSize is the largest encoded order, in bytes. It fits 100,000 peer IDs.
 	MaxOrderSize = 1 << 20
-	// MaxOrderCount is the largest number of orders in a table.
+	// MaxOrderCount is the largest number of orders in a table, apart from revocations, which have no limit.
 	MaxOrderCount = 1 << 18
-
-	// signaturePrefix keeps a signature made for another purpose from passing as an order.
-	signaturePrefix = "custody order v1\x00"
 )
 
 type storedOrder struct {
 	signed protocol.SignedOrder
 	digest digest
-}
-
-// SignOrder encodes and signs an order.
-func SignOrder(key ed25519.PrivateKey, order protocol.Order) protocol.SignedOrder {
-	body := slices.Clone(protocol.Encode(&order))
-	return protocol.SignedOrder{Body: body, Signature: ed25519.Sign(key, append([]byte(signaturePrefix), body...))}
+	isVoid bool // The order keeps its index, but is in no bucket and has no effect.
 }
 
 // GetNextOrderSerial returns a serial above every known one. Deriving it from the
@@ -35,66 +27,111 @@ func (t *Table) GetNextOrderSerial(now protocol.Timestamp) uint64 {
 }
 
 // MergeOrder verifies and applies an order, and reports whether it was new.
-// The error has CodeDenied for a wrong signature, and otherwise CodeInvalid.
+// The error has CodeDenied for a wrong signature or a revoked signer, and otherwise CodeInvalid.
 func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 	orderDigest := hashBytes(signed.Body)
 	b := t.getOrderBucket(orderDigest)
 	if slices.ContainsFunc(b.indexes, func(index int32) bool { return t.orders[index].digest == orderDigest }) {
 		return false, nil
 	}
-	if len(t.orders) == MaxOrderCount {
-		return false, protocol.NewError(protocol.CodeInvalid, "the directory has reached its limit of %d orders", MaxOrderCount)
-	}
-	order, err := verifyOrder(t.archive.OrderKey, signed)
-	if err != nil {
+	order, err := t.archive.verifyOrder(signed)
+	switch {
+	case err != nil:
 		return false, err
+	case t.effects.isVoid(&order, signed):
+		return false, errVoidOrder
+	case len(t.orders)-len(t.effects.revoked.lists) >= MaxOrderCount && order.Kind != protocol.OrderRevoke:
+		return false, protocol.NewError(protocol.CodeInvalid, "the directory has reached its limit of %d orders", MaxOrderCount)
 	}
 	index := int32(len(t.orders))
 	t.orders = append(t.orders, storedOrder{signed: signed, digest: orderDigest})
 	b.indexes = append(b.indexes, index)
 	t.replaceDigest(b, 0, orderDigest)
-	t.applyOrder(order, orderRank{serial: order.Serial, digest: orderDigest})
+	t.applyOrder(&order, index)
+	if order.Signer == protocol.SignerAuthority {
+		t.discardVoidOrders()
+	}
 	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, index}, true)
 	return true, nil
 }
 
-func verifyOrder(key ed25519.PublicKey, signed protocol.SignedOrder) (order protocol.Order, err error) {
-	if len(signed.Body) > MaxOrderSize {
-		return order, protocol.NewError(protocol.CodeInvalid, "order has %d bytes, the limit is %d: split it", len(signed.Body), MaxOrderSize)
+// GetRevocation returns an order that revokes id. MergeOrder can verify it without any other entry.
+func (t *Table) GetRevocation(id protocol.PeerID) (protocol.SignedOrder, bool) {
+	if index, found := t.effects.revoked.findOrderIndex(id); found {
+		return t.orders[index].signed, true
 	}
-	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, append([]byte(signaturePrefix), signed.Body...), signed.Signature) {
-		return order, protocol.NewError(protocol.CodeDenied, "order is not signed with this archive's order key")
+	return protocol.SignedOrder{}, false
+}
+
+// ListOrders returns the orders of one kind that are in force.
+func (t *Table) ListOrders(kind protocol.OrderKind) (orders []protocol.Order) {
+	for _, order := range t.decodeOrders {
+		if order.Kind == kind {
+			orders = append(orders, *order)
+		}
 	}
-	if err := protocol.Decode(signed.Body, &order); err != nil {
-		return order, err
+	return orders
+}
+
+// decodeOrders yields each order that is not void, with its index in t.orders.
+func (t *Table) decodeOrders(yield func(int32, *protocol.Order) bool) {
+	for index, stored := range t.orders {
+		order, _ := decodeOrder(stored.signed) // MergeOrder has decoded it.
+		if !stored.isVoid && !yield(int32(index), &order) {
+			return
+		}
 	}
-	if order.Kind == protocol.OrderSettings && order.Epoch <= 0 {
-		return order, protocol.NewError(protocol.CodeInvalid, "settings order has epoch %s, expected a positive duration", order.Epoch)
-	}
-	return order, nil
 }
 
 // applyOrder updates the effects and the eligible count. Only an order for a domain visits every peer.
-func (t *Table) applyOrder(order protocol.Order, rank orderRank) {
+func (t *Table) applyOrder(order *protocol.Order, index int32) {
+	rank := orderRank{serial: order.Serial, digest: t.orders[index].digest}
 	t.effects.lastSerial = max(t.effects.lastSerial, order.Serial)
-	if order.Kind == protocol.OrderSettings && t.effects.settingsRank.isLess(rank) {
-		t.effects.settings, t.effects.settingsRank = Settings{Epoch: order.Epoch, RotationPaused: order.RotationPaused}, rank
+	if order.ChangesSetting(protocol.SettingEpoch) && t.effects.epochRank.isLess(rank) {
+		t.effects.settings.Epoch, t.effects.epochRank = order.Epoch, rank
 	}
-	for _, id := range order.Peers {
-		wasEligible := t.IsEligible(id)
+	if order.ChangesSetting(protocol.SettingRotation) && t.effects.rotationRank.isLess(rank) {
+		t.effects.settings.RotationPaused, t.effects.rotationRank = order.RotationPaused, rank
+	}
+	ids := slices.Compact(slices.Sorted(slices.Values(order.Peers)))
+	t.eligibleCount -= t.countEligibleIDs(ids)
+	for _, id := range ids {
 		t.effects.applyToPeer(order.Kind, rank, id)
-		if isEligible := t.IsEligible(id); isEligible && !wasEligible {
-			t.eligibleCount++
-		} else if wasEligible && !isEligible {
-			t.eligibleCount--
-		}
 	}
+	if order.Kind == protocol.OrderRevoke {
+		t.applyRevocation(order, index)
+	}
+	t.eligibleCount += t.countEligibleIDs(ids)
 	if order.Domain != "" {
 		recordAlert(t.effects.domainAlerts, order.Domain, order.Kind, rank)
-		t.eligibleCount = 0
-		for index := range t.peers {
-			t.eligibleCount += t.countEligible(&t.peers[index])
+		t.recountEligiblePeers()
+	}
+}
+
+func (t *Table) applyRevocation(order *protocol.Order, index int32) {
+	ids, body := packIDs(order.Peers), t.orders[index].signed.Body
+	if offset := bytes.Index(body, ids); offset >= 0 {
+		ids = body[offset:][:len(ids)] // Shares the memory of PackedPeers in the body.
+	}
+	t.effects.revoked.addList(revokedList{ids: ids, orderIndex: index})
+	if order.Signer == protocol.SignerAuthority {
+		t.effects.applyAuthorityRevocation(order)
+	}
+}
+
+func (t *Table) countEligibleIDs(ids []protocol.PeerID) (count int) {
+	for _, id := range ids {
+		if t.IsEligible(id) {
+			count++
 		}
+	}
+	return count
+}
+
+func (t *Table) recountEligiblePeers() {
+	t.eligibleCount = 0
+	for index := range t.peers {
+		t.eligibleCount += t.countEligible(&t.peers[index])
 	}
 }
 
@@ -119,11 +156,15 @@ type alertRegister struct {
 type orderEffects struct {
 	lastSerial   uint64
 	settings     Settings
-	settingsRank orderRank
+	epochRank    orderRank
+	rotationRank orderRank
 	peerAlerts   map[protocol.PeerID]alertRegister
 	domainAlerts map[string]alertRegister
 	draining     map[protocol.PeerID]bool
-	revoked      map[protocol.PeerID]bool
+	revoked      revokedSet
+
+	revokedByAuthority map[protocol.PeerID]bool
+	upheldOrders       map[orderHash]bool
 }
 
 func newOrderEffects(settings Settings) orderEffects {
@@ -132,17 +173,17 @@ func newOrderEffects(settings Settings) orderEffects {
 		peerAlerts:   map[protocol.PeerID]alertRegister{},
 		domainAlerts: map[string]alertRegister{},
 		draining:     map[protocol.PeerID]bool{},
-		revoked:      map[protocol.PeerID]bool{},
+		revoked:      revokedSet{buckets: map[uint16][]revokedEntry{}},
+
+		revokedByAuthority: map[protocol.PeerID]bool{},
+		upheldOrders:       map[orderHash]bool{},
 	}
 }
 
 func (e *orderEffects) applyToPeer(kind protocol.OrderKind, rank orderRank, id protocol.PeerID) {
-	switch kind {
-	case protocol.OrderDrain:
+	if kind == protocol.OrderDrain {
 		e.draining[id] = true
-	case protocol.OrderRevoke:
-		e.revoked[id] = true
-	default:
+	} else {
 		recordAlert(e.peerAlerts, id, kind, rank)
 	}
 }

@@ -112,7 +112,7 @@ func (t *Table) replacePeer(b *bucket, index int32, record protocol.PeerRecord) 
 }
 
 // IsRevoked reports whether the certificate of a peer or client was revoked.
-func (t *Table) IsRevoked(id protocol.PeerID) bool { return t.effects.revoked[id] }
+func (t *Table) IsRevoked(id protocol.PeerID) bool { return t.effects.revoked.containsID(id) }
 
 // IsRetired reports whether a peer has left or was revoked, and so never serves again.
 func (t *Table) IsRetired(id protocol.PeerID) bool {
@@ -150,7 +150,7 @@ func (t *Table) isRecordEvacuating(record *protocol.PeerRecord) bool {
 }
 
 func (t *Table) isRecordEligible(record *protocol.PeerRecord) bool {
-	return !t.isRecordEvacuating(record) && !t.effects.revoked[record.ID]
+	return !t.isRecordEvacuating(record) && !t.effects.revoked.containsID(record.ID)
 }
 
 // countEligible returns a record's contribution to the eligible count.

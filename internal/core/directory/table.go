@@ -8,6 +8,7 @@ package directory
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"custody/internal/protocol"
@@ -19,6 +20,7 @@ type Archive struct {
 	WitnessCount int
 	Epoch        time.Duration // Applies until the first settings order.
 	OrderKey     ed25519.PublicKey
+	AuthorityKey ed25519.PublicKey
 }
 
 // Settings holds the parameters that the administrator may change.
@@ -96,9 +98,10 @@ func (t *Table) publishChange(change Change, key entryKey, isUrgent bool) {
 }
 
 // mergeEntries merges every acceptable entry, and returns the error of the first rejected order.
+// A void order is no error, because its sender may not yet know of the revocation.
 func (t *Table) mergeEntries(entries *protocol.DirectoryEntries) (firstErr error) {
 	for _, order := range entries.Orders {
-		if _, err := t.MergeOrder(order); firstErr == nil {
+		if _, err := t.MergeOrder(order); firstErr == nil && !errors.Is(err, errVoidOrder) {
 			firstErr = err
 		}
 	}

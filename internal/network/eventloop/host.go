@@ -80,8 +80,8 @@ func (h *Host) resolveAddress(peer protocol.PeerID) (address string) {
 	return address
 }
 
-func (h *Host) isRevoked(id protocol.PeerID) (isRevoked bool) {
-	h.Run(func() { isRevoked = h.table.IsRevoked(id) })
+func (h *Host) isRevoked(remote protocol.Caller) (isRevoked bool) {
+	h.Run(func() { isRevoked = h.table.IsCallerRevoked(remote) })
 	return isRevoked
 }
 
@@ -90,7 +90,7 @@ func (h *Host) deliverEnvelopes(remote transport.Remote, envelopes []protocol.En
 		h.remoteAddress = remote.Address
 		for _, envelope := range envelopes {
 			// A connection may have read the envelope before its revocation closed it.
-			if h.table.IsRevoked(remote.ID) {
+			if h.table.IsCallerRevoked(remote.Caller) {
 				remote.Standing = protocol.StandingRevoked
 			}
 			h.Reactor.Deliver(remote.Caller, envelope, sendReply)
@@ -109,7 +109,7 @@ func (h *Host) handleChange(change directory.Change) {
 		h.isRevocationCheckPending = true
 		h.Reactor.Defer(func() {
 			h.isRevocationCheckPending = false
-			h.Endpoint.CloseRevoked(h.table.IsRevoked)
+			h.Endpoint.CloseRevoked(h.table.IsCallerRevoked)
 		})
 	}
 }

@@ -46,7 +46,7 @@ func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, 
 	if err := e.config.Identity.CheckExpiry(); err != nil && e.config.Identity.Role != protocol.RolePeer {
 		return nil, err
 	}
-	if err := e.checkRevocation(target.Peer); err != nil && !target.AcceptsRestricted {
+	if err := e.checkRevocation(protocol.Caller{ID: target.Peer, Role: protocol.RolePeer}); err != nil && !target.AcceptsRestricted {
 		return nil, err
 	}
 	result := e.connectInParallel(ctx, resolve)
@@ -56,9 +56,9 @@ func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, 
 	return e.initiateHandshake(ctx, result.tcp, target, result.address)
 }
 
-func (e *Endpoint) checkRevocation(id protocol.PeerID) error {
-	if e.config.IsRevoked(id) {
-		return newRevokedError(id)
+func (e *Endpoint) checkRevocation(remote protocol.Caller) error {
+	if e.config.IsRevoked(remote) {
+		return newRevokedError(remote.ID)
 	}
 	return nil
 }

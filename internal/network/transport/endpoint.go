@@ -32,6 +32,8 @@ type Options struct {
 	MinIdlePeriod     time.Duration // The time without traffic from which SetConnectionLimit may close a connection. Default 1 s.
 	DialTimeout       time.Duration // Includes the handshake. Default 10 s.
 	StallTimeout      time.Duration // The initial value of Stream.SetStallTimeout. Default 30 s.
+	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
+	IgnoresExpiry bool
 	// UploadLimiter, if not nil, paces the bytes of all Streams. Its limit may change at any time.
 	UploadLimiter *rate.Limiter
 }
@@ -62,7 +64,7 @@ type Config struct {
 	Logger   *slog.Logger
 	// ResolveAddress returns a peer's host:port, or the empty string if it is unknown.
 	ResolveAddress func(protocol.PeerID) string
-	IsRevoked      func(protocol.PeerID) bool
+	IsRevoked      func(protocol.Caller) bool
 	// Deliver processes envelopes that arrived together, and must not retain the slice.
 	// sendReply behaves like Endpoint.Send, but uses the connection of the envelopes.
 	Deliver func(remote Remote, envelopes []protocol.Envelope, sendReply func(protocol.Envelope))
@@ -117,13 +119,13 @@ func New(config Config) *Endpoint {
 	}
 }
 
-// CloseRevoked closes every connection whose remote ID satisfies isRevoked, which must not call the Endpoint.
+// CloseRevoked closes every connection whose remote side satisfies isRevoked, which must not call the Endpoint.
 // It keeps those that began with protocol.StandingRevoked.
-func (e *Endpoint) CloseRevoked(isRevoked func(protocol.PeerID) bool) {
+func (e *Endpoint) CloseRevoked(isRevoked func(protocol.Caller) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
-		if c.remote.Standing != protocol.StandingRevoked && isRevoked(c.remote.ID) {
+		if c.remote.Standing != protocol.StandingRevoked && isRevoked(c.remote.Caller) {
 			c.closeLocked(newRevokedError(c.remote.ID))
 		}
 	}

@@ -87,7 +87,7 @@ func (e *Endpoint) sweepIdleConnections() {
 		if !c.isOutbound() {
 			timeout = e.getInboundIdleTimeout()
 		}
-		if c.remote.Standing != protocol.StandingRevoked && now.After(c.remoteExpiry) != c.remote.IsRestricted() {
+		if c.remote.Standing != protocol.StandingRevoked && c.hasRemoteExpired(now) != c.remote.IsRestricted() {
 			c.closeLocked(protocol.NewError(protocol.CodeUnreachable, "the certificate of %s has expired, or the clock was set back", c.remote.ID))
 		} else if c.evict != nil && now.Sub(c.lastUsed) >= timeout {
 			c.evict()

@@ -101,8 +101,8 @@ func (e *testEndpoint) startServing(handler StreamHandler) *testEndpoint {
 
 func (e *testEndpoint) getAddress() string { return e.config.ResolveAddress(e.id) }
 
-func (e *testEndpoint) isRevoked(id protocol.PeerID) bool {
-	_, isRevoked := e.revokedIDs.Load(id)
+func (e *testEndpoint) isRevoked(remote protocol.Caller) bool {
+	_, isRevoked := e.revokedIDs.Load(remote.ID)
 	return isRevoked
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/protocol"
@@ -18,8 +19,10 @@ import (
 func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target identity.Target, address string) (*connection, error) {
 	s := newSocket(conn, &e.traffic)
 	s.setRetransmissionTimeout(retransmissionTimeout)
+	acceptsRevoked := target.AcceptsRestricted
+	target.AcceptsRestricted = acceptsRevoked || e.config.IgnoresExpiry
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewClient(s, target), dialledAddress: address}
-	if err := c.completeHandshake(ctx, e.outboundSlots, target.AcceptsRestricted); err != nil {
+	if err := c.completeHandshake(ctx, e.outboundSlots, acceptsRevoked); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, explainHandshakeError(err, target.Peer))
 	}
@@ -44,7 +47,7 @@ func (e *Endpoint) acceptHandshake(ctx context.Context, s *socket, hello identit
 }
 
 // completeHandshake authenticates the remote side, determines its standing and registers the connection.
-func (c *connection) completeHandshake(ctx context.Context, slots slotSemaphore, acceptsRestricted bool) error {
+func (c *connection) completeHandshake(ctx context.Context, slots slotSemaphore, acceptsRevoked bool) error {
 	e, s := c.endpoint, c.socket
 	s.handshakeSlots = slots
 	slots.acquireSlot()
@@ -56,20 +59,24 @@ func (c *connection) completeHandshake(ctx context.Context, slots slotSemaphore,
 	s.isBuffered = true
 	certificate := identity.DescribeRemote(c.tls)
 	c.remote, c.remoteExpiry = Remote{Caller: certificate.Subject, Address: getRemoteAddress(s)}, certificate.Expiry
-	if certificate.HasExpired() {
+	if c.hasRemoteExpired(time.Now()) {
 		c.remote.Standing = protocol.StandingExpired
 	}
-	if acceptsRestricted && e.config.IsRevoked(c.remote.ID) {
+	if acceptsRevoked && e.config.IsRevoked(c.remote.Caller) {
 		c.remote.Standing = protocol.StandingRevoked
 	}
 	if err := e.registerConnection(c); err != nil || c.remote.Standing == protocol.StandingRevoked {
 		return err
 	}
 	// CloseRevoked does not see a connection whose revocation precedes its registration.
-	if err := e.checkRevocation(c.remote.ID); err != nil {
+	if err := e.checkRevocation(c.remote.Caller); err != nil {
 		return c.close(err)
 	}
 	return nil
+}
+
+func (c *connection) hasRemoteExpired(now time.Time) bool {
+	return now.After(c.remoteExpiry) && !c.endpoint.config.IgnoresExpiry
 }
 
 // getRemoteAddress returns an invalid address unless conn is a TCP connection.

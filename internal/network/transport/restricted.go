@@ -13,11 +13,17 @@ const maxRestrictedCount = 16
 // CallRestricted sends one control request to a peer whose certificate may have expired or be revoked, on a
 // connection that carries nothing else. The reply is no evidence about custody. It may be a *protocol.Error; see protocol.CastReply.
 func (e *Endpoint) CallRestricted(ctx context.Context, peer protocol.PeerID, request protocol.Message) (protocol.Message, error) {
+	return e.CallAddress(ctx, peer, e.config.ResolveAddress(peer), request)
+}
+
+// CallAddress is CallRestricted for an address that may differ from the directory's.
+func (e *Endpoint) CallAddress(ctx context.Context, peer protocol.PeerID, address string, request protocol.Message) (protocol.Message, error) {
 	frame, err := appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: request}})
 	if err != nil {
 		return nil, err
 	}
-	c, err := e.dialPeer(ctx, identity.Target{Peer: peer, Channel: identity.ChannelControl, AcceptsRestricted: true})
+	target := identity.Target{Peer: peer, Channel: identity.ChannelControl, AcceptsRestricted: true}
+	c, err := e.dialAddress(ctx, target, func() string { return address })
 	if err != nil {
 		return nil, wrapPeerError(peer, err)
 	}

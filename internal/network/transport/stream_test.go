@@ -60,7 +60,7 @@ func TestStaleConnectionFailsNoExchange(t *testing.T) {
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
 	testassert.RequireCode(t, client.exchangeEcho(t, 1, 1), protocol.CodeOK)
 	for _, size := range testSizes {
-		peer.CloseRevoked(func(protocol.PeerID) bool { return true })
+		peer.CloseRevoked(func(protocol.Caller) bool { return true })
 		testassert.RequireCode(t, client.exchangeEcho(t, 1, size), protocol.CodeOK)
 	}
 	peer.Close()
