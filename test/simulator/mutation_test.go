@@ -167,7 +167,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "earlier release recruited in a closed group", file: "core/witness/recruitment.go", tests: "EarlierRelease",
-		original: "(memberships.SupportsClosedGroups ||", replacement: "(true ||",
+		original: "(replicas.SupportsClosedGroups ||", replacement: "(true ||",
 	},
 	{
 		name: "unresponsive witnesses ignored", file: "core/recovery/plan.go", tests: "WitnessesAreCutOff",
