@@ -33,7 +33,6 @@ type Client struct {
 	ownsSession bool
 	keys        *sealing.Keys
 	groupCount  int
-	holders     holderHints
 	operations  *operation.Client // May be used only inside the events of session.
 
 	lifetime    context.Context // Ends when the client or its session is closed.
@@ -80,7 +79,6 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount}
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
 	config.Reactor, config.Table, config.Router = connection.GetCore()
-	c.holders = holderHints{c}
 	c.operations = operation.NewClient(config)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	go func() {

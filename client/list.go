@@ -34,6 +34,10 @@ func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Record
 
 // ListGroup is List for one witness group.
 func (c *Client) ListGroup(ctx context.Context, group GroupID, options ListOptions) iter.Seq2[Record, error] {
+	if int64(group) >= int64(c.groupCount) {
+		err := protocol.NewError(CodeInvalid, "group is %d, expected less than %d", group, c.groupCount)
+		return func(yield func(Record, error) bool) { yield(Record{}, wrapError("list", options.Prefix, err)) }
+	}
 	return c.listGroups(ctx, []GroupID{group}, options)
 }
 

@@ -198,7 +198,7 @@ func newInterruptedError(group GroupID, cause error) error {
 
 // openPage decrypts a page, and marks it as incomplete if a record has no name.
 func (s *scan) openPage(page *protocol.RecordPage) ([]Entry, error) {
-	entries, holderLifetime := make([]Entry, 0, len(page.Records)), s.client.getUnknownHoldDurationLifetime()
+	entries := make([]Entry, 0, len(page.Records))
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if len(sealed.Name) == 0 {
@@ -216,9 +216,13 @@ func (s *scan) openPage(page *protocol.RecordPage) ([]Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.client.holders.setHolder(record.ObjectID, record.Holder, holderLifetime)
 		entries = append(entries, Entry{Record: record})
 	}
+	s.client.session.RunEvent(func() {
+		for index := range entries {
+			s.client.operations.SuggestHolder(entries[index].ObjectID, entries[index].Holder)
+		}
+	})
 	return s.appendDirectories(entries, page.Directories)
 }
 

@@ -136,6 +136,9 @@ func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, d
 // It returns io.EOF only at the end of the range.
 func (r *sealedReader) Read(buffer []byte) (int, error) {
 	for r.position < r.end && len(buffer) > 0 {
+		if r.ctx.Err() != nil {
+			r.closeBody() // Buffered bytes would otherwise delay the refusal.
+		}
 		if r.body == nil {
 			if err := r.openBody(); err != nil {
 				return 0, err

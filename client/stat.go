@@ -49,13 +49,13 @@ func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
 	buffer := acquireCopyBuffer()
 	defer copyBuffers.Put(buffer)
 	fingerprint, err := c.keys.ComputeFingerprint(source, buffer[:])
-	return err == nil && fingerprint == info.Fingerprint, err
+	return err == nil && fingerprint == info.Fingerprint, wrapError("compare", info.Name, err)
 }
 
 func (c *Client) fetchRecord(ctx context.Context, object target) (*protocol.Record, error) {
 	record, err := callGroup[*protocol.Record](ctx, c, object.group, &protocol.GetRecord{Object: object.id}, c.options.Timeout)
 	if err == nil {
-		c.holders.setHolder(object.id, record.GetHolder(), c.getUnknownHoldDurationLifetime())
+		c.session.RunEvent(func() { c.operations.SuggestHolder(object.id, record.GetHolder()) })
 	}
 	return record, err
 }
