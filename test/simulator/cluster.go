@@ -1,9 +1,7 @@
 // Package simulator runs the production node on a simulated clock, network and
 // disk, injects faults, and checks the archive's invariants and promises.
 //
-// A run is single-threaded and a function of its seed. Raft draws its election
-// timeouts from crypto/rand, so a run is reproducible only in a test that calls
-// cryptotest.SetGlobalRandom; scripts/simulate.sh spreads seeds over processes.
+// A run is single-threaded and a function of its seed.
 package simulator
 
 import (

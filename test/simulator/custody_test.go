@@ -9,6 +9,7 @@ import (
 )
 
 func TestHandoffInterruptedAtEachStepEndsWithOneHolder(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*cluster, *host){
 		"kill":    func(_ *cluster, h *host) { h.crashPeer(false) },
 		"pause":   func(_ *cluster, h *host) { h.process.Pause() },
@@ -46,6 +47,7 @@ func (c *cluster) startHandoff() (sender, receiver *host, deliverCommit func()) 
 }
 
 func TestRepeatedStreamDoesNotReplaceFinishedCopy(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender, receiver, deliverCommit := c.startHandoff()
 		label := receiver.disk.copies[receiver.disk.listCopyKeys()[0]].label
@@ -63,6 +65,7 @@ func TestRepeatedStreamDoesNotReplaceFinishedCopy(t *testing.T) {
 }
 
 func TestReceiverKeepsCopyWhoseCommitLandsWhileItIsCutOff(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender, receiver, deliverCommit := c.startHandoff()
 		c.isolateHosts(receiver)
@@ -76,6 +79,7 @@ func TestReceiverKeepsCopyWhoseCommitLandsWhileItIsCutOff(t *testing.T) {
 }
 
 func TestHandoffDoesNotResurrectDeletedObject(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		_, _, deliverCommit := c.startHandoff()
 		c.assertResult(c.deleteFirstObject(), resultOK)
@@ -87,6 +91,7 @@ func TestHandoffDoesNotResurrectDeletedObject(t *testing.T) {
 }
 
 func TestHandoffDoesNotUndoOverwrite(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		_, _, deliverCommit := c.startHandoff()
 		c.passMessages()
@@ -98,6 +103,7 @@ func TestHandoffDoesNotUndoOverwrite(t *testing.T) {
 }
 
 func TestDelayedDuplicateDeleteDoesNotRemoveLaterStore(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		deliverDelete := c.holdMessages(isGroupRequest[*protocol.Delete])
 		c.Schedule(time.Second, c.passMessages)
@@ -110,6 +116,7 @@ func TestDelayedDuplicateDeleteDoesNotRemoveLaterStore(t *testing.T) {
 }
 
 func TestStoreWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		c.observeStep = func(reached step, receiver *host) {
 			if reached == stepCommitSent {
@@ -123,6 +130,7 @@ func TestStoreWhoseReplyIsLostAppliesOnce(t *testing.T) {
 }
 
 func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.objectCount, size.unusedGroupCount = 20, 1000
 	runPausedScript(t, size, func(c *cluster) {
@@ -143,6 +151,7 @@ func TestDamagedCopiesDoNotStallTheirBatch(t *testing.T) {
 
 // An evacuation lists the damaged copies and ends once they equal CopyCount, so an uncounted copy would be omitted.
 func TestLostCopyIsCountedBeforeItsDamageIsRecorded(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		image := holder.disk.takeImage()
@@ -156,6 +165,7 @@ func TestLostCopyIsCountedBeforeItsDamageIsRecorded(t *testing.T) {
 }
 
 func TestCopyMovesAgainAfterTransientReadError(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		evacuating := c.getHolder(c.objects[0])
 		key := evacuating.disk.listCopyKeys()[0]
@@ -170,6 +180,7 @@ func TestCopyMovesAgainAfterTransientReadError(t *testing.T) {
 }
 
 func TestStaleHolderNeverServesAndWipesOnReturn(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		stale := c.getHolder(c.objects[0])
 		c.assertFirstObjectIs(1)
@@ -182,6 +193,7 @@ func TestStaleHolderNeverServesAndWipesOnReturn(t *testing.T) {
 }
 
 func TestDeposedLeaderDoesNotConfirmReads(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, _ := c.getRoles()
 		stale := c.getHolder(c.objects[0])
@@ -198,6 +210,7 @@ func TestDeposedLeaderDoesNotConfirmReads(t *testing.T) {
 }
 
 func TestHolderWipesDeletedCopyWithoutNotification(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		former := c.getHolder(c.objects[0])
 		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
@@ -210,6 +223,7 @@ func TestHolderWipesDeletedCopyWithoutNotification(t *testing.T) {
 }
 
 func TestLeaderAbortsTransferOfVanishedParties(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender, receiver, _ := c.startHandoff()
 		sender.crashPeer(false)
@@ -222,6 +236,7 @@ func TestLeaderAbortsTransferOfVanishedParties(t *testing.T) {
 }
 
 func TestLostCopyIsListedWhenLeaderClockIsBehind(t *testing.T) {
+	t.Parallel()
 	runScript(t, spareShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		emptied := c.getHolder(c.objects[0])
@@ -239,6 +254,7 @@ func TestLostCopyIsListedWhenLeaderClockIsBehind(t *testing.T) {
 
 // With a pause no object becomes overdue, so only the notification after the restart can reveal the loss.
 func TestLostCopyIsListedAlthoughItsNotificationIsLost(t *testing.T) {
+	t.Parallel()
 	for name, crashesLeader := range map[string]bool{"same leader": false, "new leader": true} {
 		t.Run(name, func(t *testing.T) {
 			runPausedScript(t, spareShape, func(c *cluster) {

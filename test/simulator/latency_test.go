@@ -12,6 +12,7 @@ import (
 )
 
 func TestLeaderAnswersWhileItsOwnWriteIsInProgress(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, _ := c.getRoles()
 		usualWriteTime := leader.disk.maxWriteTime
@@ -24,6 +25,7 @@ func TestLeaderAnswersWhileItsOwnWriteIsInProgress(t *testing.T) {
 }
 
 func TestSenderWipesWithoutTheReceiversReply(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender := c.getHolder(c.objects[0])
 		c.setRotationPaused(false)
@@ -34,6 +36,7 @@ func TestSenderWipesWithoutTheReceiversReply(t *testing.T) {
 }
 
 func TestForwardedRequestFailsWhenTheLeaderChanges(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		leader.process.Pause()
@@ -49,6 +52,7 @@ func TestForwardedRequestFailsWhenTheLeaderChanges(t *testing.T) {
 }
 
 func TestCallIsAnsweredSoonAfterAnUnresponsiveLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		c.readFirstObject()
@@ -65,6 +69,7 @@ func TestCallIsAnsweredSoonAfterAnUnresponsiveLeaderIsReplaced(t *testing.T) {
 }
 
 func TestFailedElectionIsRetriedBeforeTheElectionTimeout(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		c.holdMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message, raftpb.MsgVoteResp) })
@@ -76,6 +81,7 @@ func TestFailedElectionIsRetriedBeforeTheElectionTimeout(t *testing.T) {
 }
 
 func TestReceiverSendsItsCommitStraightToTheLeader(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
 			c.assertTrue(!isGroupRequest[*protocol.Commit](from, to, message) || isLeader(to), "a Commit went to a follower")

@@ -24,6 +24,7 @@ func (c *cluster) listMovableObjects(side []*host) (movable []*objectState) {
 }
 
 func TestSplitDoesNotStarveObjectsThatCanMove(t *testing.T) {
+	t.Parallel()
 	size := shape{peerCount: 20, groupCount: 24, witnessCount: 5, objectCount: 120, clientCount: 2, epoch: 10 * time.Second}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
@@ -42,6 +43,7 @@ func TestSplitDoesNotStarveObjectsThatCanMove(t *testing.T) {
 }
 
 func TestEvacuatingPeerGivesUpReplicasBeforeItsCopiesHaveLeft(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.groupCount, size.objectCount, size.epoch = 8, 1, time.Hour
 	runScript(t, size, func(c *cluster) {
@@ -60,6 +62,7 @@ func TestEvacuatingPeerGivesUpReplicasBeforeItsCopiesHaveLeft(t *testing.T) {
 }
 
 func TestRepeatedPrepareDoesNotCancelItsTransfer(t *testing.T) {
+	t.Parallel()
 	runScript(t, spareShape, func(c *cluster) {
 		c.loadObjects(largeObjectSize)
 		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
@@ -77,6 +80,7 @@ func TestRepeatedPrepareDoesNotCancelItsTransfer(t *testing.T) {
 }
 
 func TestSlowReceiverDoesNotDelayRotationPastGracePeriod(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.peerCount = 9
 	runScript(t, size, func(c *cluster) {
@@ -90,6 +94,7 @@ func TestSlowReceiverDoesNotDelayRotationPastGracePeriod(t *testing.T) {
 }
 
 func TestSlowdownThatHasEndedDelaysNoHandoff(t *testing.T) {
+	t.Parallel()
 	runScript(t, minimalShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		sender := c.getHolder(c.objects[0])
@@ -114,6 +119,7 @@ func TestSlowdownThatHasEndedDelaysNoHandoff(t *testing.T) {
 }
 
 func TestStoppingEveryPeerFinishesAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.groupCount, size.objectCount = 4, 12
 	runPausedScript(t, size, func(c *cluster) {
@@ -125,6 +131,7 @@ func TestStoppingEveryPeerFinishesAndLosesNothing(t *testing.T) {
 }
 
 func TestPeersAllInDangerKeepServing(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		for _, h := range c.hosts {
 			h.setState(protocol.PeerDanger)
@@ -139,6 +146,7 @@ func TestPeersAllInDangerKeepServing(t *testing.T) {
 }
 
 func TestMinimalArchiveRotatesWithFailedWitness(t *testing.T) {
+	t.Parallel()
 	runScript(t, minimalShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		c.listWitnesses()[0].crashPeer(false)
@@ -149,6 +157,7 @@ func TestMinimalArchiveRotatesWithFailedWitness(t *testing.T) {
 }
 
 func TestNewWitnessHandsOffObjectsOfItsGroup(t *testing.T) {
+	t.Parallel()
 	size := minimalShape
 	size.peerCount, size.objectCount, size.epoch = 8, 9, time.Hour
 	runScript(t, size, func(c *cluster) {
@@ -164,6 +173,7 @@ func TestNewWitnessHandsOffObjectsOfItsGroup(t *testing.T) {
 }
 
 func TestReplicasStayWhenFairShareIsBelowOne(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.peerCount, size.groupCount = 24, 2
 	runScript(t, size, func(c *cluster) {
@@ -173,6 +183,7 @@ func TestReplicasStayWhenFairShareIsBelowOne(t *testing.T) {
 }
 
 func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.peerCount, size.clientCount = 80, 17
 	runScript(t, size, func(c *cluster) {
@@ -193,6 +204,7 @@ func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 }
 
 func TestConcurrentOverwritesDoNotResetHoldDuration(t *testing.T) {
+	t.Parallel()
 	size := minimalShape
 	size.clientCount = 3
 	runScript(t, size, func(c *cluster) {
@@ -209,6 +221,7 @@ func TestConcurrentOverwritesDoNotResetHoldDuration(t *testing.T) {
 }
 
 func TestRotationContinuesAfterClockSteps(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runScript(t, spareShape, func(c *cluster) {

@@ -252,12 +252,14 @@ func (m mutation) writeOverlay(t *testing.T) string {
 }
 
 func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
+	t.Parallel()
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 	}
 }
 
 func TestMutationsAreCaught(t *testing.T) {
+	t.Parallel()
 	if !*runsMutations {
 		t.Skip("needs the flag -mutations")
 	}

@@ -24,6 +24,7 @@ func (c *cluster) delayReplies(hintsRequestCount *int) {
 }
 
 func TestSlowRepliesDoNotMultiplyRequests(t *testing.T) {
+	t.Parallel()
 	size := shape{peerCount: 11, groupCount: 4, witnessCount: 5, objectCount: 40, clientCount: 1, epoch: 30 * time.Second}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
@@ -48,7 +49,8 @@ func (c *cluster) findFullestHolder() *host {
 }
 
 func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
-	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	t.Parallel()
+	size := shape{peerCount: 7, groupCount: 192, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		holder := c.findFullestHolder()
@@ -71,6 +73,7 @@ func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
 }
 
 func TestShorterEpochCausesNoWaveOfNotifications(t *testing.T) {
+	t.Parallel()
 	size := shape{peerCount: 11, groupCount: 8, witnessCount: 5, objectCount: 80, clientCount: 1, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
@@ -96,6 +99,7 @@ func (h *host) pauseFor(duration time.Duration) {
 }
 
 func TestLeaderWhoseHeartbeatsAreLateIsReplacedOnlyWhenTheyStop(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		for _, stall := range []time.Duration{1900 * time.Millisecond, 6 * time.Second, 12 * time.Second} {
@@ -109,6 +113,7 @@ func TestLeaderWhoseHeartbeatsAreLateIsReplacedOnlyWhenTheyStop(t *testing.T) {
 }
 
 func TestElectionTimeoutReturnsToNormalAfterLateHeartbeats(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		leader.pauseFor(1900 * time.Millisecond)
@@ -119,6 +124,7 @@ func TestElectionTimeoutReturnsToNormalAfterLateHeartbeats(t *testing.T) {
 }
 
 func TestLeaderBoundsItsNotificationsAfterEveryHolderRestarts(t *testing.T) {
+	t.Parallel()
 	const limit = 16
 	size := shape{peerCount: 50, groupCount: 1, witnessCount: 5, objectCount: 100, clientCount: 1, epoch: 10 * time.Second}
 	runScript(t, size, func(c *cluster) {
@@ -151,14 +157,16 @@ func TestLeaderBoundsItsNotificationsAfterEveryHolderRestarts(t *testing.T) {
 }
 
 func TestHolderWithABacklogAsksOnlyAsManyGroupsAsItCanServe(t *testing.T) {
+	t.Parallel()
 	const limit = 16
-	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	size := shape{peerCount: 7, groupCount: 192, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		holder := c.findFullestHolder()
 		askedGroups := map[protocol.GroupID]bool{}
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
-			isHeld := from == holder && isGroupRequest[*protocol.GetPlacementHints](from, to, message)
+			// As a witness, the holder also forwards the requests of other holders.
+			isHeld := from == holder && isGroupRequest[*protocol.GetPlacementHints](from, to, message) && message.(*protocol.GroupRequest).Origin.ID == 0
 			if isHeld {
 				askedGroups[message.(*protocol.GroupRequest).Group] = true
 			}
@@ -174,6 +182,7 @@ func TestHolderWithABacklogAsksOnlyAsManyGroupsAsItCanServe(t *testing.T) {
 }
 
 func TestSlowWitnessWaitsLongerForTheReplyToAForwardedRequest(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {

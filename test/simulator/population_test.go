@@ -4,22 +4,21 @@ import (
 	"flag"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 )
 
-var populationSize = flag.Int("peer-count", 300, "number of peers of TestPopulation; 12,000 need about 30 GB of memory")
+var populationSize = flag.Int("peer-count", 300, "number of peers of TestPopulation; 12,000 need about 30 GB of memory with GOGC=100")
 
 // TestPopulation runs churn, a flight storm and a 60/40 split together, with 12 peers per group and 2 objects per peer.
 func TestPopulation(t *testing.T) {
+	t.Parallel()
 	size := shape{
 		peerCount: *populationSize, groupCount: *populationSize * 1024 / 12000, witnessCount: 5,
 		objectCount: 2 * *populationSize, clientCount: 8, epoch: time.Minute,
 	}
-	cryptotest.SetGlobalRandom(t, *firstSeed)
 	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 		c.Conditions.MaxLatency = 150 * time.Millisecond
 		c.RunFor(5 * time.Second)

@@ -27,6 +27,7 @@ func (c *cluster) confirmReads(count int) map[*host]int {
 }
 
 func TestBusyGroupSendsReadRoundsToAMajorityOnly(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		const roundCount = 200
 		total := 0
@@ -38,6 +39,7 @@ func TestBusyGroupSendsReadRoundsToAMajorityOnly(t *testing.T) {
 }
 
 func TestReadRoundFallsBackToTheOtherFollowers(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		const roundCount = 50
 		heartbeatCounts := c.confirmReads(roundCount)

@@ -38,6 +38,7 @@ func (c *cluster) assertFirstObjectIsRefused() {
 }
 
 func TestRecoveryRefusesUntilEachPeerHasAnsweredOneRun(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		stale := c.getHolder(c.objects[0])
 		stale.crashPeer(false)
@@ -59,6 +60,7 @@ func TestRecoveryRefusesUntilEachPeerHasAnsweredOneRun(t *testing.T) {
 }
 
 func TestRecoveryDoesNotStartWhileWitnessesAreCutOff(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		witnesses := c.listWitnesses()
 		c.isolateHosts(witnesses...)
@@ -68,6 +70,7 @@ func TestRecoveryDoesNotStartWhileWitnessesAreCutOff(t *testing.T) {
 }
 
 func TestConcurrentRecoveriesFoundOneGeneration(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		first, second := c.requirePlan(), c.requirePlan()
@@ -83,6 +86,7 @@ func TestConcurrentRecoveriesFoundOneGeneration(t *testing.T) {
 }
 
 func TestDelayedRecoveryDoesNotReplaceGenerationThatItMissed(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		first := c.requirePlan()
@@ -95,6 +99,7 @@ func TestDelayedRecoveryDoesNotReplaceGenerationThatItMissed(t *testing.T) {
 }
 
 func TestInterruptedRecoveryFromSurvivorSkipsNoGeneration(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		_, followers := c.getRoles()
 		c.destroyWitnesses(followers[:2]...)
@@ -105,6 +110,7 @@ func TestInterruptedRecoveryFromSurvivorSkipsNoGeneration(t *testing.T) {
 }
 
 func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		holder.crashPeer(false)
@@ -127,6 +133,7 @@ func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
 }
 
 func TestRecoveringGroupRecruitsNoPeerOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {

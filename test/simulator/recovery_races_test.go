@@ -53,6 +53,7 @@ func (c *cluster) resumeRecovery(contact *host) {
 }
 
 func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		holder.crashPeer(false)
@@ -83,6 +84,7 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 }
 
 func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		// Generation 0 aborts a handoff, and its receiver keeps the copy because it is off.
 		sender := c.getHolder(c.objects[0])
@@ -115,6 +117,7 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 }
 
 func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		const wipeTime = 8 * time.Minute
 		sender := c.getHolder(c.objects[0])
@@ -135,6 +138,7 @@ func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
 }
 
 func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		sender := c.getHolder(c.objects[0])
 		sender.setState(protocol.PeerDanger)
@@ -169,6 +173,7 @@ func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 }
 
 func TestAdoptedCorruptCopyIsReportedAgain(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		holder.disk.corruptCopy(holder.disk.listCopyKeys()[0])
@@ -183,6 +188,7 @@ func TestAdoptedCorruptCopyIsReportedAgain(t *testing.T) {
 }
 
 func TestHolderOfUnrecoveredLostCopyCanEvacuate(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		holder.restartOnImage(diskImage{})
@@ -199,6 +205,7 @@ func TestHolderOfUnrecoveredLostCopyCanEvacuate(t *testing.T) {
 }
 
 func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		sender := c.getHolder(c.objects[0])
 		contact := c.listHosts(func(h *host) bool { return h != sender && !h.hasFixedAddress && !c.isWitness(h, 0) })[0]

@@ -8,6 +8,7 @@ import (
 
 // An earlier release of recover-group sends no RecordProgress, and restores no name while the group is closed.
 func TestClosedGroupRefusesToFinishItsRecovery(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		administrator := c.recoverGroup(c.findRunningHost(c.getHolder(c.objects[0])))

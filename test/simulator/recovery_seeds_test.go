@@ -3,7 +3,6 @@ package simulator
 import (
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"custody/internal/protocol"
@@ -18,8 +17,8 @@ const (
 )
 
 func TestRecoverySeeds(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) Result {
-		cryptotest.SetGlobalRandom(t, seed)
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
 		return runScenario(seed, getTraceOutput(), drawRecoveryShape, runRecoveryScenario)
 	})
 }

@@ -53,6 +53,7 @@ func getRecoveryShape() shape {
 }
 
 func TestRecoveryFromStaleSurvivorKeepsLastCopy(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		leader, followers := c.getRoles()
 		removeCut := c.isolateHosts(followers[2], followers[3])
@@ -75,6 +76,7 @@ func TestRecoveryFromStaleSurvivorKeepsLastCopy(t *testing.T) {
 }
 
 func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		stale := c.getHolder(c.objects[0])
 		stale.crashPeer(false)
@@ -93,6 +95,7 @@ func TestRecoveryWithoutSurvivorRefusesUntilHolderReturns(t *testing.T) {
 }
 
 func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
+	t.Parallel()
 	size := getRecoveryShape()
 	size.objectCount, size.unusedGroupCount, size.epoch = 6, 60, 2*time.Second
 	for survivorCount := range 3 {
@@ -120,6 +123,7 @@ func TestRecoveryDuringRotationKeepsOneCopyOfEveryObject(t *testing.T) {
 }
 
 func TestFailedWipeIsNotRepeatedOnAdoptedCopy(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		sender := c.getHolder(c.objects[0])
 		sender.disk.isReadOnly = true
@@ -139,6 +143,7 @@ func TestFailedWipeIsNotRepeatedOnAdoptedCopy(t *testing.T) {
 }
 
 func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		leader, followers := c.getRoles()
 		for _, h := range []*host{leader, followers[0], followers[1]} {
@@ -153,6 +158,7 @@ func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
 }
 
 func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		deposed, followers := c.getRoles()
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
@@ -176,6 +182,7 @@ func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 }
 
 func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		bootstrapMembers := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })

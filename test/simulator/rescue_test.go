@@ -33,6 +33,7 @@ func (c *cluster) waitUntilEmpty(hosts ...*host) {
 }
 
 func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender, receiver := c.handOffWithoutWipe()
 		c.corruptFirstObject()
@@ -44,6 +45,7 @@ func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
 }
 
 func TestOverwrittenCopyDoesNotRescueCorruptRecord(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		stale := c.getHolder(c.objects[0])
 		stale.crashPeer(false)
@@ -56,6 +58,7 @@ func TestOverwrittenCopyDoesNotRescueCorruptRecord(t *testing.T) {
 }
 
 func TestSpareCopyReplacesAdoptedCopyThatIsCorrupt(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		sender, receiver := c.handOffWithoutWipe()
 		receiver.disk.corruptCopy(receiver.disk.listCopyKeys()[0])
@@ -69,6 +72,7 @@ func TestSpareCopyReplacesAdoptedCopyThatIsCorrupt(t *testing.T) {
 }
 
 func TestUndecidedCopiesDoNotStarveOtherChecks(t *testing.T) {
+	t.Parallel()
 	runScript(t, spareShape, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)

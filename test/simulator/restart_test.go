@@ -13,6 +13,7 @@ import (
 func isRaftTraffic(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message) }
 
 func TestUncommittedEntryOfDeadLeaderDoesNotBlockMajority(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		followers[3].crashPeer(false)
@@ -27,6 +28,7 @@ func TestUncommittedEntryOfDeadLeaderDoesNotBlockMajority(t *testing.T) {
 }
 
 func TestRolledBackReplicaDoesNotElectLeaderWithoutCommittedEntry(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		image := followers[1].disk.takeImage()
@@ -44,6 +46,7 @@ func TestRolledBackReplicaDoesNotElectLeaderWithoutCommittedEntry(t *testing.T) 
 }
 
 func TestEmptyDiskDoesNotVote(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		removeCut := c.isolateHosts(followers[2], followers[3])
@@ -58,6 +61,7 @@ func TestEmptyDiskDoesNotVote(t *testing.T) {
 }
 
 func TestAcknowledgementInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		rolledBack, laggards := followers[1], followers[2:]
@@ -91,6 +95,7 @@ func TestAcknowledgementInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 }
 
 func TestVoteInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.witnessCount = 3
 	runPausedScript(t, size, func(c *cluster) {
@@ -125,6 +130,7 @@ func TestVoteInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 }
 
 func TestFreshLogOfUnawarePromotedLearnerDoesNotBlockElection(t *testing.T) {
+	t.Parallel()
 	size := spareShape
 	size.witnessCount = 3
 	runPausedScript(t, size, func(c *cluster) {
@@ -155,6 +161,7 @@ func TestFreshLogOfUnawarePromotedLearnerDoesNotBlockElection(t *testing.T) {
 }
 
 func TestRestartOfFollowerCausesNoElection(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		electionCount := leader.node.Witness.GetStatus().ElectionCount
@@ -167,6 +174,7 @@ func TestRestartOfFollowerCausesNoElection(t *testing.T) {
 }
 
 func TestPowerFailureDuringWritesRetiresNoReplica(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		cl := c.clients[0]
 		cl.process.Run(func() { cl.storeObjects(c.objects, smallObjectSize, false, func() {}) })
@@ -183,6 +191,7 @@ func TestPowerFailureDuringWritesRetiresNoReplica(t *testing.T) {
 }
 
 func TestTruncatedTailIsNotEvidenceOfRollback(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		deposed, followers := c.getRoles()
 		removeCut := c.isolateHosts(followers[1:]...)
@@ -200,6 +209,7 @@ func TestTruncatedTailIsNotEvidenceOfRollback(t *testing.T) {
 }
 
 func TestReturningReplicaPollsNewestConfiguration(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		absent := followers[3]
@@ -222,6 +232,7 @@ func TestReturningReplicaPollsNewestConfiguration(t *testing.T) {
 }
 
 func TestRemovedWitnessVotesUntilRemovalIsWidelyApplied(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		removed := followers[0]
@@ -243,6 +254,7 @@ func TestRemovedWitnessVotesUntilRemovalIsWidelyApplied(t *testing.T) {
 }
 
 func TestGroupSurvivesPowerFailureAtEachStepOfReplacement(t *testing.T) {
+	t.Parallel()
 	for changeCount := range 3 {
 		runPausedScript(t, spareShape, func(c *cluster) {
 			_, followers := c.getRoles()
@@ -259,6 +271,7 @@ func TestGroupSurvivesPowerFailureAtEachStepOfReplacement(t *testing.T) {
 }
 
 func TestEveryBootstrapWitnessIsReplacedInTurn(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		for _, bootstrapMember := range c.listWitnesses() {
 			bootstrapMember.destroyHost()
@@ -270,6 +283,7 @@ func TestEveryBootstrapWitnessIsReplacedInTurn(t *testing.T) {
 }
 
 func TestRolledBackReplicaRetiresAfterItsWriteCountHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		oldLeader, followers := c.getRoles()
 		rolledBack := followers[0]

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +27,6 @@ var (
 func runScript(t *testing.T, size shape, script func(*cluster)) {
 	t.Helper()
 	for seed := range uint64(scriptSeedCount) {
-		cryptotest.SetGlobalRandom(t, seed)
 		if result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, script); result.Err != nil {
 			t.Fatalf("seed %d: %v", seed, result.Err)
 		}

@@ -5,9 +5,12 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"testing/cryptotest"
 	"time"
 )
 
@@ -17,6 +20,14 @@ var (
 	isTraced  = flag.Bool("trace-events", false, "print every fault, commit and message")
 )
 
+func TestMain(m *testing.M) {
+	// A run has a small heap and much short-lived garbage.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	m.Run()
+}
+
 func getTraceOutput() io.Writer {
 	if *isTraced {
 		return os.Stdout
@@ -24,23 +35,48 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
-func runSeed(t *testing.T, seed uint64) Result {
-	cryptotest.SetGlobalRandom(t, seed)
-	return Run(seed, getTraceOutput())
+func runSeed(seed uint64) Result { return Run(seed, getTraceOutput()) }
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runSeed)
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, runSeed) }
-
-func runSeeds(t *testing.T, run func(*testing.T, uint64) Result) {
-	count := *seedCount
+// runSeeds runs the seeds on all cores, and starts no further seed after a failure.
+func runSeeds(t *testing.T, run func(seed uint64) Result) {
+	count, workerCount := *seedCount, runtime.GOMAXPROCS(0)
 	if testing.Short() {
 		count = max(1, count/20)
 	}
+	if *isTraced {
+		workerCount = 1
+	}
+	results := make([]Result, count)
+	var startedCount atomic.Uint64
+	var hasFailed atomic.Bool
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for !hasFailed.Load() {
+				index := startedCount.Add(1) - 1
+				if index >= count {
+					return
+				}
+				if results[index] = run(*firstSeed + index); results[index].Err != nil {
+					hasFailed.Store(true)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	reportResults(t, results)
+}
+
+func reportResults(t *testing.T, results []Result) {
 	totals, simulatedTime := map[string]int{}, time.Duration(0)
-	for seed := *firstSeed; seed < *firstSeed+count && !t.Failed(); seed++ {
-		result := run(t, seed)
-		if result.Err != nil {
-			t.Errorf("seed %d: %v\nreproduce with: go test ./test/simulator -run %s -first-seed %d -seed-count 1 -trace-events", seed, result.Err, t.Name(), seed)
+	for index, result := range results {
+		if seed := *firstSeed + uint64(index); result.Err != nil {
+			t.Fatalf("seed %d: %v\nreproduce with: go test ./test/simulator -run %s -first-seed %d -seed-count 1 -trace-events", seed, result.Err, t.Name(), seed)
 		}
 		for name, occurrenceCount := range result.Counts {
 			totals[name] += occurrenceCount
@@ -56,9 +92,10 @@ func runSeeds(t *testing.T, run func(*testing.T, uint64) Result) {
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {
+	t.Parallel()
 	hashes := map[uint64]bool{}
 	for seed := range uint64(40) {
-		first, second := runSeed(t, seed), runSeed(t, seed)
+		first, second := runSeed(seed), runSeed(seed)
 		if first.TraceHash != second.TraceHash || hashes[first.TraceHash] {
 			t.Errorf("seed %d gave trace hashes %x and %x, expected one that no other seed gave", seed, first.TraceHash, second.TraceHash)
 		}

@@ -39,6 +39,7 @@ func (c *cluster) assertReplaced(lost, leader *host) {
 }
 
 // A simulated event takes no time, so the bytes that it allocates stand for how long it blocks the leader's heartbeats.
+// The test is not parallel, because it measures the allocations of the whole process.
 func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 	runLargeLedgerScript(t, func(c *cluster) {
 		leader, followers := c.getRoles()
@@ -69,6 +70,7 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 
 // A lookup during the encoding moves a record forward, so two snapshots of one index can differ.
 func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
+	t.Parallel()
 	runLargeLedgerScript(t, func(c *cluster) {
 		leader, followers := c.getRoles()
 		var lastChunks []protocol.SnapshotChunk

@@ -11,6 +11,7 @@ import (
 
 // The clients reach both sides, so a receiver on the other side would accept the bytes and then fail to commit them.
 func TestStoresInASplitGoToTheSideOfTheMajority(t *testing.T) {
+	t.Parallel()
 	size := shape{peerCount: 25, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Minute}
 	runPausedScript(t, size, func(c *cluster) {
 		isCutOff := map[protocol.PeerID]bool{}
@@ -32,6 +33,7 @@ func TestStoresInASplitGoToTheSideOfTheMajority(t *testing.T) {
 
 // Each group is loaded by one batch, so no leader can estimate the fair load from its own records.
 func TestBulkStoresBalanceTheLoad(t *testing.T) {
+	t.Parallel()
 	const peerCount, batchesPerPeer, batchSize = 20, 4, 100
 	size := shape{
 		peerCount: peerCount, groupCount: peerCount * batchesPerPeer, witnessCount: 3,
@@ -50,6 +52,7 @@ func TestBulkStoresBalanceTheLoad(t *testing.T) {
 }
 
 func TestStoreProceedsIfNoCandidateAnswersTheLeader(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
 			_, isOffer := message.(*protocol.Offer)
@@ -61,6 +64,7 @@ func TestStoreProceedsIfNoCandidateAnswersTheLeader(t *testing.T) {
 
 // An earlier release reserves capacity for each valid Offer, and only a stream from the offering peer releases it.
 func TestStoreReservesNothingOnAPeerOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		offeredPeers := map[protocol.PeerID]bool{}
 		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {

@@ -8,17 +8,44 @@ import (
 	"custody/internal/protocol"
 )
 
-// Raft campaigns 2.5 to 5 s after it last heard a leader, and again as long after a failed election.
-// The campaigns in this file start earlier. PreVote makes one harmless if the other followers still hear a leader.
+// A replica campaigns 2.5 to 5 s after it last heard a leader, and again as long after a failed election.
+// A broken connection starts a campaign earlier. PreVote makes that harmless if the other followers still hear a leader.
 
 const (
 	// maxCampaignDelay spreads the campaigns of followers that lose their leader's connection together.
 	maxCampaignDelay = 400 * time.Millisecond
 	// An election has failed if no vote is requested for between one and two times electionRetryDelay.
 	electionRetryDelay = 700 * time.Millisecond
-	// maxEarlyCampaignCount leaves further elections to Raft's timeout, which suits slower links.
+	// maxEarlyCampaignCount leaves further elections to the electionClock, which suits slower links.
 	maxEarlyCampaignCount = 2
 )
+
+// electionClock replaces Raft's election timer, whose timeouts come from crypto/rand and so would not follow
+// the simulator's seed. Only a leader passes its ticks to Raft.
+type electionClock struct {
+	elapsedTickCount int // Since the last message of a leader, vote, or change of term.
+	timeoutTickCount int
+}
+
+func (r *Replica) resetElectionClock() {
+	r.electionClock = electionClock{timeoutTickCount: electionTickCount + r.host.reactor.Random.IntN(electionTickCount)}
+}
+
+func (r *Replica) tickElectionClock() {
+	r.electionClock.elapsedTickCount++
+	if r.electionClock.elapsedTickCount >= r.electionClock.timeoutTickCount {
+		r.expireLeaderLease()
+		r.resetElectionClock()
+		assertNoError(r.node.Campaign()) // Raft ignores it on a learner.
+	}
+}
+
+// expireLeaderLease lets Raft vote once the leader has sent nothing for timing.ElectionTimeout.
+func (r *Replica) expireLeaderLease() {
+	if r.leadership == nil && r.electionClock.elapsedTickCount >= electionTickCount {
+		assertNoError(r.node.ForgetLeader())
+	}
+}
 
 // handleDisconnect starts an election without waiting for the timeout if the leader's connection broke.
 func (r *Replica) handleDisconnect(peer protocol.PeerID) {

@@ -124,6 +124,7 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 		if r.ledger == nil || r.getTail().isBehind(r.floor) && candidate.isBehind(r.floor) {
 			return
 		}
+		r.expireLeaderLease()
 		if !candidate.isBehind(r.getTail()) {
 			r.scheduleElectionRetry()
 		}

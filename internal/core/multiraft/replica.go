@@ -46,6 +46,7 @@ type Replica struct {
 	lastSender     protocol.Member
 	lastLeaderTime reactor.Instant
 	leaderGap      leaderGap
+	electionClock  electionClock
 	campaignTimer  *reactor.Timer
 	campaignCount  int // Campaigns that campaignTimer started since the last known leader.
 
@@ -90,6 +91,7 @@ func (r *Replica) startRaft() {
 	})
 	assertNoError(err)
 	r.node, r.lastLeaderTime = node, r.host.reactor.GetNow()
+	r.resetElectionClock()
 }
 
 func (r *Replica) stopRaft() {
@@ -114,8 +116,10 @@ func (r *Replica) tickReplica() {
 		return
 	}
 	if r.IsActive() {
-		if !r.isAwaitingSlowLeader() {
+		if r.leadership != nil {
 			r.node.Tick()
+		} else if !r.isAwaitingSlowLeader() {
+			r.tickElectionClock()
 		}
 		r.host.markDirty(r)
 		r.compactLog()
@@ -184,6 +188,7 @@ func (r *Replica) updateLeadership() {
 func (r *Replica) endLeadership() {
 	if ended := r.leadership; ended != nil {
 		r.leadership = nil
+		r.resetElectionClock()
 		ended.failRequests()
 	}
 }
@@ -194,7 +199,10 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 	if message.Term != nil {
 		vote := protocol.ReplicaID(message.GetVote())
 		// A change of the commit index alone is not worth an fsync; the next write carries it.
-		needsWrite = needsWrite || r.term != message.GetTerm() || r.vote != vote
+		if r.term != message.GetTerm() || r.vote != vote {
+			needsWrite = true
+			r.resetElectionClock()
+		}
 		r.term, r.vote, r.commit = message.GetTerm(), vote, message.GetCommit()
 	}
 	snapshot := message.GetSnapshot()

@@ -30,7 +30,7 @@ func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
 	if length := now - r.lastLeaderTime; sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
 		r.leaderGap = leaderGap{length: length, expiresAt: now + leaderGapLifetime}
 	}
-	r.lastLeaderTime = now
+	r.lastLeaderTime, r.electionClock.elapsedTickCount = now, 0
 }
 
 // isAwaitingSlowLeader reports whether a follower must not yet advance Raft's election timer.

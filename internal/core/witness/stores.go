@@ -130,6 +130,10 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	search.Candidates = placement.ChoosePeers(p.reactor, p.table, p.leader.GetRoute(), placement.CandidateCount,
 		func(peer protocol.PeerID) bool { return peer != collector },
 		func(record protocol.PeerRecord) int { return getPenalty(record.ID) })
+	if len(holders) == 1 {
+		// Even a suspect peer gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
+		slices.SortStableFunc(search.Candidates, func(left, right protocol.PeerID) int { return getPenalty(left) - getPenalty(right) })
+	}
 	search.ChoiceCount, search.TimeLimit = 1, searchTimeLimit
 	if collector != 0 {
 		search.Candidates = slices.Insert(search.Candidates, 0, collector)
