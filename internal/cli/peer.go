@@ -1,17 +1,28 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"custody/internal/base/units"
 	"custody/internal/operator/localarchive"
 	"custody/internal/peer"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
+)
+
+const (
+	// defaultStopTimeout covers 667 MB on an uplink of 10 Mbit/s. TimeoutStopSec in packaging/custody.service must exceed it.
+	defaultStopTimeout   = 10 * time.Minute
+	stopProgressInterval = 2 * time.Second
 )
 
 type peerOptions struct {
@@ -28,15 +39,15 @@ func newPeerCommand(app *application) *cobra.Command {
 		Short: "Run the peer",
 		Long: `Run the peer, and print a line that starts with "ready". Flags override peer.toml in the data directory.
 
-On SIGTERM or Ctrl-C the peer hands off documents for at most --stop-timeout, and exits with
-those that remain. They cannot be read until it runs again. A second signal ends it at once.`,
+On SIGTERM or Ctrl-C the peer hands off documents for as long as that makes progress, and for at most
+--stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runPeer(command, app, &options) },
 	}
 	options.directory.addFlag(command)
 	flags := command.Flags()
 	addSettingFlags(flags, &options.overrides)
-	flags.DurationVar(&options.stopTimeout, "stop-timeout", 8*time.Second, "how long to hand off documents before stopping")
+	flags.DurationVar(&options.stopTimeout, "stop-timeout", defaultStopTimeout, "longest time to hand off documents before stopping")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least severe log `level`: debug, info, warn or error")
 	return command
 }
@@ -55,8 +66,12 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	if err := settings.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
+	secondSignal, stopWatching := watchSecondSignal()
+	defer stopWatching()
+	logger := app.createLogger(options.logLevel)
 	running, err := peer.Start(peer.Config{
-		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: app.createLogger(options.logLevel),
+		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: logger,
+		AbortStop: secondSignal, OnStopProgress: app.newStopPrinter(logger),
 	})
 	if err != nil {
 		return err
@@ -67,6 +82,49 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	}
 	printErr := app.printLine("ready: peer %s at %s", record.ID, record.Address)
 	return errors.Join(running.Run(command.Context()), printErr)
+}
+
+// watchSecondSignal returns a channel that the second SIGINT or SIGTERM closes. The third has its default effect.
+func watchSecondSignal() (received <-chan struct{}, stopWatching func()) {
+	const signalCount = 2
+	signals := make(chan os.Signal, signalCount)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		defer signal.Stop(signals)
+		for range signalCount {
+			select {
+			case <-signals:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx.Done(), cancel
+}
+
+// newStopPrinter returns a peer.Config.OnStopProgress that prints sentences, or log records with --json.
+func (a *application) newStopPrinter(logger *slog.Logger) func(peer.StopProgress) {
+	var printedAt time.Time
+	return func(progress peer.StopProgress) {
+		if !progress.IsFinal && (progress.CopyCount == 0 || time.Since(printedAt) < stopProgressInterval) {
+			return
+		}
+		printedAt = time.Now()
+		count, size := progress.CopyCount, units.Size(progress.ByteCount)
+		switch {
+		case a.isJSON && progress.IsFinal && count > 0:
+			logger.Warn("documents stay on this disk", "copy_count", count, "byte_count", progress.ByteCount)
+		case a.isJSON:
+			logger.Info("handing off before the stop", "copy_count", count, "byte_count", progress.ByteCount)
+		case !progress.IsFinal:
+			a.printNotice("Handing off: %d documents (%s) left. Press Ctrl-C again to stop at once.", count, size)
+		case count > 0:
+			a.printNotice("warning: %d documents (%s) stay on this disk. Nobody can read them until this peer runs again.", count, size)
+		default:
+			a.printNotice("Stopped. No document stays on this disk.")
+		}
+	}
 }
 
 // overrideSettings applies the flags that the command line has.

@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,7 +33,6 @@ const (
 	// An upload burst is two TLS records or the limit's bytes for uploadBurstPeriod, so that a late wake-up loses no bandwidth.
 	minUploadBurstSize = 32 << 10
 	uploadBurstPeriod  = 5 * time.Millisecond
-	stopPollInterval   = 20 * time.Millisecond
 	// maintenanceInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
 	maintenanceInterval = 5 * time.Second
 	// holderConnectionLimit leaves a margin below 200 for connections that are closing.
@@ -45,6 +45,10 @@ type Config struct {
 	Settings    datadir.Config
 	StopTimeout time.Duration // How long Run hands off copies after its context ends.
 	Logger      *slog.Logger
+	// AbortStop, if not nil, ends those handoffs when it is closed.
+	AbortStop <-chan struct{}
+	// OnStopProgress, if not nil, runs repeatedly during those handoffs, on the goroutine of Run.
+	OnStopProgress func(StopProgress)
 }
 
 // Peer is a running peer.
@@ -56,6 +60,9 @@ type Peer struct {
 	host      *eventloop.Host
 	limiter   *rate.Limiter
 	reads     readService
+
+	streamedByteCount   atomic.Uint64 // Of all outgoing transfers, finished or not.
+	outgoingStreamCount atomic.Int64
 
 	// lifetime ends when the peer must stop. Its cause is errLeft, a failure, or the cancellation by close.
 	lifetime context.Context
@@ -212,17 +219,6 @@ func (p *Peer) Run(ctx context.Context) error {
 		failure = nil
 	}
 	return cmp.Or(failure, p.close())
-}
-
-func (p *Peer) drainCopies() {
-	ctx, cancel := context.WithTimeout(p.lifetime, p.config.StopTimeout)
-	defer cancel()
-	p.host.Run(p.node.BeginStop)
-	for isComplete := false; !isComplete && ctx.Err() == nil; {
-		time.Sleep(stopPollInterval)
-		p.host.Run(func() { isComplete = p.node.IsStopComplete() })
-	}
-	p.host.Run(func() { p.logger.Info("stopping", "remaining_copy_count", p.node.Holder.GetStatus().CopyCount) })
 }
 
 // close releases whatever Start acquired. The lock goes last, when nothing writes any more.

@@ -40,13 +40,18 @@ func (p *Peer) sendTransfer(ctx context.Context, transfer *outgoingTransfer) hol
 	if err != nil {
 		return holder.SendResult{Err: err}
 	}
+	p.outgoingStreamCount.Add(1)
+	defer p.outgoingStreamCount.Add(-1)
 	reader := p.disk.store.NewReader(transfer.Header.Group, transfer.Sources)
 	defer reader.Close()
 	sent, err := stream.SendBatch(exchange, stream.Batch{
 		Header:      &transfer.Header,
 		WriteObject: reader.CopyObject,
 		OnLastByte:  func() { p.host.Run(transfer.OnLastByte) },
-		OnWrite:     func(byteCount int) { transfer.sentBytes.Add(int64(byteCount)) },
+		OnWrite: func(byteCount int) {
+			transfer.sentBytes.Add(int64(byteCount))
+			p.streamedByteCount.Add(uint64(byteCount))
+		},
 	})
 	result := holder.SendResult{Err: err}
 	for _, skipped := range sent.Skipped {

@@ -7,6 +7,14 @@ import (
 	"custody/internal/protocol"
 )
 
+const (
+	// A peer that stops without danger raises no receiver above maxStopLoadFactor times the fair load.
+	// Otherwise the last peers of a shutdown would collect the whole archive.
+	maxStopLoadFactor = 3
+	// minStopLoadLimit covers small archives, whose groups estimate the fair load poorly.
+	minStopLoadLimit = 32
+)
+
 // findReceiver passes a peer that has reserved capacity for the handoff to done, or zero.
 func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints, done func(receiver protocol.PeerID)) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
@@ -35,5 +43,8 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 		LoadLimit: max(hints.FairLoad*5/4, hints.FairLoad+2*count),
 	}
 	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}
+	if h.isStopping && !h.table.IsEvacuating(self.ID) {
+		search.MaxLoad = max(maxStopLoadFactor*hints.FairLoad, offer.LoadLimit, minStopLoadLimit)
+	}
 	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })
 }

@@ -30,6 +30,8 @@ type Search struct {
 	Candidates []protocol.PeerID // In order of preference.
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
+	// MaxLoad replaces Offer.LoadLimit once that has found no receiver. Zero means no limit.
+	MaxLoad int
 	// TimeLimit, if not zero, ends the search although offers are pending.
 	TimeLimit time.Duration
 }
@@ -83,7 +85,7 @@ func (s *runningSearch) sendNextOffer() {
 	candidate, offer := s.Candidates[0], s.Offer
 	s.Candidates = s.Candidates[1:]
 	if s.offerCount++; s.offerCount > limitedOfferCount {
-		offer.LoadLimit = 0
+		offer.LoadLimit = s.MaxLoad
 	}
 	s.pendingCount++
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
@@ -96,7 +98,7 @@ func (s *runningSearch) sendNextOffer() {
 		// A peer that does not know Offer.StoreCount has still shown that it reaches the leader.
 		case err == nil, protocol.GetCode(err) == protocol.CodeInvalid && offer.Purpose == protocol.PurposeStore:
 			s.recordAcceptance(candidate, reply)
-		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != 0:
+		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != s.MaxLoad:
 			// Balance is a preference, so a loaded candidate is asked again once the limit is lifted.
 			s.Candidates = append(s.Candidates, candidate)
 		}

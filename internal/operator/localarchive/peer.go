@@ -84,7 +84,8 @@ func (p *Peer) spawnProcess() (*process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
-	arguments := slices.Concat(p.CommandPrefix, []string{p.config.Binary, "peer", "--data-dir", p.DataDirectory}, p.config.Arguments, p.Arguments)
+	// The peers of one machine stop together, so a long stop gains nothing. A later flag overrides this one.
+	arguments := slices.Concat(p.CommandPrefix, []string{p.config.Binary, "peer", "--data-dir", p.DataDirectory, "--stop-timeout", "8s"}, p.config.Arguments, p.Arguments)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = slices.Concat(os.Environ(), p.config.Environment, p.Environment)
 	command.Stdout, command.Stderr = logFile, logFile

@@ -1,0 +1,54 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"custody/internal/core/holder"
+)
+
+const (
+	stopPollInterval = 20 * time.Millisecond
+	// stopStallTimeout ends a stop without progress. It exceeds the time in which a slow link empties a socket buffer.
+	stopStallTimeout = time.Minute
+	// stopRetryPeriod is how long a stop retries after the holder has found no receiver or no majority.
+	stopRetryPeriod = 3 * time.Second
+)
+
+// StopProgress describes what a stopping peer still holds.
+type StopProgress struct {
+	CopyCount int
+	ByteCount int64
+	IsFinal   bool // These copies stay on the disk.
+}
+
+// drainCopies hands off copies for as long as that makes progress, and for at most StopTimeout.
+func (p *Peer) drainCopies() {
+	ctx, cancel := context.WithTimeout(p.lifetime, p.config.StopTimeout)
+	defer cancel()
+	p.host.Run(p.node.BeginStop)
+	var previousWork uint64
+	for progressAt, isFinal := time.Now(), false; !isFinal; {
+		select {
+		case <-time.After(stopPollInterval):
+		case <-ctx.Done():
+			isFinal = true
+		case <-p.config.AbortStop:
+			isFinal = true
+		}
+		var status holder.Status
+		var isComplete bool
+		p.host.Run(func() { status, isComplete = p.node.Holder.GetStatus(), p.node.IsStopComplete() })
+		if work := p.streamedByteCount.Load() + status.WipedCount; work != previousWork {
+			previousWork, progressAt = work, time.Now()
+		}
+		idleDuration := time.Since(progressAt)
+		canProgress := status.CopyCount > len(status.Damaged) && (p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
+		if isFinal = isFinal || isComplete && !canProgress || idleDuration >= stopStallTimeout; isFinal {
+			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount)
+		}
+		if p.config.OnStopProgress != nil {
+			p.config.OnStopProgress(StopProgress{status.CopyCount, status.ByteCount, isFinal})
+		}
+	}
+}
