@@ -110,9 +110,17 @@ func (g *s3Gateway) writeConfig(format string) string {
 	return path
 }
 
-// runTool runs an S3 client and returns its standard output. The client inherits only PATH, so
-// it finds none of the user's credentials, endpoints or proxies, and it queries no metadata service.
+// runTool is tryTool for a client that must succeed.
 func (g *s3Gateway) runTool(environment []string, path string, arguments ...string) string {
+	g.t.Helper()
+	stdout, err := g.tryTool(environment, path, arguments...)
+	testassert.RequireNoError(g.t, err)
+	return stdout
+}
+
+// tryTool runs an S3 client and returns its standard output. The client inherits only PATH, so
+// it finds none of the user's credentials, endpoints or proxies, and it queries no metadata service.
+func (g *s3Gateway) tryTool(environment []string, path string, arguments ...string) (string, error) {
 	g.t.Helper()
 	ctx, cancel := context.WithTimeout(g.t.Context(), 2*testcluster.Timeout)
 	defer cancel()
@@ -125,9 +133,9 @@ func (g *s3Gateway) runTool(environment []string, path string, arguments ...stri
 	command.Stderr = &stderr
 	stdout, err := command.Output()
 	if err != nil {
-		g.t.Fatalf("%s %q: %v\n%s\n%s", filepath.Base(path), arguments, err, stdout, &stderr)
+		err = fmt.Errorf("%s %q: %w\n%s\n%s", filepath.Base(path), arguments, err, stdout, &stderr)
 	}
-	return string(stdout)
+	return string(stdout), err
 }
 
 // s3Response is a complete response. A failure of the connection has status 0 and its cause as body.

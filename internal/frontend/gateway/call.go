@@ -19,6 +19,9 @@ const (
 	copySourceHeader   = "X-Amz-Copy-Source"
 	invocationIDHeader = "Amz-Sdk-Invocation-Id"
 	objectSizeHeader   = "X-Amz-Mp-Object-Size"
+	encryptionHeader   = "X-Amz-Server-Side-Encryption"
+	// encryptionAlgorithm is true of every object: the gateway seals it with AES-256-GCM under a key that the S3 client does not supply.
+	encryptionAlgorithm = "AES256"
 )
 
 // call is the state of one request that the interfaces of gofakes3 do not carry.
@@ -37,13 +40,16 @@ type call struct {
 
 	// From the handler to the backend, about the object that a multipart upload assembles.
 	objectChecksum        http.Header
-	objectSize            string // Empty if absent.
-	hasFullObjectChecksum bool   // Otherwise objectChecksum is composite, and only repeats the verified checksums of the parts.
+	objectSize            string        // Empty if absent.
+	hasFullObjectChecksum bool          // Otherwise objectChecksum is composite: a checksum of the checksums of the parts.
+	checksumAlgorithm     string        // Of CreateMultipartUpload; empty if absent.
+	partChecksums         []http.Header // One for each listed part.
 
 	// From the backend to itself and to the response.
-	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
-	etag          string         // Replaces the ETag header, if not empty.
-	errorStatus   int            // Replaces status 500, if not zero.
+	sourceVersion client.Version    // The version on which a copy's conditions were evaluated.
+	etag          string            // Replaces the ETag header, if not empty.
+	checksums     map[string]string // Of the object that a multipart upload has stored.
+	errorStatus   int               // Replaces status 500, if not zero.
 }
 
 type callKey struct{}
@@ -59,7 +65,7 @@ func (c *call) adaptHeaders(request *http.Request) error {
 	case putObject:
 		c.conditions = takeWriteConditions(header)
 	case createMultipartUpload:
-		c.hasFullObjectChecksum = isFullObjectChecksum(header)
+		c.hasFullObjectChecksum, c.checksumAlgorithm = isFullObjectChecksum(header), header.Get(payload.ChecksumPrefix+"Algorithm")
 	case completeMultipartUpload:
 		c.hasFullObjectChecksum, c.objectSize = isFullObjectChecksum(header), header.Get(objectSizeHeader)
 		c.conditions, c.objectChecksum = takeWriteConditions(header), takeObjectChecksum(header)
@@ -78,7 +84,8 @@ func (c *call) adaptHeaders(request *http.Request) error {
 }
 
 func isFullObjectChecksum(header http.Header) bool {
-	return header.Get(payload.ChecksumPrefix+"Type") == "FULL_OBJECT" || header.Get(payload.ChecksumPrefix+"Crc64nvme") != ""
+	return header.Get(payload.ChecksumPrefix+"Type") == "FULL_OBJECT" || header.Get(payload.ChecksumPrefix+"Crc64nvme") != "" ||
+		header.Get(payload.ChecksumPrefix+"Algorithm") == "CRC64NVME"
 }
 
 // takeObjectChecksum removes the checksum of a CompleteMultipartUpload, which does not describe that request's body.

@@ -40,7 +40,7 @@ func (b *backend) resolveConditions(ctx context.Context, name string, conditions
 	case conditions.ifMatch == "":
 		return client.RequireAbsence(), nil
 	}
-	record, err := b.client.Stat(ctx, name)
+	record, err := b.client.StatRecord(ctx, name)
 	if err == nil && (conditions.ifNoneMatch != "" || !matchETag(conditions.ifMatch, record.GetETag())) {
 		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed, "the current ETag %s does not satisfy the conditions", quoteETag(record.GetETag()))
 	}

@@ -68,8 +68,7 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 	}
 	switch current.operation {
 	case completeMultipartUpload:
-		h.serveCompletion(response, request)
-		return nil
+		return h.serveCompletion(response, request)
 	case deleteObjects:
 		if err := refuseVersionedDeletes(request); err != nil {
 			return err

@@ -11,6 +11,9 @@ import (
 	"custody/internal/frontend/gateway/listing"
 )
 
+// unreadableETag has the form of an MD5, because rclone compares no other ETag.
+const unreadableETag = "00000000000000000000000000000000"
+
 // ListBucket implements ListObjects and ListObjectsV2.
 func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes3.Prefix, request gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
 	current := getCall(ctx)
@@ -49,7 +52,7 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	if query.Delimiter == "/" {
 		for entry, err := range b.client.ListDirectory(ctx, prefix) {
 			if err == nil {
-				err = builder.Add(newListingEntry(&entry.Info))
+				err = builder.Add(newListingEntry(&entry.Record))
 			}
 			if err != nil {
 				return err
@@ -59,7 +62,7 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	}
 	for record, err := range b.client.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
-			err = builder.Add(newListingEntry(&record.Info))
+			err = builder.Add(newListingEntry(&record))
 		}
 		if err != nil {
 			return err
@@ -68,7 +71,12 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	return nil
 }
 
-func newListingEntry(info *client.Info) listing.Entry {
-	_, key, _ := strings.Cut(info.Name, "/")
-	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli()}
+// newListingEntry makes an unreadable document differ from its original in size, digest and time, so that
+// every comparison fails and an upward sync stores it again. Without an entry, a downward sync would delete the original.
+func newListingEntry(record *client.Record) listing.Entry {
+	_, key, _ := strings.Cut(record.Name, "/")
+	if record.Damage != client.CodeOK {
+		return listing.Entry{Key: key, ETag: unreadableETag, Size: record.Size + 1}
+	}
+	return listing.Entry{Key: key, ETag: record.GetETag(), Size: record.Size, ModifiedAt: record.ModifiedAt.UnixMilli()}
 }

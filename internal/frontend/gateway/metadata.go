@@ -41,10 +41,15 @@ func newPutOptions(headers map[string]string) client.PutOptions {
 func recordChecksum(body *payload.Reader) func(*client.Attributes) error {
 	return func(attributes *client.Attributes) error {
 		if name, value := body.GetChecksum(); name != "" {
-			attributes.Checksums = map[string]string{strings.ToLower(strings.TrimPrefix(name, payload.ChecksumPrefix)): value}
+			attributes.Checksums = newStoredChecksums(name, value)
 		}
 		return nil
 	}
+}
+
+// newStoredChecksums converts a checksum header to client.Attributes.Checksums.
+func newStoredChecksums(name, value string) map[string]string {
+	return map[string]string{strings.ToLower(strings.TrimPrefix(name, payload.ChecksumPrefix)): value}
 }
 
 // describeObject returns an object without contents. Its Hash is the text of the ETag, as encodeETagConditions expects.
@@ -62,6 +67,9 @@ func describeObject(key string, info *client.Info) *gofakes3.Object {
 	}
 	for algorithm, value := range info.Checksums {
 		headers[payload.ChecksumPrefix+algorithm] = value
+		if isCompositeChecksum(value) {
+			headers[payload.ChecksumPrefix+"Type"] = "COMPOSITE"
+		}
 	}
 	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Hash: []byte(info.GetETag()), Contents: http.NoBody}
 }

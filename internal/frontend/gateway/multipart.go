@@ -25,6 +25,7 @@ func (b *backend) CreateMultipartUpload(ctx context.Context, bucket, key string,
 	}
 	upload, err := b.uploads.CreateUpload(staging.Target{
 		Bucket: bucket, Key: key, Metadata: headers, HasFullObjectChecksum: getCall(ctx).hasFullObjectChecksum,
+		ChecksumAlgorithm: getCall(ctx).checksumAlgorithm,
 	})
 	if err != nil {
 		return "", getCall(ctx).convertError(err)
@@ -46,7 +47,12 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 
 // serveCompletion makes overlapping attempts wait for each other: gofakes3 repeats the result of a
 // finished completion, but fails one that another overtakes. A failure leaves the upload open.
-func (h *handler) serveCompletion(response *responseWriter, request *http.Request) {
+func (h *handler) serveCompletion(response *responseWriter, request *http.Request) error {
+	document, err := peekDocument[completionDocument](request)
+	if err != nil {
+		return err
+	}
+	response.call.partChecksums = document.getPartChecksums()
 	id := staging.UploadID(response.call.query.Get("uploadId"))
 	if upload, err := h.backend.uploads.GetUpload(id); err == nil {
 		upload.CompletionMutex.Lock()
@@ -56,6 +62,7 @@ func (h *handler) serveCompletion(response *responseWriter, request *http.Reques
 	if response.status == http.StatusOK {
 		h.backend.uploads.RemoveUpload(id)
 	}
+	return nil
 }
 
 func (b *backend) CompleteMultipartUpload(ctx context.Context, _, _ string, id gofakes3.UploadID, request *gofakes3.CompleteMultipartUploadRequest) (gofakes3.VersionID, string, error) {
@@ -63,6 +70,7 @@ func (b *backend) CompleteMultipartUpload(ctx context.Context, _, _ string, id g
 	if err != nil {
 		return "", "", getCall(ctx).convertError(err)
 	}
+	getCall(ctx).checksums = info.Checksums
 	return "", quoteETag(info.GetETag()), nil
 }
 
@@ -91,6 +99,9 @@ func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID, liste
 		return client.Info{}, err
 	}
 	options := newPutOptions(upload.Target.Metadata)
+	if options.Checksums, err = getCall(ctx).verifyPartChecksums(upload, parts); err != nil {
+		return client.Info{}, err
+	}
 	options.CustomETag = fmt.Sprintf("%x-%d", partDigests.Sum(nil), len(parts))
 	options.Finalize = recordChecksum(body)
 	return b.storeObject(ctx, joinName(upload.Target.Bucket, upload.Target.Key), body, size, options)

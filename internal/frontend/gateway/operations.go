@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net/http"
 	"net/url"
@@ -134,6 +135,10 @@ func findUnsupportedFeature(header http.Header) string {
 	switch acl := header.Get("X-Amz-Acl"); {
 	case acl != "" && acl != "private" && acl != "bucket-owner-full-control":
 		return "the ACL " + acl
+	case cmp.Or(header.Get(encryptionHeader), encryptionAlgorithm) != encryptionAlgorithm:
+		return "the encryption " + header.Get(encryptionHeader)
+	case strings.EqualFold(header.Get("X-Amz-Bucket-Object-Lock-Enabled"), "true"):
+		return "object locks"
 	case header.Get("X-Amz-Tagging") != "":
 		return "object tags"
 	case strings.Contains(header.Get(copySourceHeader), "?versionId="):
@@ -142,16 +147,20 @@ func findUnsupportedFeature(header http.Header) string {
 	return ""
 }
 
-// refuseVersionedDeletes inspects the body of DeleteObjects, because gofakes3 drops
-// a VersionId and would delete the current version. It leaves the body readable.
-func refuseVersionedDeletes(request *http.Request) error {
+// peekDocument decodes the XML body of a request, and leaves it readable.
+func peekDocument[Document any](request *http.Request) (document Document, err error) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, gofakes3.MaxXMLBodySize+1))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	_ = xxml.Unmarshal(body, &document) // gofakes3 uses the same decoder, and reports its error.
+	return document, err
+}
+
+// refuseVersionedDeletes inspects the body of DeleteObjects, because gofakes3 drops a VersionId and would delete the current version.
+func refuseVersionedDeletes(request *http.Request) error {
+	document, err := peekDocument[gofakes3.DeleteRequest](request)
 	if err != nil {
 		return err
 	}
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	var document gofakes3.DeleteRequest
-	_ = xxml.Unmarshal(body, &document) // gofakes3 uses the same decoder, and reports its error.
 	for _, object := range document.Objects {
 		if object.VersionID != "" && object.VersionID != "null" {
 			return gofakes3.ErrorMessage(gofakes3.ErrNotImplemented, "the gateway does not implement object versions")

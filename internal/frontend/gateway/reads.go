@@ -18,6 +18,9 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		return nil, gofakes3.ErrorMessage(gofakes3.ErrNotImplemented, "the gateway does not implement conditional deletes")
 	}
 	record, err := b.client.Stat(ctx, joinName(bucket, key))
+	if err == nil {
+		err = record.CheckDamage()
+	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}

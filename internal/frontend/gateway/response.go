@@ -6,11 +6,15 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/rclone/gofakes3"
 )
+
+// encryptedOperations are those whose response states the encryption of the object.
+var encryptedOperations = []operation{putObject, getObject, headObject, createMultipartUpload, uploadPart, completeMultipartUpload}
 
 // responseWriter corrects the responses of gofakes3 with what the call has recorded.
 // Write errors are not reported: they mean that the S3 client has disconnected.
@@ -18,7 +22,7 @@ type responseWriter struct {
 	http.ResponseWriter
 	call    *call
 	status  int          // Zero until the header is written.
-	listing bytes.Buffer // The body of a successful ListObjects, which finishResponse sends.
+	pending bytes.Buffer // The body of a successful ListObjects or CompleteMultipartUpload, which finishResponse sends.
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -41,6 +45,9 @@ func (w *responseWriter) correctHeader() {
 		return strings.HasPrefix(name, "Access-Control-") || isError && name == "Content-Encoding"
 	})
 	header.Set("Server", "custody")
+	if !isError && slices.Contains(encryptedOperations, w.call.operation) {
+		header.Set(encryptionHeader, encryptionAlgorithm)
+	}
 	if w.call.etag != "" {
 		header.Set("ETag", quoteETag(w.call.etag))
 	}
@@ -56,8 +63,8 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		w.Header().Set("Content-Type", "application/xml") // gofakes3 sets it only after its first write.
 	}
 	w.WriteHeader(http.StatusOK)
-	if w.call.operation == listObjects && w.status == http.StatusOK {
-		return w.listing.Write(data)
+	if (w.call.operation == listObjects || w.call.operation == completeMultipartUpload) && w.status == http.StatusOK {
+		return w.pending.Write(data)
 	}
 	return w.sendBytes(data)
 }
@@ -72,13 +79,17 @@ func (w *responseWriter) sendBytes(data []byte) (int, error) {
 // finishResponse sends what is still pending after the call has been served.
 func (w *responseWriter) finishResponse() {
 	w.WriteHeader(http.StatusOK)
-	body := w.listing.Bytes()
+	body := w.pending.Bytes()
 	if len(body) == 0 {
 		return
 	}
 	// gofakes3 omits a KeyCount of zero, which programs read without checking for its presence.
 	if w.call.query.Get("list-type") == "2" && !bytes.Contains(body, []byte("<KeyCount>")) {
 		body = bytes.Replace(body, []byte("</ListBucketResult>"), []byte("<KeyCount>0</KeyCount></ListBucketResult>"), 1)
+	}
+	if w.call.operation == completeMultipartUpload {
+		const endTag = "</CompleteMultipartUploadResult>"
+		body = bytes.Replace(body, []byte(endTag), []byte(formatChecksumElements(w.call.checksums)+endTag), 1)
 	}
 	_, _ = w.sendBytes(body)
 }

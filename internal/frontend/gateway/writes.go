@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 
 	"github.com/rclone/gofakes3"
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,9 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, bucke
 	}
 	defer source.Close()
 	options := newPutOptions(headers)
-	options.Checksums = source.Checksums
+	// The copy has no parts, so a composite checksum does not describe it.
+	options.Checksums = maps.Clone(source.Checksums)
+	maps.DeleteFunc(options.Checksums, func(_, value string) bool { return isCompositeChecksum(value) })
 	info, err := b.storeObject(ctx, joinName(bucket, key), source, source.Size, options)
 	result := gofakes3.CopyObjectResult{ETag: quoteETag(info.GetETag()), LastModified: gofakes3.NewContentTime(info.ModifiedAt)}
 	return result, getCall(ctx).convertError(err)

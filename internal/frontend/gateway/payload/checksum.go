@@ -35,6 +35,20 @@ var checksumAlgorithms = map[string]func() hash.Hash{
 	ChecksumPrefix + "Sha512":    sha512.New,
 }
 
+// NewChecksumHash returns the hash of the checksum with a canonical header name.
+func NewChecksumHash(name string) (hash.Hash, error) {
+	newHash, isSupported := checksumAlgorithms[name]
+	if !isSupported {
+		return nil, newUnsupportedChecksumError(name)
+	}
+	return newHash(), nil
+}
+
+func newUnsupportedChecksumError(names ...string) error {
+	return gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest,
+		"the request has the checksums %q, expected one of CRC32, CRC32C, CRC64NVME, SHA1, SHA256 or SHA512", names)
+}
+
 // checksumOptionHeaders share ChecksumPrefix but carry no checksum.
 var checksumOptionHeaders = []string{ChecksumPrefix + "Algorithm", ChecksumPrefix + "Mode", ChecksumPrefix + "Type"}
 
@@ -87,8 +101,7 @@ func parseChecksum(header http.Header) (*checksum, error) {
 	}
 	newHash, isSupported := checksumAlgorithms[names[0]]
 	if len(names) > 1 || !isSupported {
-		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest,
-			"the request has the checksums %q, expected one of CRC32, CRC32C, CRC64NVME, SHA1, SHA256 or SHA512", names)
+		return nil, newUnsupportedChecksumError(names...)
 	}
 	result := &checksum{digest: digest{Hash: newHash()}, name: names[0]}
 	if trailerName != "" {

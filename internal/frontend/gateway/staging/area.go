@@ -40,6 +40,7 @@ type Target struct {
 	Metadata map[string]string
 	// HasFullObjectChecksum states that the checksum of the completion covers the contents, not the checksums of the parts.
 	HasFullObjectChecksum bool
+	ChecksumAlgorithm     string // Empty if the creation named none.
 }
 
 // Area is a set of uploads. Its methods and those of its uploads are safe for concurrent use.
