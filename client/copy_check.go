@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -65,6 +66,20 @@ func (k *CopyChecker) CheckRecords(records []*Record) {
 	k.enqueueChecks(records, &pending)
 	pending.Wait()
 	k.confirmDamage(records)
+}
+
+// FindLoss returns an error that satisfies IsLoss if the witnesses know that a document is lost. It asks no holder,
+// and returns nil if it cannot tell. Use it to find out whether a read that failed with CodeHolderUnreachable can ever succeed.
+func (c *Client) FindLoss(ctx context.Context, name string) (loss error) {
+	if record, err := c.StatRecord(ctx, name); err == nil {
+		checker := c.NewCopyChecker(ctx)
+		checker.addHolders([]*Record{&record})
+		if holder := checker.holders[record.Holder]; holder != nil {
+			record.Damage = cmp.Or(record.Damage, holder.damage)
+		}
+		loss = record.CheckDamage()
+	}
+	return loss
 }
 
 // addHolders finds out which holders are revoked. A revoked peer may be in hostile hands, so it gets no request.

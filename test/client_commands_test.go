@@ -24,9 +24,11 @@ import (
 )
 
 type treeSummary struct {
-	CopiedCount    int `json:"copied_count"`
-	UnchangedCount int `json:"unchanged_count"`
-	FailedCount    int `json:"failed_count"`
+	CopiedCount     int `json:"copied_count"`
+	UnchangedCount  int `json:"unchanged_count"`
+	ConflictCount   int `json:"conflict_count"`
+	UnreadableCount int `json:"unreadable_count"`
+	FailedCount     int `json:"failed_count"`
 }
 
 func expectTreeSummary(t *testing.T, output testcluster.Output, exitCode int, expected treeSummary) {
@@ -200,8 +202,8 @@ func TestImportAndExportCopyOnlyChangedFiles(t *testing.T) {
 	cluster.PutDocuments(testcluster.Documents{"b/tree2/outside": nil})
 	expectCopies := func(expected treeSummary) {
 		t.Helper()
-		expectTreeSummary(t, cluster.RunCommand("import", source, "b/tree", "--json"), 0, expected)
-		expectTreeSummary(t, cluster.RunCommand("export", "b/tree", destination, "--json"), 0, expected)
+		expectTreeSummary(t, cluster.RunCommand("import", source, "b/tree", "--overwrite", "--json"), 0, expected)
+		expectTreeSummary(t, cluster.RunCommand("export", "b/tree", destination, "--overwrite", "--json"), 0, expected)
 		expectFileTree(t, destination, files)
 	}
 	expectCopies(treeSummary{CopiedCount: len(files)})
@@ -305,6 +307,6 @@ func TestExportStaysInsideItsDirectory(t *testing.T) {
 	}
 	cluster.PutDocuments(documents)
 
-	expectTreeSummary(t, cluster.RunCommand("export", "b", destination, "--json"), 1, treeSummary{CopiedCount: 3, FailedCount: len(refused)})
+	expectTreeSummary(t, cluster.RunCommand("export", "b", destination, "--overwrite", "--json"), 1, treeSummary{CopiedCount: 3, FailedCount: len(refused)})
 	expectFileTree(t, parent, testcluster.Documents{"outside/file": original, "destination/symbolic": exported, "destination/hard": exported})
 }

@@ -20,8 +20,8 @@ or pending. Rotation may continue. The report lists up to 1,000 findings of each
 A peer or group that fails is asked again for five times --reply-timeout, or for half of what remains of --timeout
 if that is less.
 
-The exit code is 1 if an object is missing, corrupt, duplicated or overdue. Otherwise it is 4 if a peer
-or a group did not answer; objects on an unreachable holder count as stranded, not as missing.`,
+The exit code is 1 if an object is lost with a revoked holder, missing, corrupt, duplicated or overdue.
+Otherwise it is 4 if a peer or a group did not answer; objects on an unreachable holder count as stranded, not as missing.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().Var(&options.Shard, "shard", "audit only one of COUNT disjoint parts, from 0")
@@ -54,8 +54,8 @@ func printAuditReport(app *application, report *admin.AuditReport) error {
 func convertAuditToError(report *admin.AuditReport) error {
 	switch {
 	case report.HasViolation():
-		return newExitError(exitFailure, errorViolation, "the audit found %d missing, %d corrupt, %d duplicate and %d overdue copies",
-			report.MissingCount, report.CorruptCount, report.DuplicateCount, report.OverdueCount)
+		return newExitError(exitFailure, errorViolation, "the audit found %d lost, %d missing, %d corrupt, %d duplicate and %d overdue copies",
+			report.LostCount, report.MissingCount, report.CorruptCount, report.DuplicateCount, report.OverdueCount)
 	case !report.IsComplete():
 		return newExitError(exitRefused, errorIncomplete,
 			"the audit found no violation, but is incomplete: %d unreachable peers, %d stranded objects, %d incomplete groups, %d undecided copies",

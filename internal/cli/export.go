@@ -8,18 +8,24 @@ import (
 )
 
 func newExportCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var options filetree.ExportOptions
+	command := &cobra.Command{
 		Use:   "export PREFIX DIRECTORY",
 		Short: "Write documents to a directory tree",
 		Long: `Write each document named PREFIX/relative/path to DIRECTORY/relative/path, and never outside DIRECTORY.
-A file that already has the right contents is skipped, so run the command again to resume it. Any other file is replaced.
-Each document that fails is listed on stderr, and the exit code is then not 0.`,
+A file that already has the right contents is skipped, so run the command again to resume it.
+A file with other contents is left as it is, and the exit code is 1, unless --overwrite is given.
+Each document that fails is listed on stderr, and the exit code is then not 0. It is 3 if PREFIX has no documents.`,
 		Example: "  custody export letters/1921 ./scans",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.runTreeCopy(command.Context(), "Wrote", func(archive *client.Client, tracker *filetree.Tracker) error {
-				return filetree.Export(command.Context(), archive, arguments[0], arguments[1], tracker)
+			options.Prefix, options.Directory = arguments[0], arguments[1]
+			job := treeJob{app: app, printSummary: app.newCopyPrinter("Wrote"), emptyErr: newEmptyPrefixError(options.Prefix)}
+			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
+				return filetree.Export(command.Context(), archive, options, tracker)
 			})
 		},
 	}
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that have other contents")
+	return command
 }

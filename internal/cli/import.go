@@ -12,9 +12,10 @@ func newImportCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import DIRECTORY PREFIX",
 		Short: "Store a directory tree",
-		Long: `Store each regular file below DIRECTORY as PREFIX/relative/path. Symbolic links are not followed.
+		Long: `Store each regular file below DIRECTORY as PREFIX/relative/path, with its modification time. Symbolic links are not followed.
 A file whose contents the archive already has is skipped, so run the command again to resume it.
-A document whose copy is damaged, or whose holder is revoked or has left, is stored again.
+A document with other contents is left as it is, and the exit code is 1, unless --overwrite is given.
+A lost document is stored again. One whose holder does not answer counts as unreadable, and the exit code is 4.
 Each file that fails is listed on stderr, and the exit code is then not 0.`,
 		Example: "  custody import ./scans letters/1921",
 		Args:    cobra.ExactArgs(2),
@@ -23,11 +24,14 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 			if err := options.Validate(); err != nil {
 				return err
 			}
-			return app.runTreeCopy(command.Context(), "Stored", func(archive *client.Client, tracker *filetree.Tracker) error {
+			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored")}
+			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
 				return filetree.Import(command.Context(), archive, options, tracker)
 			})
 		},
 	}
-	command.Flags().BoolVar(&options.Force, "force", false, "also store unchanged files, which replaces copies on unreachable peers")
+	command.Flags().BoolVar(&options.Force, "force", false, "store every file, which replaces copies on unreachable peers; implies --overwrite")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents")
+	command.Flags().BoolVar(&options.SkipLinks, "skip-links", false, skipLinksHelp)
 	return command
 }

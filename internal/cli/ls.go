@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"time"
@@ -17,11 +18,19 @@ type documentRow struct {
 	Epoch     uint64         `json:"epoch"`
 	Holder    client.PeerID  `json:"holder"`
 	HeldSince time.Time      `json:"held_since"`
+	Damage    string         `json:"damage"`
 	Name      string         `json:"name"`
 }
 
-func newDocumentRow(record client.Record) documentRow {
-	return documentRow{record.Size, record.Version, record.Epoch, record.Holder, record.HeldSince, record.Name}
+func newDocumentRow(report recordReport) documentRow {
+	return documentRow{report.Size, report.Version, report.Epoch, report.Holder, report.HeldSince, report.Damage, report.Name}
+}
+
+// newUncheckedReport describes a record whose holder was not asked.
+func newUncheckedReport(record client.Record) recordReport {
+	report := newRecordReport(record)
+	report.Damage = cmp.Or(report.Damage, "unchecked")
+	return report
 }
 
 func newListCommand(app *application) *cobra.Command {
@@ -30,7 +39,8 @@ func newListCommand(app *application) *cobra.Command {
 		Use:   "ls [PREFIX]",
 		Short: "List documents",
 		Long: `List the documents whose names start with PREFIX, at every depth and in no particular order.
-If a witness group is unavailable, the others are listed and the exit code is 4. --json shows every field of 'custody stat'.`,
+If a witness group is unavailable, the others are listed and the exit code is 4. --json shows every field of 'custody stat'.
+Each holder is asked about its copies, and damage says why a document cannot be read. Only 'custody verify' reads every byte.`,
 		Example: "  custody ls letters/1921/",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -42,14 +52,20 @@ If a witness group is unavailable, the others are listed and the exit code is 4.
 					app.printNotice("warning: no peer has the ID %s: 'custody peers' lists them", options.Holder)
 				}
 				records := archive.List(command.Context(), options)
-				if app.isJSON {
-					return printRecords(app, records, newRecordReport)
+				newReport := newRecordReport
+				if options.RecordsOnly {
+					newReport = newUncheckedReport
 				}
-				return printRecords(app, records, newDocumentRow)
+				if app.isJSON {
+					return printRecords(app, records, newReport)
+				}
+				return printRecords(app, records, func(record client.Record) documentRow { return newDocumentRow(newReport(record)) })
 			})
 		},
 	}
-	command.Flags().BoolVar(&options.Stranded, "stranded", false, "list only documents whose holder is unreachable or whose copy is damaged")
+	command.Flags().BoolVar(&options.Stranded, "stranded", false, "list only documents that cannot be read")
+	command.Flags().BoolVar(&options.RecordsOnly, "records-only", false, "ask no holder, which is faster; damage is then \"unchecked\" unless the witnesses record one")
+	command.MarkFlagsMutuallyExclusive("stranded", "records-only")
 	command.Flags().Func("holder", "list only the documents of the peer with this `ID`", newPeerIDParser(&options.Holder))
 	return command
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +12,7 @@ import (
 
 	"custody/client"
 	"custody/internal/base/units"
+	"custody/internal/protocol"
 )
 
 func newPutCommand(app *application) *cobra.Command {
@@ -17,26 +20,37 @@ func newPutCommand(app *application) *cobra.Command {
 		Use:   "put NAME FILE",
 		Short: "Store one document",
 		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
-The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.`,
+The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
+It replaces the only copy of an existing document. Empty contents, as from a failed pipeline, do so only with --force.`,
 		Example: "  custody put letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
 	}
 	getPrecondition := addPreconditionFlag(command)
 	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
+	isForced := command.Flags().Bool("force", false, "let empty contents replace a document that is not empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType}
-		return runPut(command.Context(), app, arguments[0], arguments[1], options)
+		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced)
 	}
 	return command
 }
 
-func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions) error {
-	body, err := app.openDocument(ctx, name, path)
+func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced bool) error {
+	source, err := app.openDocument(ctx, name, path)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
+	defer source.Close()
 	return app.runWithDocument(ctx, name, func(archive *client.Client) error {
+		body := bufio.NewReader(source)
+		switch _, err := body.Peek(1); {
+		case err != nil && !errors.Is(err, io.EOF):
+			return err
+		case err != nil && !isForced:
+			if options.Precondition, err = guardEmptyStore(ctx, archive, name, options.Precondition); err != nil {
+				return err
+			}
+		}
 		var progress byteProgress
 		options.OnSent = progress.byteCount.Store
 		options.Finalize = func(attributes *client.Attributes) error {
@@ -51,6 +65,21 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		}
 		return app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version)
 	})
+}
+
+// guardEmptyStore returns the precondition under which empty contents replace no bytes. requested is that of the user.
+func guardEmptyStore(ctx context.Context, archive *client.Client, name string, requested client.Precondition) (client.Precondition, error) {
+	record, err := archive.StatRecord(ctx, name)
+	switch {
+	case err != nil && !errors.Is(err, client.ErrNotFound):
+		return requested, err
+	case record.Size > 0:
+		return requested, protocol.NewError(protocol.CodePreconditionFailed,
+			"the input is empty, and %q has %s: pass --force to replace its only copy", name, units.Size(record.Size))
+	case requested != client.Precondition{}:
+		return requested, nil
+	}
+	return client.RequireVersion(record.Version), nil
 }
 
 // openDocument refuses an oversized file before any byte is read.

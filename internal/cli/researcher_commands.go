@@ -2,20 +2,26 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"custody/client"
+	"custody/internal/protocol"
 )
 
 // standardStream is the FILE argument that denotes stdin or stdout.
 const standardStream = "-"
 
+const lossAdvice = "waiting does not help, so store the contents again from the originals"
+
 func newResearcherCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newPutCommand(app), newGetCommand(app), newRemoveCommand(app), newImportCommand(app), newExportCommand(app),
-		newListCommand(app), newStatCommand(app), newHistoryCommand(app),
+		newVerifyCommand(app), newListCommand(app), newStatCommand(app), newHistoryCommand(app),
 	}
 }
 
@@ -39,7 +45,31 @@ func (a *application) runWithDocument(ctx context.Context, name string, run func
 	if err := client.ValidateName(name); err != nil {
 		return err
 	}
-	return a.runWithClient(ctx, run)
+	return a.runWithClient(ctx, func(archive *client.Client) error {
+		switch err := run(archive); {
+		case errors.Is(err, client.ErrNotFound):
+			return protocol.NewError(protocol.CodeNotFound, "document %q does not exist%s", name, findNormalizationHint(ctx, archive, name))
+		case client.GetCode(err) == client.CodeHolderUnreachable:
+			if loss := archive.FindLoss(ctx, name); loss != nil {
+				return newExitError(exitRefused, errorCode(client.CodeHolderUnreachable.String()), "%w: %s", loss, lossAdvice)
+			}
+			return err
+		default:
+			return err
+		}
+	})
+}
+
+// findNormalizationHint describes an existing name that differs from name only in Unicode normalization, if there is one.
+func findNormalizationHint(ctx context.Context, archive *client.Client, name string) string {
+	for formName, form := range map[string]norm.Form{"NFC": norm.NFC, "NFD": norm.NFD} {
+		if variant := form.String(name); variant != name {
+			if _, err := archive.StatRecord(ctx, variant); err == nil {
+				return fmt.Sprintf(", but its Unicode normalization %s does: copy the name %q (%+q)", formName, variant, variant)
+			}
+		}
+	}
+	return ""
 }
 
 // addPreconditionFlag defines --if-version, and returns a function that yields its value after parsing.

@@ -4,18 +4,26 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/text/unicode/norm"
+
 	"custody/client"
 	"custody/internal/base/units"
 	"custody/internal/frontend/filetree"
+	"custody/internal/protocol"
 )
+
+const skipLinksHelp = "ignore symbolic links, which otherwise count as failures"
 
 // treeReport is the result of import and export.
 type treeReport struct {
-	FileCount      int64 `json:"file_count"`
-	CopiedCount    int64 `json:"copied_count"`
-	UnchangedCount int64 `json:"unchanged_count"`
-	FailedCount    int64 `json:"failed_count"`
-	ByteCount      int64 `json:"byte_count"`
+	FileCount        int64 `json:"file_count"`
+	CopiedCount      int64 `json:"copied_count"`
+	UnchangedCount   int64 `json:"unchanged_count"`
+	ConflictCount    int64 `json:"conflict_count"`
+	UnreadableCount  int64 `json:"unreadable_count"`
+	SkippedLinkCount int64 `json:"skipped_link_count"`
+	FailedCount      int64 `json:"failed_count"`
+	ByteCount        int64 `json:"byte_count"`
 }
 
 // fileFailure is the JSON form of one file's failure.
@@ -24,54 +32,89 @@ type fileFailure struct {
 	Error errorReport `json:"error"`
 }
 
-// treeCopy prints the progress and the failures of an import or export.
-type treeCopy struct {
-	app     *application
-	tracker *filetree.Tracker
-	bar     *progressBar
+// newCopyPrinter returns the printer of the summary of an import or export, which starts with verb.
+func (a *application) newCopyPrinter(verb string) func(filetree.Summary) error {
+	return func(summary filetree.Summary) error {
+		counts := summary.Counts
+		report := treeReport{
+			FileCount: summary.FoundCount - counts[filetree.OutcomeSkipped], ByteCount: summary.ByteCount,
+			CopiedCount: counts[filetree.OutcomeCopied], UnchangedCount: counts[filetree.OutcomeUnchanged],
+			ConflictCount: counts[filetree.OutcomeDifferent], UnreadableCount: counts[filetree.OutcomeUnreadable],
+			SkippedLinkCount: counts[filetree.OutcomeSkipped], FailedCount: counts[filetree.OutcomeFailed],
+		}
+		if report.SkippedLinkCount > 0 && !a.isJSON {
+			a.printNotice("Skipped %d symbolic links.", report.SkippedLinkCount)
+		}
+		return a.printResult(report, "%s %d of %d files (%s); %d unchanged, %d in conflict, %d unreadable, %d failed.",
+			verb, report.CopiedCount, report.FileCount, units.Size(report.ByteCount),
+			report.UnchangedCount, report.ConflictCount, report.UnreadableCount, report.FailedCount)
+	}
+}
+
+func newEmptyPrefixError(prefix string) error {
+	hint := ""
+	if norm.NFC.String(prefix) != norm.NFD.String(prefix) {
+		hint = " and its Unicode normalization (NFC or NFD)"
+	}
+	return protocol.NewError(protocol.CodeNotFound, "no document is below %q: check that it is a bucket or directory, and its spelling%s", prefix, hint)
+}
+
+// treeJob prints the progress, the failures and the summary of an import, export or verification.
+type treeJob struct {
+	app          *application
+	printSummary func(filetree.Summary) error
+	emptyErr     error // The result if the source has nothing. Nil makes that a warning.
+
+	tracker                 *filetree.Tracker
+	bar                     *progressBar
+	failureCount, lostCount int64
 
 	// The class that all failures share, and otherwise the general one.
 	exit exitCode
 	code errorCode
 }
 
-// runTreeCopy runs copyTree and prints its summary, which starts with verb.
-func (a *application) runTreeCopy(ctx context.Context, verb string, copyTree func(*client.Client, *filetree.Tracker) error) error {
-	return a.runWithClient(ctx, func(archive *client.Client) error {
-		job := &treeCopy{app: a}
-		job.tracker = filetree.NewTracker(job.printFailure)
-		job.bar = a.startProgressBar(job.getProgress)
-		copyErr := copyTree(archive, job.tracker)
-		job.bar.removeBar()
+func (j *treeJob) runJob(ctx context.Context, processTree func(*client.Client, *filetree.Tracker) error) error {
+	return j.app.runWithClient(ctx, func(archive *client.Client) error {
+		j.tracker = filetree.NewTracker(j.printFailure)
+		j.bar = j.app.startProgressBar(j.getProgress)
+		treeErr := processTree(archive, j.tracker)
+		j.bar.removeBar()
 
-		summary := job.tracker.GetSummary()
-		err := a.printResult(
-			treeReport{summary.FoundCount, summary.CopiedCount, summary.UnchangedCount, summary.FailedCount, summary.ByteCount},
-			"%s %d of %d files (%s); %d unchanged, %d failed.",
-			verb, summary.CopiedCount, summary.FoundCount, units.Size(summary.ByteCount), summary.UnchangedCount, summary.FailedCount)
+		summary := j.tracker.GetSummary()
+		err := j.printSummary(summary)
 		switch {
 		case ctx.Err() != nil:
 			return newExitError(exitFailure, errorInterrupted, "interrupted: run the command again to resume")
-		case copyErr != nil:
-			return copyErr
-		case summary.FailedCount > 0:
-			return newExitError(job.exit, job.code,
-				"%d of %d files failed: remove the causes listed above, and run the command again", summary.FailedCount, summary.FoundCount)
+		case treeErr != nil:
+			return treeErr
+		case j.lostCount > 0:
+			return newExitError(j.exit, j.code, "%d of %d files failed, and %d of those documents are lost: %s",
+				j.failureCount, summary.FoundCount, j.lostCount, lossAdvice)
+		case j.failureCount > 0:
+			return newExitError(j.exit, j.code,
+				"%d of %d files failed: remove the causes listed above, and run the command again", j.failureCount, summary.FoundCount)
+		case summary.FoundCount == 0 && j.emptyErr != nil:
+			return j.emptyErr
 		case summary.FoundCount == 0:
-			a.printNotice("warning: the source has no files: check that it names a directory, and its spelling")
+			j.app.printNotice("warning: the source has no files: check that it names a directory, and its spelling")
 		}
 		return err
 	})
 }
 
-func (j *treeCopy) getProgress() progressState {
+func (j *treeJob) getProgress() progressState {
 	summary := j.tracker.GetSummary()
 	count := summary.GetProcessedCount()
 	return progressState{count, summary.FoundCount, fmt.Sprintf("%d of %d files, %s", count, summary.FoundCount, units.Size(summary.ByteCount))}
 }
 
-func (j *treeCopy) printFailure(path string, err error) {
+func (j *treeJob) printFailure(path string, err error) {
 	code, class := classifyError(err, "")
+	if j.failureCount++; client.IsLoss(client.GetCode(err)) {
+		j.lostCount++
+		code, class.exit = errorCode(client.GetCode(err).String()), exitFailure
+	}
 	j.recordClass(code, class.exit)
 	if j.app.isJSON {
 		_ = newJSONEncoder(j.bar).Encode(fileFailure{path, errorReport{Code: code, Message: err.Error()}})
@@ -81,7 +124,7 @@ func (j *treeCopy) printFailure(path string, err error) {
 }
 
 // recordClass keeps exit code 4 or 5 only while every failure is one that a retry may remove.
-func (j *treeCopy) recordClass(code errorCode, exit exitCode) {
+func (j *treeJob) recordClass(code errorCode, exit exitCode) {
 	if j.code != "" && j.code != code {
 		code = errorIncomplete
 	}

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,32 @@ func readVersion(
 			return reader.Info, err
 		}
 	}
+}
+
+// readListedDocument is readVersion with the first attempt queued in bulk. The info that done receives always has its Name.
+func readListedDocument(
+	ctx context.Context, archive *client.Client, bulk *client.BulkReader, record client.Record,
+	consume func(*client.Reader) error, done func(client.Info, error),
+) {
+	name := record.Name
+	bulk.Get(record, func(reader *client.Reader, err error) {
+		var info client.Info
+		if err == nil {
+			if info, err = reader.Info, consume(reader); client.GetCode(err) == client.CodeSuperseded {
+				info, err = readVersion(ctx, archive, name, client.GetOptions{}, consume)
+			}
+		}
+		info.Name = name
+		done(info, explainReadError(ctx, archive, name, err))
+	})
+}
+
+// explainReadError tells a revoked holder from one that may return.
+func explainReadError(ctx context.Context, archive *client.Client, name string, err error) error {
+	if client.GetCode(err) != client.CodeHolderUnreachable {
+		return err
+	}
+	return cmp.Or(archive.FindLoss(ctx, name), err)
 }
 
 type progressWriter struct {

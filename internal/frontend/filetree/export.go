@@ -1,45 +1,67 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
 )
 
-// exportWorkerCount is the number of goroutines that compare documents with existing files.
-const exportWorkerCount = 64
+const (
+	// exportWorkerCount is the number of goroutines that compare documents with existing files.
+	exportWorkerCount = 64
+	// maxSkippedCount is the number of skipped documents about which a worker asks the holders at a time.
+	maxSkippedCount = 512
+)
 
-type exporter struct {
-	archive *client.Client
-	reader  *client.BulkReader
-	prefix  string
-	root    *os.Root // Confines every operation to the output directory, also through symbolic links.
-	tracker *Tracker
-	paths   *pathClaims // Nil if the file system distinguishes letter case.
+var errFileConflict = protocol.NewError(client.CodePreconditionFailed,
+	"the file exists with other contents: move it away, or pass --overwrite to replace it")
+
+// ExportOptions are the parameters of Export.
+type ExportOptions struct {
+	Prefix    string
+	Directory string
+	Overwrite bool // Replace the files that have other contents.
 }
 
-// Export writes each document below a prefix to its relative path in directory, which it creates if necessary.
-// A file appears only when it is complete. Export reports the failure of a document to tracker and continues.
-// An error means that it stopped early or that the listing was incomplete.
-func Export(ctx context.Context, archive *client.Client, prefix, directory string, tracker *Tracker) error {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+type exporter struct {
+	ExportOptions
+	archive     *client.Client
+	reader      *client.BulkReader
+	checker     *client.CopyChecker
+	root        *os.Root // Confines every operation to the output directory, also through symbolic links.
+	tracker     *Tracker
+	paths       *pathClaims // Nil if the file system distinguishes letter case.
+	directories sync.Map    // The paths below root of the directories that lead to an exported entry.
+}
+
+// Export writes each document below a prefix to its relative path in a directory, which it creates if necessary.
+// A file appears only when it is complete, and is durable when Export returns. Export reports the failure of
+// a document to tracker and continues. An error means that it stopped early or that the listing was incomplete.
+func Export(ctx context.Context, archive *client.Client, options ExportOptions, tracker *Tracker) error {
+	if err := fsutil.CreateDirectory(options.Directory, directoryMode); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(directory)
+	root, err := os.OpenRoot(options.Directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	job := &exporter{archive: archive, prefix: normalizePrefix(prefix), root: root, tracker: tracker}
+	options.Prefix = normalizePrefix(options.Prefix)
+	job := &exporter{ExportOptions: options, archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
 	if job.ignoresLetterCase() {
 		job.paths = newPathClaims()
 	}
@@ -52,15 +74,12 @@ func Export(ctx context.Context, archive *client.Client, prefix, directory strin
 	err = job.listDocuments(ctx, documents)
 	workers.Wait()
 	job.reader.Close()
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return err
+	return cmp.Or(ctx.Err(), job.syncDirectories(), err)
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
 	defer close(documents)
-	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.prefix, ContinueOnError: true}) {
+	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix, ContinueOnError: true, RecordsOnly: true}) {
 		if err != nil {
 			return err
 		}
@@ -71,56 +90,86 @@ func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Re
 }
 
 func (j *exporter) exportDocuments(ctx context.Context, documents <-chan client.Record) {
+	var skipped []*client.Record
 	for record := range documents {
-		if ctx.Err() == nil {
-			j.exportDocument(ctx, record)
+		if ctx.Err() == nil && j.exportDocument(ctx, record) {
+			skipped = append(skipped, &record)
+		}
+		if len(skipped) == maxSkippedCount {
+			j.checkSkipped(ctx, skipped)
+			skipped = nil
+		}
+	}
+	j.checkSkipped(ctx, skipped)
+}
+
+// checkSkipped counts a document as unchanged only if its holder has it: otherwise the file is the last copy.
+func (j *exporter) checkSkipped(ctx context.Context, records []*client.Record) {
+	j.checker.CheckRecords(records)
+	for _, record := range records {
+		if err := record.CheckDamage(); err != nil {
+			j.tracker.recordFailure(ctx, OutcomeUnreadable, record.Name, fmt.Errorf("%w: keep the file, which has its contents", err))
+		} else {
+			j.tracker.recordSuccess(OutcomeUnchanged, 0)
 		}
 	}
 }
 
-// exportDocument queues the read of a document unless its file is up to date.
-func (j *exporter) exportDocument(ctx context.Context, record client.Record) {
-	path, isDirectory, err := getLocalPath(record.Name[len(j.prefix):], record.Size)
+// exportDocument queues the read of a document or records its outcome, unless its file is up to date.
+func (j *exporter) exportDocument(ctx context.Context, record client.Record) (isUpToDate bool) {
+	path, isDirectory, err := getLocalPath(record.Name[len(j.Prefix):], record.Size)
 	if err == nil && !isDirectory && j.paths != nil {
 		err = j.paths.claimPath(path)
 	}
-	name := record.Name
 	switch {
 	case err != nil:
-		j.recordResult(ctx, name, 0, err)
+		j.recordResult(ctx, path, record.Info, err)
 	case isDirectory:
-		j.recordResult(ctx, name, 0, j.root.MkdirAll(path, directoryMode))
+		j.recordResult(ctx, path, record.Info, j.root.MkdirAll(path, directoryMode))
 	case j.isUnchanged(path, record.Info):
-		j.tracker.unchangedCount.Add(1)
+		j.addParents(path) // An interrupted run may have written the file.
+		return true
+	case j.hasConflict(path):
+		j.recordResult(ctx, path, record.Info, errFileConflict)
 	default:
-		j.reader.Get(record, func(reader *client.Reader, err error) {
-			var size int64
-			if err == nil {
-				size, err = j.writeDocument(ctx, path, reader)
-			}
-			j.recordResult(ctx, name, size, err)
-		})
+		readListedDocument(ctx, j.archive, j.reader, record,
+			func(reader *client.Reader) error { return j.writeFile(path, reader) },
+			func(info client.Info, err error) { j.recordResult(ctx, path, info, err) })
+	}
+	return false
+}
+
+func (j *exporter) hasConflict(path string) bool {
+	_, err := j.root.Lstat(path)
+	return err == nil && !j.Overwrite
+}
+
+func (j *exporter) recordResult(ctx context.Context, path string, info client.Info, err error) {
+	switch {
+	case err == nil:
+		j.addParents(path)
+		j.tracker.recordSuccess(OutcomeCopied, info.Size)
+	case errors.Is(err, errFileConflict):
+		j.tracker.recordFailure(ctx, OutcomeDifferent, info.Name, err)
+	default:
+		j.tracker.recordFailure(ctx, OutcomeFailed, info.Name, err)
 	}
 }
 
-// writeDocument reads the document again if it is overwritten before reader has ended.
-func (j *exporter) writeDocument(ctx context.Context, path string, reader *client.Reader) (size int64, err error) {
-	if err := j.replaceFile(path, reader); client.GetCode(err) != client.CodeSuperseded {
-		return reader.Size, err
+func (j *exporter) addParents(path string) {
+	for isKnown := false; !isKnown; {
+		path = filepath.Dir(path)
+		_, isKnown = j.directories.LoadOrStore(path, nil)
 	}
-	info, err := readVersion(ctx, j.archive, reader.Name, client.GetOptions{}, func(current *client.Reader) error {
-		return j.replaceFile(path, current)
-	})
-	return info.Size, err
 }
 
-// recordResult ignores the failures that an interruption causes: those documents count as not processed.
-func (j *exporter) recordResult(ctx context.Context, name string, size int64, err error) {
-	if err == nil {
-		j.tracker.recordCopy(size)
-	} else if ctx.Err() == nil {
-		j.tracker.recordFailure(name, err)
+func (j *exporter) syncDirectories() error {
+	var workers errgroup.Group
+	workers.SetLimit(exportWorkerCount)
+	for path := range j.directories.Range {
+		workers.Go(func() error { return fsutil.SyncDirectory(filepath.Join(j.Directory, path.(string))) })
 	}
+	return workers.Wait()
 }
 
 // getLocalPath converts the part of a name after the prefix. An empty document
@@ -143,12 +192,7 @@ func (j *exporter) isUnchanged(path string, info client.Info) bool {
 	if err != nil || !status.Mode().IsRegular() || status.Size() != info.Size {
 		return false
 	}
-	file, err := j.root.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	isEqual, _ := j.archive.MatchContents(info, file)
+	isEqual, _ := matchFile(j.archive, info, j.root.Open, path)
 	return isEqual
 }
 
@@ -164,8 +208,8 @@ func (j *exporter) ignoresLetterCase() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// replaceFile does not call fsync: after a power loss the next run finds and replaces a damaged file.
-func (j *exporter) replaceFile(path string, contents io.Reader) error {
+// writeFile makes the contents durable before they get their name. syncDirectories makes the name durable.
+func (j *exporter) writeFile(path string, reader *client.Reader) error {
 	// The temporary name depends only on path, so the next run reuses what a killed one left behind.
 	digest := sha256.Sum256([]byte(path))
 	temporaryPath := filepath.Join(filepath.Dir(path), fmt.Sprintf(".custody-%x.partial", digest[:12]))
@@ -173,7 +217,12 @@ func (j *exporter) replaceFile(path string, contents io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, contents)
+	if _, err = reader.WriteTo(file); err == nil {
+		err = errors.Join(j.root.Chtimes(temporaryPath, time.Time{}, getModificationTime(reader.Info)), file.Sync())
+	}
+	if err == nil && j.hasConflict(path) { // The file was created during the download.
+		err = errFileConflict
+	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = j.root.Rename(temporaryPath, path)
 	}

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/protocol"
 )
 
 const (
@@ -23,9 +27,14 @@ const (
 type ImportOptions struct {
 	Directory string
 	Prefix    string // A bucket, or a bucket and a directory.
-	// Force also stores the files that the archive already has, which replaces copies on unreachable peers.
+	Overwrite bool   // Replace the documents that have other contents.
+	SkipLinks bool   // A symbolic link is no failure.
+	// Force implies Overwrite, and also stores the files that the archive already has, which replaces copies on unreachable peers.
 	Force bool
 }
+
+var errDocumentConflict = protocol.NewError(client.CodePreconditionFailed,
+	"the document exists with other contents: choose another prefix, or pass --overwrite to replace its only copy")
 
 // Validate checks the options without network access.
 func (o ImportOptions) Validate() error {
@@ -43,6 +52,7 @@ type importer struct {
 	ImportOptions
 	archive *client.Client
 	writer  *client.BulkWriter
+	checker *client.CopyChecker
 	tracker *Tracker
 }
 
@@ -53,7 +63,7 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 		return err
 	}
 	options.Prefix = normalizePrefix(options.Prefix)
-	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), tracker: tracker}
+	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	paths := newPartitionedPaths(archive.GetGroupCount())
 	defer paths.Close()
 	if err := job.collectPaths(ctx, paths); err != nil {
@@ -75,14 +85,10 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 
 // collectPaths sorts the files by witness group, so that batches are full.
 func (j *importer) collectPaths(ctx context.Context, paths *partitionedPaths) error {
-	walk := walker{root: j.Directory}
-	walk.onFailure = func(relative string, err error) {
-		j.tracker.foundCount.Add(1)
-		j.recordFailure(ctx, relative, err)
-	}
+	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
 	walk.onFile = func(relative string) error {
 		if err := client.ValidateName(j.Prefix + relative); err != nil {
-			walk.onFailure(relative, err)
+			walk.recordFailure(ctx, OutcomeFailed, relative, err)
 			return nil
 		}
 		j.tracker.foundCount.Add(1)
@@ -99,52 +105,66 @@ func (j *importer) importGroup(ctx context.Context, group client.GroupID, relati
 	for _, relative := range relatives {
 		err := lookupErr
 		if err == nil && ctx.Err() == nil {
-			err = j.importFile(ctx, relative, stored[relative])
+			err = j.importFile(ctx, relative, stored)
 		}
 		if err != nil {
-			j.recordFailure(ctx, relative, err)
+			j.recordFailure(ctx, OutcomeFailed, relative, err)
 		}
 	}
 	j.writer.FlushGroup(group)
 }
 
-// findStored returns, by relative path, the documents that the files may equal.
-// It omits those that can never be read: damaged ones, and those on a retired peer.
-func (j *importer) findStored(ctx context.Context, group client.GroupID, relatives []string) (map[string]*client.Info, error) {
+// storedDocuments is what one group records about the files of an import.
+type storedDocuments struct {
+	records      map[string]*client.Record // By relative path.
+	isRecovering bool                      // The group can confirm no absence.
+}
+
+func (j *importer) findStored(ctx context.Context, group client.GroupID, relatives []string) (stored storedDocuments, err error) {
 	if j.Force {
-		return nil, nil
+		return stored, nil
 	}
-	stored := make(map[string]*client.Info, len(relatives))
-	for _, relative := range relatives {
-		stored[relative] = nil
-	}
-	records := j.archive.ListGroup(ctx, group, client.ListOptions{Prefix: j.Prefix})
 	if len(relatives) <= maxStatCount {
-		records = func(yield func(client.Record, error) bool) {
+		stored, err = j.collectRecords(relatives, func(yield func(client.Record, error) bool) {
 			for _, relative := range relatives {
-				if !yield(j.archive.Stat(ctx, j.Prefix+relative)) {
+				if !yield(j.archive.StatRecord(ctx, j.Prefix+relative)) {
 					return
 				}
 			}
-		}
+		})
 	}
+	// Only a listing has the fingerprints of unrecovered records.
+	if len(relatives) > maxStatCount || stored.isRecovering {
+		stored, err = j.collectRecords(relatives, j.archive.ListGroup(ctx, group, client.ListOptions{Prefix: j.Prefix, RecordsOnly: true}))
+	}
+	j.checker.CheckRecords(slices.Collect(maps.Values(stored.records)))
+	return stored, err
+}
+
+func (j *importer) collectRecords(relatives []string, records iter.Seq2[client.Record, error]) (storedDocuments, error) {
+	isImported := make(map[string]bool, len(relatives))
+	for _, relative := range relatives {
+		isImported[relative] = true
+	}
+	stored := storedDocuments{records: map[string]*client.Record{}}
 	for record, err := range records {
 		switch client.GetCode(err) {
 		case client.CodeOK:
-			relative := record.Name[len(j.Prefix):]
-			if _, isImported := stored[relative]; isImported && record.Damage == client.CodeOK && !j.archive.IsPeerRetired(record.Holder) {
-				stored[relative] = &record.Info
+			if relative := record.Name[len(j.Prefix):]; isImported[relative] {
+				stored.records[relative] = &record
 			}
-		case client.CodeNotFound, client.CodeUnrecovered:
+		case client.CodeNotFound:
+		case client.CodeUnrecovered:
+			stored.isRecovering = true
 		default:
-			return nil, err
+			return storedDocuments{}, err
 		}
 	}
 	return stored, nil
 }
 
-// importFile queues a file unless it equals stored, which may be nil.
-func (j *importer) importFile(ctx context.Context, relative string, stored *client.Info) error {
+// importFile queues a file, or records why it is not stored.
+func (j *importer) importFile(ctx context.Context, relative string, stored storedDocuments) error {
 	file, err := os.Open(j.getLocalPath(relative))
 	if err != nil {
 		return err
@@ -154,34 +174,75 @@ func (j *importer) importFile(ctx context.Context, relative string, stored *clie
 	if err != nil {
 		return err
 	}
-	name := j.Prefix + relative
+	name, record := j.Prefix+relative, stored.records[relative]
 	if err := client.ValidateSize(name, status.Size()); err != nil {
 		return err
 	}
-	if stored != nil && stored.Size == status.Size() {
-		if isEqual, _ := j.archive.MatchContents(*stored, file); isEqual {
-			j.tracker.unchangedCount.Add(1)
-			return nil
-		}
-		if _, err := file.Seek(0, io.SeekStart); err != nil {
+	isEqual := false
+	if record != nil && record.Size == status.Size() {
+		if isEqual, err = j.archive.MatchContents(record.Info, io.NewSectionReader(file, 0, record.Size+1)); err != nil {
 			return err
 		}
 	}
-	j.writer.Put(name, file, client.PutOptions{}, func(info client.Info, err error) {
-		if err != nil {
-			j.recordFailure(ctx, relative, err)
-		} else {
-			j.tracker.recordCopy(info.Size)
-		}
-	})
+	switch {
+	case record != nil && !isEqual && !j.Overwrite:
+		j.recordFailure(ctx, OutcomeDifferent, relative, errDocumentConflict)
+	case isEqual && record.Damage == client.CodeOK:
+		j.tracker.recordSuccess(OutcomeUnchanged, 0)
+	case isEqual && record.Damage == client.CodeHolderUnreachable:
+		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or pass --force", record.CheckDamage()))
+	default:
+		options := client.PutOptions{Precondition: j.getPrecondition(record, stored.isRecovering), Metadata: encodeModificationTime(status.ModTime())}
+		j.writer.Put(name, file, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
+	}
 	return nil
 }
 
-// recordFailure ignores the failures that an interruption causes: those files count as not processed.
-func (j *importer) recordFailure(ctx context.Context, relative string, err error) {
-	if ctx.Err() == nil {
-		j.tracker.recordFailure(j.getLocalPath(relative), err)
+// getPrecondition protects a document that another client stores after the lookup. record is nil if there was none.
+func (j *importer) getPrecondition(record *client.Record, isRecovering bool) client.Precondition {
+	switch {
+	case j.Force || j.Overwrite:
+		return client.Precondition{}
+	case record == nil && isRecovering, record != nil && record.Damage == client.CodeUnrecovered:
+		// The recovery found no copy, and the group refuses every precondition on such a name.
+		return client.Precondition{}
+	case record == nil:
+		return client.RequireAbsence()
 	}
+	return client.RequireVersion(record.Version)
+}
+
+func (j *importer) recordStore(ctx context.Context, relative string, info client.Info, err error) {
+	switch {
+	case err == nil:
+		j.tracker.recordSuccess(OutcomeCopied, info.Size)
+	case errors.Is(err, client.ErrPreconditionFailed):
+		j.compareWithConcurrentStore(ctx, relative)
+	default:
+		j.recordFailure(ctx, OutcomeFailed, relative, err)
+	}
+}
+
+func (j *importer) compareWithConcurrentStore(ctx context.Context, relative string) {
+	record, err := j.archive.Stat(ctx, j.Prefix+relative)
+	isEqual := false
+	if err == nil {
+		isEqual, err = matchFile(j.archive, record.Info, os.Open, j.getLocalPath(relative))
+	}
+	switch {
+	case err != nil:
+		j.recordFailure(ctx, OutcomeFailed, relative, err)
+	case !isEqual:
+		j.recordFailure(ctx, OutcomeDifferent, relative, errDocumentConflict)
+	case record.Damage != client.CodeOK:
+		j.recordFailure(ctx, OutcomeUnreadable, relative, record.CheckDamage())
+	default:
+		j.tracker.recordSuccess(OutcomeUnchanged, 0)
+	}
+}
+
+func (j *importer) recordFailure(ctx context.Context, outcome Outcome, relative string, err error) {
+	j.tracker.recordFailure(ctx, outcome, j.getLocalPath(relative), err)
 }
 
 func (j *importer) getLocalPath(relative string) string {

@@ -1,51 +1,77 @@
 package filetree
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 )
 
-// Summary counts the files of an import or export.
+// Outcome is the result for one file or document.
+type Outcome uint8
+
+// The outcomes. Those from OutcomeFailed on are reported with an error.
+const (
+	OutcomeCopied     Outcome = iota
+	OutcomeUnchanged          // The document is readable, and equals the file if there is one to compare.
+	OutcomeSkipped            // A symbolic link.
+	OutcomeExtra              // Verify read a document that has no file.
+	OutcomeFailed             // Any other error.
+	OutcomeDifferent          // The file and the document differ, and both are unchanged.
+	OutcomeUnreadable         // The document has a record, but cannot be read.
+	OutcomeAbsent             // Verify found a file that has no document.
+	outcomeCount
+)
+
+// Summary counts the files of an import, export or verification.
 type Summary struct {
-	FoundCount     int64 // Files found so far, including those that are not yet processed.
-	CopiedCount    int64
-	UnchangedCount int64
-	FailedCount    int64
-	ByteCount      int64 // Of the copied files.
+	FoundCount int64 // Files found so far, including those that are not yet processed.
+	Counts     [outcomeCount]int64
+	ByteCount  int64 // Of the copied or verified documents.
 }
 
-// GetProcessedCount returns the number of files that were copied, were unchanged or failed.
-func (s Summary) GetProcessedCount() int64 { return s.CopiedCount + s.UnchangedCount + s.FailedCount }
+// GetProcessedCount returns the number of files that have an outcome.
+func (s Summary) GetProcessedCount() (total int64) {
+	for _, count := range s.Counts {
+		total += count
+	}
+	return total
+}
 
-// Tracker collects the results of one import or export. GetSummary may be called at any time.
+// Tracker collects the results of one import, export or verification. GetSummary may be called at any time.
 type Tracker struct {
-	foundCount, copiedCount, unchangedCount, failedCount, byteCount atomic.Int64
+	foundCount, byteCount atomic.Int64
+	counts                [outcomeCount]atomic.Int64
 
 	mutex     sync.Mutex
 	onFailure func(path string, err error)
 }
 
-// NewTracker returns a Tracker that calls onFailure for each file that fails, one call at a time.
-// path is a local path for an import, and a name for an export.
+// NewTracker returns a Tracker that calls onFailure for each outcome that has an error, one call at a time.
+// path is a local path or the name of a document.
 func NewTracker(onFailure func(path string, err error)) *Tracker {
 	return &Tracker{onFailure: onFailure}
 }
 
 // GetSummary returns the current counts.
-func (t *Tracker) GetSummary() Summary {
-	return Summary{
-		CopiedCount: t.copiedCount.Load(), UnchangedCount: t.unchangedCount.Load(), FailedCount: t.failedCount.Load(),
-		ByteCount: t.byteCount.Load(), FoundCount: t.foundCount.Load(),
+func (t *Tracker) GetSummary() (summary Summary) {
+	for outcome := range t.counts {
+		summary.Counts[outcome] = t.counts[outcome].Load()
 	}
+	summary.ByteCount, summary.FoundCount = t.byteCount.Load(), t.foundCount.Load()
+	return summary
 }
 
-func (t *Tracker) recordCopy(size int64) {
-	t.copiedCount.Add(1)
-	t.byteCount.Add(size)
+func (t *Tracker) recordSuccess(outcome Outcome, byteCount int64) {
+	t.counts[outcome].Add(1)
+	t.byteCount.Add(byteCount)
 }
 
-func (t *Tracker) recordFailure(path string, err error) {
-	t.failedCount.Add(1)
+// recordFailure ignores the failures that follow the end of ctx: those files count as not processed.
+func (t *Tracker) recordFailure(ctx context.Context, outcome Outcome, path string, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	t.counts[outcome].Add(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.onFailure(path, err)

@@ -15,17 +15,23 @@ import (
 const directoryPageSize = 1024
 
 // walker visits the entries below root in bounded memory, and follows no symbolic link below it.
-// Its callbacks receive a path relative to root, with slashes.
+// onFile receives a path relative to root, with slashes.
 type walker struct {
-	root      string
-	onFile    func(relative string) error // An error ends the walk.
-	onFailure func(relative string, err error)
+	root       string
+	onFile     func(relative string) error // An error ends the walk.
+	skipsLinks bool
+	tracker    *Tracker // Receives every entry that is neither a regular file nor a readable directory.
+}
+
+func (w *walker) recordFailure(ctx context.Context, outcome Outcome, relative string, err error) {
+	w.tracker.foundCount.Add(1)
+	w.tracker.recordFailure(ctx, outcome, filepath.Join(w.root, filepath.FromSlash(relative)), err)
 }
 
 func (w *walker) walkDirectory(ctx context.Context, relative string) error {
 	directory, err := os.Open(filepath.Join(w.root, filepath.FromSlash(relative)))
 	if err != nil {
-		w.onFailure(relative, err)
+		w.recordFailure(ctx, OutcomeFailed, relative, err)
 		return nil
 	}
 	defer directory.Close()
@@ -38,7 +44,7 @@ func (w *walker) walkDirectory(ctx context.Context, relative string) error {
 		}
 		if readErr != nil {
 			if !errors.Is(readErr, io.EOF) {
-				w.onFailure(relative, readErr)
+				w.recordFailure(ctx, OutcomeFailed, relative, readErr)
 			}
 			return nil
 		}
@@ -52,10 +58,13 @@ func (w *walker) visitEntry(ctx context.Context, relative string, mode fs.FileMo
 		return w.walkDirectory(ctx, relative)
 	case mode.IsRegular():
 		return w.onFile(relative)
+	case mode&fs.ModeSymlink != 0 && w.skipsLinks:
+		w.tracker.foundCount.Add(1)
+		w.tracker.recordSuccess(OutcomeSkipped, 0)
 	case mode&fs.ModeSymlink != 0:
-		w.onFailure(relative, errors.New("a symbolic link is not followed: store its target with 'custody put'"))
+		w.recordFailure(ctx, OutcomeFailed, relative, errors.New("a symbolic link is not followed: pass --skip-links, or store its target with 'custody put'"))
 	default:
-		w.onFailure(relative, fmt.Errorf("the file type is %q, expected a regular file", mode.Type()))
+		w.recordFailure(ctx, OutcomeFailed, relative, fmt.Errorf("the file type is %q, expected a regular file", mode.Type()))
 	}
 	return nil
 }

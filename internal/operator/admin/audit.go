@@ -43,11 +43,12 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
+	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}, isRetired: map[protocol.PeerID]bool{}}
 	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
 	var peers []protocol.PeerID
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
+			run.isRetired[peer.ID] = true
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
 		} else if options.Shard.ContainsNumber(uint64(peer.ID)) {
 			peers = append(peers, peer.ID)
@@ -75,8 +76,9 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 
 // audit is the state of one AuditArchive call.
 type audit struct {
-	admin   *Admin
-	options AuditOptions
+	admin     *Admin
+	options   AuditOptions
+	isRetired map[protocol.PeerID]bool
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
@@ -109,6 +111,9 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 }
 
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
+	if kind == FindingStranded && r.isRetired[peer] {
+		kind = FindingLost
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, ref := range copies {
@@ -136,6 +141,7 @@ func (r *audit) finishReport() *AuditReport {
 	report := &r.report
 	report.MissingCount, report.CorruptCount = r.counts[FindingMissing], r.counts[FindingCorrupt]
 	report.DuplicateCount, report.OverdueCount = r.counts[FindingDuplicate], r.counts[FindingOverdue]
+	report.LostCount = r.counts[FindingLost]
 	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
 	report.UnreachablePeers, report.IncompleteGroups = r.unlistedPeers.listSorted(), r.incompleteGroups.listSorted()
 	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)

@@ -14,6 +14,7 @@ const (
 	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
 	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
 	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply, or its disk failed a read.
+	FindingLost      FindingKind = "lost"      // The recognized holder was revoked or has left.
 	FindingUndecided FindingKind = "undecided" // The copy's group has no copy status on it, as during a recovery.
 )
 
@@ -36,6 +37,7 @@ type AuditReport struct {
 	DuplicateCount       int64              `json:"duplicate_count"`
 	OverdueCount         int64              `json:"overdue_count"`
 	StrandedCount        int64              `json:"stranded_count"`
+	LostCount            int64              `json:"lost_count"`
 	UndecidedCount       int64              `json:"undecided_count"`
 	UnreachablePeerCount int                `json:"unreachable_peer_count"`
 	IncompleteGroupCount int                `json:"incomplete_group_count"` // Without a majority, or recovering.
@@ -44,9 +46,9 @@ type AuditReport struct {
 	Findings             []Finding          `json:"findings,omitempty" table:"-"` // At most 1,000 of each kind.
 }
 
-// HasViolation reports whether the audit found a broken promise.
+// HasViolation reports whether the audit found a lost document or a broken promise.
 func (r *AuditReport) HasViolation() bool {
-	return r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
+	return r.LostCount+r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
 }
 
 // IsComplete reports whether every record and every disk of the shard was compared.

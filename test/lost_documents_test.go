@@ -1,0 +1,228 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/operator/admin"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// holderFault makes the documents of one holder unreadable.
+type holderFault struct {
+	name           string
+	expectedDamage string
+	inject         func(*testcluster.Cluster, *testcluster.Peer)
+}
+
+func (f holderFault) isPermanent() bool { return f.expectedDamage != "holder_unreachable" }
+
+var holderFaults = []holderFault{
+	{"killed", "holder_unreachable", func(_ *testcluster.Cluster, holder *testcluster.Peer) { holder.Kill() }},
+	{"paused", "holder_unreachable", (*testcluster.Cluster).PausePeer},
+	{"revoked", "holder_revoked", func(cluster *testcluster.Cluster, holder *testcluster.Peer) {
+		cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	}},
+	{"empty disk", "missing", func(cluster *testcluster.Cluster, holder *testcluster.Peer) {
+		cluster.EmptyDisk(holder)
+		cluster.StartPeer(holder)
+	}},
+}
+
+// damagedArchive has the files of source in the bucket "scans". Those in lostNames are unreadable.
+type damagedArchive struct {
+	*testcluster.Cluster
+	source    string
+	files     testcluster.Documents
+	lostNames []string
+}
+
+type damageRow struct{ Name, Damage string }
+
+type verificationSummary struct {
+	CheckedCount    int `json:"checked_count"`
+	UnreadableCount int `json:"unreadable_count"`
+	DifferentCount  int `json:"different_count"`
+	AbsentCount     int `json:"absent_count"`
+	ExtraCount      int `json:"extra_count"`
+}
+
+func expectVerification(t *testing.T, output testcluster.Output, exitCode int, expected verificationSummary) {
+	t.Helper()
+	if actual := testcluster.ParseJSON[verificationSummary](output.ExpectExitCode(exitCode)); actual != expected {
+		t.Fatalf("summary is %+v, expected %+v; stderr: %s", actual, expected, output.Stderr)
+	}
+}
+
+// startDamagedArchive returns once "ls" marks exactly the lost documents.
+func startDamagedArchive(t *testing.T, fault holderFault) *damagedArchive {
+	t.Helper()
+	a := &damagedArchive{
+		Cluster: testcluster.Start(t, testcluster.Options{PausesRotation: true}),
+		source:  t.TempDir(), files: testcluster.GenerateDocuments("box", 20, 100),
+	}
+	a.files["box/0"] = []byte{} // The document that is always lost is the one that a client can copy without reading it.
+	writeFileTree(t, a.source, a.files)
+	a.runAsWriter(t, "import", a.source, "scans").ExpectExitCode(0)
+	holder := a.GetHolder("scans/box/0")
+	var expected []damageRow
+	for _, relative := range a.files.ListNames() {
+		row := damageRow{Name: "scans/" + relative}
+		if a.GetHolder(row.Name) == holder {
+			row.Damage, a.lostNames = fault.expectedDamage, append(a.lostNames, row.Name)
+		}
+		expected = append(expected, row)
+	}
+	fault.inject(a.Cluster, holder)
+	a.WaitUntil("ls marks the lost documents", func(context.Context) error {
+		rows := testcluster.ParseJSONLines[damageRow](a.runAsWriter(t, "ls"))
+		slices.SortFunc(rows, func(left, right damageRow) int { return strings.Compare(left.Name, right.Name) })
+		if !slices.Equal(rows, expected) {
+			return fmt.Errorf("it lists %v, expected %v", rows, expected)
+		}
+		return nil
+	})
+	return a
+}
+
+// runAsWriter runs a command with --json, and without the administrator's cached directory.
+func (a *damagedArchive) runAsWriter(t *testing.T, arguments ...string) testcluster.Output {
+	t.Helper()
+	command := a.NewCommand(append(arguments, "--json", "--profile", a.GetClientProfilePath())...)
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+t.TempDir())
+	return command.WaitForOutput()
+}
+
+func (a *damagedArchive) expectRepair(t *testing.T) {
+	t.Helper()
+	expectVerification(t, a.runAsWriter(t, "verify", "scans", "--against", a.source), 0, verificationSummary{CheckedCount: len(a.files)})
+}
+
+func runWithEachHolderFault(t *testing.T, check func(*testing.T, holderFault, *damagedArchive)) {
+	for _, fault := range holderFaults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			archive := startDamagedArchive(t, fault)
+			check(t, fault, archive)
+			archive.expectRepair(t)
+		})
+	}
+}
+
+func TestNoCommandReportsALostDocumentAsIntact(t *testing.T) {
+	t.Parallel()
+	runWithEachHolderFault(t, func(t *testing.T, fault holderFault, a *damagedArchive) {
+		lostCount, intactCount, exitCode := len(a.lostNames), len(a.files)-len(a.lostNames), 4
+		if fault.isPermanent() {
+			exitCode = 1
+		}
+		if row := testcluster.ParseJSON[damageRow](a.runAsWriter(t, "stat", a.lostNames[0])); row.Damage != fault.expectedDamage {
+			t.Errorf("stat reports the damage %q, expected %q", row.Damage, fault.expectedDamage)
+		}
+		expectListedNames(t, a.Client, client.ListOptions{Stranded: true}, a.lostNames...)
+		expectVerification(t, a.runAsWriter(t, "verify", "scans"), exitCode, verificationSummary{CheckedCount: len(a.files), UnreadableCount: lostCount})
+		unrepaired := treeSummary{UnchangedCount: intactCount, UnreadableCount: lostCount}
+		expectTreeSummary(t, a.runAsWriter(t, "export", "scans", a.source), exitCode, unrepaired)
+		expectTreeSummary(t, a.runAsWriter(t, "export", "scans", t.TempDir()), exitCode, treeSummary{CopiedCount: intactCount, FailedCount: lostCount})
+		if !fault.isPermanent() {
+			expectTreeSummary(t, a.runAsWriter(t, "import", a.source, "scans"), 4, unrepaired)
+			expectTreeSummary(t, a.runAsWriter(t, "import", a.source, "scans", "--force"), 0, treeSummary{CopiedCount: len(a.files)})
+			return
+		}
+		report := testcluster.ParseJSON[admin.AuditReport](a.RunCommand("audit", "--json").ExpectExitCode(1))
+		if report.LostCount+report.MissingCount != int64(lostCount) || report.StrandedCount != 0 {
+			t.Errorf("audit is %+v, expected %d lost or missing copies and no stranded one", report, lostCount)
+		}
+		expectTreeSummary(t, a.runAsWriter(t, "import", a.source, "scans"), 0, treeSummary{UnchangedCount: intactCount, CopiedCount: lostCount})
+	})
+}
+
+func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	runWithEachHolderFault(t, func(t *testing.T, _ holderFault, a *damagedArchive) {
+		gateway := startGateway(t, a.GetClientProfilePath())
+		options := []string{"--config", gateway.writeConfig("rclone"), "--retries", "1", "--low-level-retries", "1", "--transfers", "20", "--checkers", "20"}
+		tryRclone := func(arguments ...string) error {
+			_, err := gateway.tryTool(nil, rclone, append(arguments, options...)...)
+			return err
+		}
+		gateway.sendRequest(http.MethodHead, "/"+a.lostNames[0], "").expectResult(t, http.StatusServiceUnavailable, "")
+		for _, mode := range []string{"--checksum", "--size-only", "--fast-list"} {
+			testassert.RequireErrorText(t, tryRclone("check", mode, a.source, "custody:scans"), fmt.Sprintf(" %d differences found", len(a.lostNames)))
+		}
+		testassert.RequireErrorText(t, tryRclone("sync", "custody:scans", a.source), "ServiceUnavailable")
+		expectFileTree(t, a.source, a.files)
+		testassert.RequireNoError(t, tryRclone("copy", a.source, "custody:scans"))
+		testassert.RequireNoError(t, tryRclone("check", a.source, "custody:scans"))
+	})
+}
+
+func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
+	t.Parallel()
+	aws := findTool(t, "aws")
+	runWithEachHolderFault(t, func(t *testing.T, _ holderFault, a *damagedArchive) {
+		gateway := startGateway(t, a.GetClientProfilePath())
+		environment := []string{"AWS_CONFIG_FILE=" + gateway.writeConfig("aws"), "AWS_PROFILE=custody", "AWS_MAX_ATTEMPTS=1"}
+		_, err := gateway.tryTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "--delete", "s3://scans", a.source)
+		testassert.RequireErrorText(t, err, "download failed")
+		expectFileTree(t, a.source, a.files)
+		gateway.runTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", a.source, "s3://scans")
+	})
+}
+
+func TestListingReportsNoDamageDuringRotation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Epoch: time.Second})
+	documents := testcluster.GenerateDocuments("b", 200, 100)
+	cluster.PutDocuments(documents)
+	stop := cluster.RepeatInBackground(2, time.Millisecond, func(ctx context.Context, _ int) {
+		for record, err := range cluster.Client.List(ctx, client.ListOptions{}) {
+			if err == nil && client.IsLoss(record.Damage) {
+				t.Errorf("%s has the damage %s, expected none", record.Name, record.Damage)
+			}
+		}
+	})
+	cluster.WaitForHandoffs(4, documents.ListNames()...)
+	stop()
+}
+
+func TestVerifyComparesEveryByte(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	const largeSize = 1 << 20
+	source := t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"edited": []byte("first"), "removed": nil, "large": generateSeededBytes(1, largeSize)})
+	cluster.RunCommand("import", source, "b").ExpectExitCode(0)
+	cluster.RunCommand("verify", "mistyped").ExpectExitCode(3)
+	cluster.RunCommand("verify", "b", "--against", filepath.Join(source, "mistyped")).ExpectExitCode(1)
+	testassert.RequireNoError(t, os.Remove(filepath.Join(source, "removed")))
+	arguments := []string{"verify", "b", "--against", source, "--json"}
+	expected := verificationSummary{CheckedCount: 3, ExtraCount: 1}
+	expectVerification(t, cluster.RunCommand(arguments...), 0, expected)
+
+	writeFileTree(t, source, testcluster.Documents{"added": nil})
+	expected.AbsentCount++
+	expectVerification(t, cluster.RunCommand(arguments...), 1, expected)
+	writeFileTree(t, source, testcluster.Documents{"edited": []byte("other")})
+	expected.DifferentCount++
+	expectVerification(t, cluster.RunCommand(arguments...), 1, expected)
+	for _, stored := range listPeerCopies(t, cluster.GetHolder("b/large")) {
+		if stored.Label.Size > largeSize {
+			overwriteFileBytes(t, stored.Path, stored.Offset+largeSize-100)
+		}
+	}
+	expected.UnreadableCount++
+	output := cluster.RunCommand(arguments...)
+	expectVerification(t, output, 1, expected)
+	expectOutputText(t, output.Stderr, "b/added", "b/edited", "b/large")
+}
