@@ -10,8 +10,8 @@ import (
 )
 
 type dangerOptions struct {
-	directory     dataDirectoryFlag
-	waits, clears bool
+	directory                      dataDirectoryFlag
+	waits, clears, discardsDamaged bool
 }
 
 func newDangerCommand(app *application) *cobra.Command {
@@ -23,14 +23,19 @@ func newDangerCommand(app *application) *cobra.Command {
 --max-upload, and accepts nothing new. The report is recorded even if the peer is stopped, and lasts until --clear.
 
 With --wait, the exit code is 0 once the disk holds nothing, 1 if only missing or corrupt documents
-remain, and 4 at --timeout. Without --timeout it is also 4 if the peer is not running.`,
+remain, and 4 at --timeout. Without --timeout it is also 4 if the peer is not running.
+
+--discard-damaged implies --wait. Once everything else has left, it lists and erases what can be neither sent
+nor judged: missing and corrupt documents, damaged labels, and copies that a rebuilt group does not know.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDanger(command.Context(), app, &options) },
 	}
 	options.directory.addFlag(command)
 	command.Flags().BoolVar(&options.waits, "wait", false, "show what remains until it is safe to switch off")
 	command.Flags().BoolVar(&options.clears, "clear", false, "withdraw the report, and return the peer to service")
+	command.Flags().BoolVar(&options.discardsDamaged, "discard-damaged", false, "erase for good what cannot be sent, so that the disk becomes empty")
 	command.MarkFlagsMutuallyExclusive("wait", "clear")
+	command.MarkFlagsMutuallyExclusive("discard-damaged", "clear")
 	return command
 }
 
@@ -47,7 +52,7 @@ func runDanger(ctx context.Context, app *application, options *dangerOptions) er
 		return e.reportClearance(ctx)
 	}
 	e.printMessage("Danger is recorded. This peer accepts nothing new, and sends everything to other peers.")
-	if options.waits {
+	if e.discardsDamaged = options.discardsDamaged; options.waits || options.discardsDamaged {
 		return e.waitForCompletion(ctx)
 	}
 	return e.reportStart(ctx)

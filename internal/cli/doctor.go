@@ -21,15 +21,36 @@ type doctorReport struct {
 
 func newDoctorCommand(app *application) *cobra.Command {
 	var directory dataDirectoryFlag
+	var clearsDamage bool
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check that others can dial in, the disk, the clock and the certificate",
 		Long:  "Check that others can dial in, the disk, the clock and the certificate, and show what the peer holds.\nExits 1 if a check fails.",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runDoctor(command.Context(), app, &directory) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if clearsDamage {
+				return runClearDamage(command.Context(), app, &directory)
+			}
+			return runDoctor(command.Context(), app, &directory)
+		},
 	}
 	directory.addFlag(command)
+	command.Flags().BoolVar(&clearsDamage, "clear-damage", false, "instead of checking, let a peer whose disk has damaged documents accept again")
 	return command
+}
+
+func runClearDamage(ctx context.Context, app *application, flag *dataDirectoryFlag) error {
+	directory, err := flag.openDirectory()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := app.applyTimeout(ctx, defaultDoctorTimeout)
+	defer cancel()
+	progress, err := volunteer.ClearDamage(ctx, directory)
+	if err != nil {
+		return err
+	}
+	return app.printResult(newDiskReport(progress), "The damage is cleared. It no longer keeps this peer from accepting documents; new damage will.")
 }
 
 func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) error {

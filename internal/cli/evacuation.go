@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
 	"custody/internal/base/units"
+	"custody/internal/peer/control"
 	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
@@ -22,21 +24,24 @@ const (
 	maxProgressInterval = 15 * time.Second
 	// peerStartTimeout is how long a command without --timeout waits for a peer that may be starting.
 	peerStartTimeout = 3 * time.Second
+	// readErrorTimeout is how long the command waits for a disk that returns I/O errors to recover.
+	readErrorTimeout = 20 * time.Second
 
 	keepRunningHints = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
 )
 
 // diskReport is the JSON form of volunteer.Progress.
 type diskReport struct {
-	State            string             `json:"state"`
-	IsRunning        bool               `json:"running"`
-	IsEmpty          bool               `json:"empty"`
-	ObjectCount      int                `json:"object_count"`
-	ByteCount        int64              `json:"byte_count"`
-	ReplicaCount     int                `json:"seat_count"`
-	RemainingSeconds float64            `json:"remaining_seconds,omitempty"`
-	Obstacle         volunteer.Obstacle `json:"obstacle,omitempty"`
-	Damaged          []damagedObject    `json:"damaged,omitempty"`
+	State             string             `json:"state"`
+	IsRunning         bool               `json:"running"`
+	IsEmpty           bool               `json:"empty"`
+	ObjectCount       int                `json:"object_count"`
+	ByteCount         int64              `json:"byte_count"`
+	ReplicaCount      int                `json:"seat_count"`
+	RemainingSeconds  float64            `json:"remaining_seconds,omitempty"`
+	Obstacle          volunteer.Obstacle `json:"obstacle,omitempty"`
+	Damaged           []damagedObject    `json:"damaged,omitempty"`
+	DamagedLabelCount int                `json:"damaged_label_count,omitempty"`
 }
 
 type damagedObject struct {
@@ -48,7 +53,7 @@ func newDiskReport(progress volunteer.Progress) diskReport {
 	report := diskReport{
 		State: progress.State.String(), IsRunning: progress.IsRunning, IsEmpty: progress.IsEmpty,
 		ObjectCount: progress.CopyCount, ByteCount: progress.ByteCount, ReplicaCount: progress.ReplicaCount,
-		RemainingSeconds: math.Ceil(progress.RemainingTime.Seconds()), Obstacle: progress.Obstacle,
+		RemainingSeconds: math.Ceil(progress.RemainingTime.Seconds()), Obstacle: progress.Obstacle, DamagedLabelCount: progress.DamagedLabelCount,
 	}
 	for _, damaged := range progress.Damaged {
 		report.Damaged = append(report.Damaged, damagedObject{damaged.Copy.Object, damaged.Damage.String()})
@@ -63,6 +68,10 @@ type evacuation struct {
 	directory *datadir.Directory
 	monitor   *volunteer.Monitor
 	isLeaving bool
+
+	discardsDamaged bool
+	readErrorSince  time.Time       // Zero unless the obstacle is a read error.
+	listedLines     map[string]bool // What listDamage has printed.
 
 	lastMessage     string
 	lastMessageTime time.Time
@@ -84,6 +93,7 @@ func startEvacuation(app *application, flag *dataDirectoryFlag, state protocol.P
 	}
 	return &evacuation{
 		app: app, flag: flag, directory: directory, monitor: volunteer.NewMonitor(directory), isLeaving: state == protocol.PeerLeaving,
+		listedLines: map[string]bool{},
 	}, err
 }
 
@@ -103,6 +113,10 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 	for lastAlive := time.Now(); ; {
 		// The last sample is not cut short, so that it describes the peer and not the timeout.
 		progress, err := e.monitor.GetProgress(context.WithoutCancel(ctx))
+		isDamageFinal := e.trackReadErrors(progress) && progress.HasOnlyDamagedCopies()
+		if err == nil && e.discardsDamaged && progress.State != protocol.PeerActive && (isDamageFinal || progress.Obstacle == volunteer.ObstacleStopped) {
+			err = volunteer.DiscardDamaged(context.WithoutCancel(ctx), e.directory, progress, e.listDiscarded)
+		}
 		if progress.IsRunning {
 			lastAlive = time.Now()
 		}
@@ -114,7 +128,7 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 			return newExitError(exitFailure, errorInterrupted, "the evacuation was cancelled by 'custody danger --clear'")
 		case e.isComplete(progress):
 			return e.reportCompletion(progress)
-		case progress.HasOnlyDamagedCopies():
+		case isDamageFinal && !progress.HasWitnessLog && !e.discardsDamaged:
 			return e.reportDamage(progress)
 		case ctx.Err() != nil || isStopped && e.app.timeout == 0:
 			return e.reportUnfinished(progress, errors.Is(ctx.Err(), context.Canceled))
@@ -125,6 +139,18 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 		case <-time.After(evacuationPollInterval):
 		}
 	}
+}
+
+// trackReadErrors reports whether waiting longer for the disk to recover is pointless.
+func (e *evacuation) trackReadErrors(progress volunteer.Progress) bool {
+	if progress.Obstacle != volunteer.ObstacleReadError {
+		e.readErrorSince = time.Time{}
+		return true
+	}
+	if e.readErrorSince.IsZero() {
+		e.readErrorSince = time.Now()
+	}
+	return time.Since(e.readErrorSince) > readErrorTimeout
 }
 
 // isComplete waits for a departing peer to exit, because only then have the others learned that it has left.
@@ -164,15 +190,43 @@ func (e *evacuation) reportDamage(progress volunteer.Progress) error {
 		return err
 	}
 	code := protocol.CodeMissing
+	if progress.DamagedLabelCount > 0 {
+		code = protocol.CodeCorrupt
+	}
 	for _, damaged := range progress.Damaged {
 		code = max(code, damaged.Damage)
-		if !e.app.isJSON {
-			e.printMessage(fmt.Sprintf("  %s  %s", damaged.Copy.Object, damaged.Damage))
-		}
+	}
+	if !e.app.isJSON {
+		e.listDamage("  ", progress)
+	}
+	advice := "What remains cannot be read. Waiting will not help, so you can switch off"
+	switch {
+	case progress.Obstacle == volunteer.ObstacleReadError:
+		advice = "The disk keeps returning read errors. What remains may be intact, and leaves if the disk recovers while the peer runs"
+	case slices.ContainsFunc(progress.Damaged, func(damaged control.DamagedCopy) bool { return damaged.Damage == protocol.CodeUnrecovered }):
+		advice = "A rebuilt witness group cannot tell whether the unrecovered documents are current, so they stay here, and may be readable"
 	}
 	return newExitError(exitFailure, errorCode(code.String()),
-		"%s on this disk cannot be read. Waiting will not help, so you can switch off. Give the list to the administrator",
-		english.Plural(len(progress.Damaged), "document", ""))
+		"The disk is NOT EMPTY. %s. Give the list to the administrator. To erase it all, run `%s`", advice, e.flag.formatCommand("danger --discard-damaged"))
+}
+
+func (e *evacuation) listDiscarded(progress volunteer.Progress) { e.listDamage("Erasing ", progress) }
+
+// listDamage prints one line for each damaged copy and one for the damaged labels, each at most once.
+func (e *evacuation) listDamage(prefix string, progress volunteer.Progress) {
+	var lines []string
+	for _, damaged := range progress.Damaged {
+		lines = append(lines, fmt.Sprintf("%s  %s", damaged.Copy.Object, damaged.Damage))
+	}
+	if progress.DamagedLabelCount > 0 {
+		lines = append(lines, english.Plural(progress.DamagedLabelCount, "damaged label", ""))
+	}
+	for _, line := range lines {
+		if !e.listedLines[line] {
+			e.listedLines[line] = true
+			e.printMessage(prefix + line)
+		}
+	}
 }
 
 func (e *evacuation) reportUnfinished(progress volunteer.Progress, isInterrupted bool) error {
@@ -200,6 +254,16 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return fmt.Sprintf("The peer is NOT RUNNING, so nothing can be sent. Start it with `%s`.", e.flag.formatCommand("peer"))
 	case progress.Obstacle == volunteer.ObstacleUnresponsive:
 		return fmt.Sprintf("The peer does not respond. If that lasts, stop it and start it again with `%s`.", e.flag.formatCommand("peer"))
+	case progress.Obstacle == volunteer.ObstacleWriteError:
+		return fmt.Sprintf("The disk refuses writes (%s). Free space, or repair the disk; the peer keeps trying.", progress.WriteError)
+	case progress.Obstacle == volunteer.ObstacleReadError:
+		return "The disk returns read errors. Check it and its cable; the peer keeps trying."
+	case progress.Obstacle == volunteer.ObstacleUndecided:
+		return "The witnesses cannot yet tell whether some documents are current. Ask the administrator to finish `custody recover-group`."
+	case progress.Obstacle == volunteer.ObstacleStalled && progress.CopyCount == len(progress.Damaged):
+		return "The witness logs are not being taken over: their groups lack a majority or another peer. Tell the administrator; the peer keeps trying."
+	case progress.Obstacle == volunteer.ObstacleStalled:
+		return fmt.Sprintf("Nothing is leaving. Run `%s`, and restart the peer if it finds no cause.", e.flag.formatCommand("doctor"))
 	case progress.Obstacle == volunteer.ObstacleNoMajority:
 		return "Some documents' witnesses cannot be reached. Check the internet connection; the peer keeps trying."
 	case progress.Obstacle == volunteer.ObstacleNoReceiver:

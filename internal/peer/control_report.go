@@ -1,6 +1,9 @@
 package peer
 
 import (
+	"cmp"
+	"errors"
+
 	"custody/internal/peer/control"
 )
 
@@ -16,6 +19,9 @@ func (p *Peer) answerControlRequest(request control.Request) (control.Report, er
 
 func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 	if err := p.applyRecordedState(); err != nil {
+		return control.Report{}, err
+	}
+	if err := p.applyDamageOrders(request); err != nil {
 		return control.Report{}, err
 	}
 	report, err := awaitResult(p, func(deliver func(control.Report, error)) {
@@ -35,6 +41,18 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 	return report, err
 }
 
+func (p *Peer) applyDamageOrders(request control.Request) (err error) {
+	if request.DiscardDamaged {
+		err = p.disk.store.DiscardDamagedLabels()
+		p.host.Run(func() { p.node.Holder.DiscardDamaged(request.DiscardedCopies) })
+	}
+	if request.ClearDamage {
+		p.host.Run(p.node.Holder.ClearDamage)
+		err = errors.Join(err, p.disk.saveDamageRecord())
+	}
+	return err
+}
+
 func (p *Peer) createReport() control.Report {
 	report := control.Report{
 		Status:         p.collectStatus(false),
@@ -46,7 +64,12 @@ func (p *Peer) createReport() control.Report {
 	if p.table.IsEligible(p.GetID()) {
 		report.OtherPeerCount--
 	}
-	for _, damaged := range p.node.Holder.GetStatus().Damaged {
+	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr); err != nil {
+		report.WriteError = err.Error()
+	}
+	copies := p.node.Holder.GetStatus()
+	report.DamagedLabelCount = copies.DamagedLabelCount
+	for _, damaged := range copies.Damaged {
 		report.Damaged = append(report.Damaged, control.DamagedCopy{Copy: damaged.Copy, Damage: damaged.Damage})
 	}
 	return report

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
@@ -22,6 +24,13 @@ type disk struct {
 	*datadir.Locked
 	store      *blobstore.Store
 	witnessLog *logstore.Log
+
+	savedDamage   holder.DamageRecord // When the peer started.
+	unsavedDamage atomic.Pointer[holder.DamageRecord]
+	damageMutex   sync.Mutex // Orders the writes of the damage record.
+
+	// The results of the last wipe and the last write of the witness log. They may be accessed only inside an event.
+	wipeErr, witnessLogErr error
 }
 
 // diskContents is what the disk held when the peer started.
@@ -54,18 +63,25 @@ func (d *disk) loadContents(config Config) (contents *diskContents, err error) {
 	if contents.state == protocol.PeerLeft {
 		return nil, fmt.Errorf("peer %s has left the archive: delete %s, and ask for a new invitation to join again", d.Identity.ID, d.Path)
 	}
-	if contents.revision, err = d.RaiseRevision(protocol.NewTimestamp(time.Now())); err != nil {
+	if contents.revision, err = d.RaiseRevision(protocol.NewTimestamp(time.Now())); fsutil.IsNoSpace(err) {
+		config.Logger.Warn("the disk is full, so the next start takes its revision from the clock", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if contents.table, err = d.ReadTable(); err != nil {
 		config.Logger.Warn("the saved directory is unreadable; starting from the invitation's contacts", "error", err)
 	}
-	d.witnessLog, contents.witnessRecords, err = logstore.Open(d.GetWitnessPath())
-	if errors.Is(err, logstore.ErrCorrupt) {
-		err = d.discardWitnessLog(config.Logger, err)
-	}
-	if err != nil {
+	if d.witnessLog, contents.witnessRecords, err = logstore.Open(d.GetWitnessPath()); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(contents.witnessRecords, func(record []byte) bool { return record == nil }) {
+		config.Logger.Error("discarding the witness log; its groups will replace this peer's replicas")
+		if contents.witnessRecords, err = nil, d.witnessLog.Rewrite(nil); err != nil {
+			return nil, err
+		}
+	}
+	if d.savedDamage, err = d.ReadDamageRecord(); err != nil {
+		config.Logger.Error("the damage record is unreadable, which counts as damage", "error", err)
 	}
 	contents.batches, err = d.openStore(config)
 	return contents, err
@@ -78,21 +94,33 @@ func (d *disk) openStore(config Config) (stored []holder.StoredBatch, err error)
 		return nil, err
 	}
 	if count := d.store.GetUsage().DamagedLabelCount; count > 0 {
-		config.Logger.Error("erased unreadable labels; their copies are lost", "label_count", count)
+		config.Logger.Error("damaged labels are set aside; their copies are unavailable", "label_count", count)
 	}
+	return convertBatches(batches), nil
+}
+
+func convertBatches(batches []blobstore.Batch) (stored []holder.StoredBatch) {
 	for _, batch := range batches {
 		stored = append(stored, holder.StoredBatch(batch))
 	}
-	return stored, nil
+	return stored
 }
 
-// discardWitnessLog replaces a corrupt log by an empty one, which is safe because no replica ID is ever reused.
-func (d *disk) discardWitnessLog(logger *slog.Logger, cause error) (err error) {
-	logger.Error("discarding the witness log; its groups will replace this peer's replicas", "error", cause)
-	if err := logstore.Discard(d.GetWitnessPath()); err != nil {
-		return err
+// saveDamageRecord writes the newest record that is not yet durable, if there is one.
+func (d *disk) saveDamageRecord() error {
+	d.damageMutex.Lock()
+	defer d.damageMutex.Unlock()
+	record := d.unsavedDamage.Load()
+	if record == nil {
+		return nil
 	}
-	d.witnessLog, _, err = logstore.Open(d.GetWitnessPath())
+	err := d.CheckPresent()
+	if err == nil {
+		err = d.WriteDamageRecord(*record)
+	}
+	if err == nil {
+		d.unsavedDamage.CompareAndSwap(record, nil)
+	}
 	return err
 }
 
@@ -125,14 +153,38 @@ type copyStore struct{ peer *Peer }
 func (s copyStore) GetAvailableBytes() int64 { return s.peer.disk.store.GetAvailableBytes() }
 
 func (s copyStore) Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
-	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.store.Wipe(group, copies)) }, done)
+	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.store.Wipe(group, copies)) }, func(err error) {
+		s.peer.disk.wipeErr = err
+		done(err)
+	})
+}
+
+func (s copyStore) GetDamagedLabelCount() int { return s.peer.disk.store.GetUsage().DamagedLabelCount }
+
+func (s copyStore) ReloadLabels(done func([]holder.StoredBatch)) {
+	var found []blobstore.Batch
+	s.peer.runInBackground(func() error {
+		found = s.peer.disk.store.ReloadLabels()
+		return nil
+	}, func(error) { done(convertBatches(found)) })
+}
+
+func (s copyStore) ReleaseUnlabelledSpace() {
+	s.peer.tasks.Go(s.peer.disk.store.ReleaseUnlabelledSpace)
+}
+
+func (s copyStore) LoadDamageRecord() holder.DamageRecord { return s.peer.disk.savedDamage }
+
+func (s copyStore) SaveDamageRecord(record holder.DamageRecord) {
+	s.peer.disk.unsavedDamage.Store(&record)
+	s.peer.tasks.Go(func() { _ = s.peer.disk.saveDamageRecord() }) // The maintenance repeats and logs a failed write.
 }
 
 func (s copyStore) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
 	var readable []protocol.CopyRef
 	s.peer.runInBackground(func() error {
 		for _, ref := range copies {
-			if s.peer.lifetime.Err() == nil && s.peer.disk.store.CopyRange(io.Discard, s.peer.getGroup(ref.Object), ref, 0, -1) == nil {
+			if s.peer.lifetime.Err() == nil && s.peer.disk.store.VerifyCopy(s.peer.getGroup(ref.Object), ref) == nil {
 				readable = append(readable, ref)
 			}
 		}

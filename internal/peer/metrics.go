@@ -65,6 +65,7 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	sink.addGauge("epoch_seconds", "Time within which every object should change holder.", epoch.Seconds())
 	sink.addFlag("rotation_paused", "1 if the administrator has paused rotation.", isPaused)
 	sink.addFlag("evacuating", "1 in danger, under an alert, or while leaving.", status.IsEvacuating)
+	sink.addFlag("disk_damaged", "1 if the disk has damaged copies, so that the peer accepts none.", status.RefusalReason == protocol.RefusalDamagedDisk)
 	sink.addFlag("disk_empty", "1 if the disk has no copy and no custody log.", status.IsEmpty)
 	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", float64(status.CertificateExpiry.GetTime().Unix()))
 	sink.addGauge("connections", "Open connections.", float64(status.Process.ConnectionCount))

@@ -40,7 +40,12 @@ func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.Stre
 func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
 	t.steps <- func() {
 		verified, err := t.receiveObjects()
-		t.peer.host.Run(func() { done(verified, t.peer.stopIfVanished(err)) })
+		t.peer.host.Run(func() {
+			if errors.Is(err, blobstore.ErrReadBackFailed) {
+				t.peer.node.Holder.ReportDamagedWrite()
+			}
+			done(verified, t.peer.stopIfVanished(err))
+		})
 	}
 }
 

@@ -30,6 +30,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		Record:            p.node.Gossip.GetSelf(),
 		IsEvacuating:      p.node.IsEvacuating(),
 		IsEmpty:           p.node.IsEmpty(),
+		RefusalReason:     p.node.Holder.GetRefusalReason(),
 		StartedAt:         p.startedAt,
 		Time:              p.host.Reactor.Clock.GetWallTime(),
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),

@@ -35,7 +35,10 @@ func (l *witnessLog) runOperations() {
 			if err == nil {
 				err = operation.write()
 			}
-			l.peer.host.Run(func() { operation.done(l.peer.stopIfVanished(err)) })
+			l.peer.host.Run(func() {
+				l.peer.disk.witnessLogErr = err
+				operation.done(l.peer.stopIfVanished(err))
+			})
 		case <-l.peer.host.GetStopSignal():
 			return
 		}

@@ -40,6 +40,8 @@ type PeerStatus struct {
 	// Overlap is cumulative, per object handed off: the time from the last byte sent until the
 	// local wipe was durable. It is an upper bound of the time for which two readable copies existed.
 	Overlap Histogram
+	// RefusalReason is RefusalNone while the peer accepts transfers.
+	RefusalReason RefusalReason
 }
 
 // IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.

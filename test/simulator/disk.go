@@ -32,9 +32,10 @@ func compareCopyKeys(left, right copyKey) int {
 }
 
 type storedCopy struct {
-	label     protocol.Label
-	storedAt  protocol.Timestamp
-	isCorrupt bool
+	label           protocol.Label
+	storedAt        protocol.Timestamp
+	isCorrupt       bool
+	hasDamagedLabel bool // Beyond repair. The peer notices that at its next start.
 }
 
 // diskImage is the durable contents of a disk.
@@ -52,6 +53,7 @@ type disk struct {
 	isReadOnly   bool         // Writes fail without effect.
 	wasRestored  bool         // It was rolled back or emptied at some time.
 	writes       []*diskWrite // In progress.
+	diskDamage
 }
 
 // diskWrite is an operation whose effects become durable independently if it is interrupted.
@@ -124,10 +126,7 @@ func (d *disk) GetAvailableBytes() int64 { return diskCapacity }
 // FindReadable implements holder.Store.
 func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
 	d.host.process.Post(0, func() {
-		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool {
-			stored, exists := d.copies[getCopyKey(ref)]
-			return !exists || stored.isCorrupt
-		}))
+		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return d.checkCopy(ref) != protocol.CodeOK }))
 	})
 }
 
@@ -164,9 +163,12 @@ func (d *disk) listCopyKeys() []copyKey {
 	return slices.SortedFunc(maps.Keys(d.copies), compareCopyKeys)
 }
 
-func (d *disk) listBatches() []holder.StoredBatch {
+// listBatches returns what a starting peer finds.
+func (d *disk) listBatches() []holder.StoredBatch { return d.readLabels(d.listCopyKeys()) }
+
+func (d *disk) groupCopies(keys []copyKey) []holder.StoredBatch {
 	var batches []holder.StoredBatch
-	for _, key := range d.listCopyKeys() {
+	for _, key := range keys {
 		stored, group := d.copies[key], d.host.cluster.getGroup(key.object)
 		index := slices.IndexFunc(batches, func(batch holder.StoredBatch) bool { return batch.Group == group && batch.Transfer == key.transfer })
 		if index < 0 {

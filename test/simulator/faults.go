@@ -41,6 +41,7 @@ func (c *cluster) startFaults(meanInterval time.Duration) *injector {
 		i.faults = append(i.faults, i.crashPeer)
 	}
 	i.scheduleFault(meanInterval)
+	i.scheduleDamageClearing()
 	probabilities := map[step]float64{}
 	for _, name := range allSteps {
 		probabilities[name] = []float64{0, 0, 0.005, 0.03}[c.Random.IntN(4)]

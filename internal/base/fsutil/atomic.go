@@ -31,6 +31,15 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 
 // ReplaceFile is like WriteFile for contents that writeContents streams.
 func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) error) error {
+	return replaceFile(path, mode, func(file *os.File) error { return writeContents(file) })
+}
+
+// WriteHole is like WriteFile for size zero bytes. It needs no data block on a file system with sparse files.
+func WriteHole(path string, size int64, mode fs.FileMode) error {
+	return replaceFile(path, mode, func(file *os.File) error { return file.Truncate(size) })
+}
+
+func replaceFile(path string, mode fs.FileMode, writeContents func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {
@@ -46,7 +55,7 @@ func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) er
 	return SyncDirectory(directory)
 }
 
-func fillFile(file *os.File, mode fs.FileMode, writeContents func(io.Writer) error) error {
+func fillFile(file *os.File, mode fs.FileMode, writeContents func(*os.File) error) error {
 	if err := file.Chmod(mode); err != nil {
 		return err
 	}

@@ -42,29 +42,51 @@ func PunchHole(file *os.File, offset, length int64) error {
 	})
 }
 
-// DropCache evicts the clean pages of file from the page cache. After a failed
-// fsync, Linux marks pages clean although the disk does not have their contents.
-func DropCache(file *os.File) error {
+// dropCachedRange evicts the clean pages within a range of file from the page cache. A length of 0 means up to its end.
+func dropCachedRange(file *os.File, offset, length int64) error {
 	return callWithDescriptor(file, "fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
 	})
+}
+
+// DisableCopyOnWrite makes btrfs overwrite the blocks of file in place, which needs no free space and leaves
+// no previous version. It has no effect unless file is empty, or on other file systems.
+func DisableCopyOnWrite(file *os.File) {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL in linux/fs.h.
+	_ = callWithDescriptor(file, "set the flags of", func(descriptor int) error {
+		var statistics unix.Statfs_t
+		if err := unix.Fstatfs(descriptor, &statistics); err != nil || uint32(statistics.Type) != unix.BTRFS_SUPER_MAGIC {
+			return err
+		}
+		flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS)
+		if err != nil {
+			return err
+		}
+		return unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	})
+}
+
+// getBlockSize returns the unit of the block counts in statistics. Bsize is only the preferred size of a transfer.
+func getBlockSize(statistics *unix.Statfs_t) int64 {
+	return int64(statistics.Frsize) //nolint:unconvert // The field type varies by architecture.
 }
 
 // EnableDirectIO makes reads and writes of file bypass the page cache if the
 // file system accepts direct I/O at multiples of alignment, and otherwise does
 // nothing. Offsets and lengths must then be multiples of alignment, and
 // buffers must come from NewAlignedBuffer.
-func EnableDirectIO(file *os.File, alignment int) error {
-	return callWithDescriptor(file, "enable direct I/O on", func(descriptor int) error {
+func EnableDirectIO(file *os.File, alignment int) (isEnabled bool) {
+	err := callWithDescriptor(file, "enable direct I/O on", func(descriptor int) error {
 		var status unix.Statx_t
 		isReported := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil &&
 			status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align != 0
 		if !isReported || int(max(status.Dio_offset_align, status.Dio_mem_align)) > alignment {
-			return nil
+			return errors.ErrUnsupported
 		}
 		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 		return err
 	})
+	return err == nil
 }
 
 // callWithDescriptor runs a system call while file cannot be closed, and repeats it after EINTR.

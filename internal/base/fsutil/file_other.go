@@ -19,8 +19,11 @@ func AllocateRange(*os.File, int64, int64) error { return errors.ErrUnsupported 
 // PunchHole returns errors.ErrUnsupported on this platform.
 func PunchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
 
-// DropCache does nothing on this platform.
-func DropCache(*os.File) error { return nil }
+// dropCachedRange does nothing on this platform.
+func dropCachedRange(*os.File, int64, int64) error { return nil }
+
+// DisableCopyOnWrite does nothing on this platform.
+func DisableCopyOnWrite(*os.File) {}
 
 // EnableDirectIO does nothing on this platform.
-func EnableDirectIO(*os.File, int) error { return nil }
+func EnableDirectIO(*os.File, int) (isEnabled bool) { return false }

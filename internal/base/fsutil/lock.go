@@ -3,12 +3,20 @@ package fsutil
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // LockFileName is the empty file that LockDirectory creates in the directory.
 const LockFileName = "lock"
+
+// LockDirectory outlasts a concurrent IsDirectoryLocked with lockAttemptCount attempts.
+const (
+	lockAttemptCount = 20
+	lockRetryDelay   = 25 * time.Millisecond
+)
 
 // ErrLocked is returned by LockDirectory if the directory is already locked.
 var ErrLocked = errors.New("in use by another process")
@@ -19,13 +27,18 @@ type Lock struct {
 	file *os.File
 }
 
-// LockDirectory locks an existing directory without waiting.
+// LockDirectory locks an existing directory without waiting for its owner to exit.
 func LockDirectory(directory string) (*Lock, error) {
 	file, err := os.OpenFile(filepath.Join(directory, LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock directory %s: %w", directory, err)
 	}
-	if err := lockFile(file); err != nil {
+	err = lockFile(file)
+	for attempt := 1; attempt < lockAttemptCount && errors.Is(err, ErrLocked); attempt++ {
+		time.Sleep(lockRetryDelay)
+		err = lockFile(file)
+	}
+	if err != nil {
 		_ = file.Close()
 		if errors.Is(err, ErrLocked) {
 			return nil, fmt.Errorf("directory %s is %w: stop that process or use another directory", directory, err)
@@ -33,6 +46,21 @@ func LockDirectory(directory string) (*Lock, error) {
 		return nil, fmt.Errorf("lock directory %s: %w", directory, err)
 	}
 	return &Lock{file: file}, nil
+}
+
+// IsDirectoryLocked reports whether a process holds the Lock of directory. It creates no file.
+func IsDirectoryLocked(directory string) (bool, error) {
+	file, err := os.Open(filepath.Join(directory, LockFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	if err = lockFile(file); errors.Is(err, ErrLocked) {
+		return true, nil
+	}
+	return false, err
 }
 
 // Check returns an error that matches fs.ErrNotExist if the locked directory was removed or replaced.

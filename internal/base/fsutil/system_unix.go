@@ -5,6 +5,7 @@ package fsutil
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,8 +25,17 @@ func GetFreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &statistics); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	return int64(statistics.Bavail) * int64(statistics.Bsize), nil //nolint:unconvert // The field types vary by platform.
+	return int64(statistics.Bavail) * getBlockSize(&statistics), nil //nolint:unconvert // The field types vary by platform.
 }
+
+// GetAllocatedBytes returns the disk space of a file, which excludes its holes.
+func GetAllocatedBytes(information os.FileInfo) int64 {
+	const blockSize = 512
+	return information.Sys().(*syscall.Stat_t).Blocks * blockSize
+}
+
+// IsNoSpace reports whether err was caused by a full file system or an exhausted disk quota.
+func IsNoSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func lockFile(file *os.File) error {
 	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)

@@ -30,6 +30,14 @@ func GetFreeBytes(directory string) (int64, error) {
 	return int64(freeBytes), nil
 }
 
+// GetAllocatedBytes returns the size of a file, because this package creates no holes on this platform.
+func GetAllocatedBytes(information os.FileInfo) int64 { return information.Size() }
+
+// IsNoSpace reports whether err was caused by a full file system or an exhausted disk quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
+}
+
 func lockFile(file *os.File) error {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	err := windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))

@@ -102,9 +102,10 @@ func (a *admission) releaseReservation(sender protocol.PeerID, id protocol.Group
 
 // checkEligibility returns the reason why this peer may hold no copy of a group, or nil.
 func (h *Holder) checkEligibility(id protocol.GroupID) *protocol.Error {
-	switch {
-	case h.isEvacuating():
-		return protocol.NewError(protocol.CodeIneligible, "peer %s is evacuating", h.reactor.Self)
+	switch reason := h.GetRefusalReason(); {
+	// checkCapacity covers space, which a transfer that has arrived may itself have used up.
+	case reason != protocol.RefusalNone && reason != protocol.RefusalNoSpace:
+		return protocol.NewError(protocol.CodeIneligible, "peer %s accepts no transfer: %s", h.reactor.Self, reason)
 	case h.isWitness(id):
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is a witness of group %d", h.reactor.Self, id)
 	default:

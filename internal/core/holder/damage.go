@@ -1,19 +1,58 @@
 package holder
 
 import (
+	"maps"
 	"slices"
+	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
-// ReportDamage records that copies are missing or corrupt. The holder keeps
-// them, stops sending them, and tells their group if they are still current.
+// Damaged copies and labels are read again after a delay that doubles from minVerificationDelay.
+const (
+	minVerificationDelay           = time.Second
+	maxEvacuationVerificationDelay = 4 * time.Second
+)
+
+// damageState follows the copies and labels that the disk could not read.
+type damageState struct {
+	record     DamageRecord
+	labelCount int // Labels that are set aside as damaged.
+	// suspected has the damaged copies that have not yet been read a second time. The group is not told of them.
+	suspected map[*heldCopy]bool
+	counted   map[*heldCopy]bool        // Copies that record.FaultCount includes.
+	discarded map[protocol.CopyRef]bool // Copies that the volunteer has given up.
+
+	timer       *reactor.Timer // Runs verifyDamagedCopies.
+	retryCount  int
+	isVerifying bool
+}
+
+func (h *Holder) startDamageTracking() {
+	h.damage = damageState{
+		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
+		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
+	}
+	if h.damage.labelCount > 0 {
+		h.damage.timer.Reset(minVerificationDelay)
+	}
+	// By then the groups have named the copies that they expect here, including any whose label was misread as free.
+	h.reactor.RunAfter(sweepInterval, func() {
+		if len(h.listDamagedCopies(func(held *heldCopy) bool { return held.isAbsent })) == 0 {
+			h.store.ReleaseUnlabelledSpace()
+		}
+	})
+}
+
+// ReportDamage records that a read of copies failed, or that a receiver rejected them. The holder keeps them and stops
+// sending them. The cause may be transient or the receiver's, so only a second failed read makes it tell their group.
 func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []protocol.CopyRef) {
 	for _, ref := range refs {
 		if held := h.inventory.findCopy(id, ref); held != nil && !held.isObsolete() && held.state != stateDamaged {
 			held.setState(stateDamaged)
-			held.damage = damage
-			h.requestCheck(held.batch, 0)
+			held.damage, h.damage.suspected[held] = damage, true
+			h.damage.timer.RunWithin(0)
 		}
 	}
 }
@@ -21,7 +60,7 @@ func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []
 // sendDamageReports has the group mark damaged copies, so that operators can list them.
 func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 	for _, damage := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt} {
-		selected := slices.DeleteFunc(slices.Clone(copies), func(held *heldCopy) bool { return held.damage != damage })
+		selected := slices.DeleteFunc(slices.Clone(copies), func(held *heldCopy) bool { return held.damage != damage || h.damage.suspected[held] })
 		if len(selected) == 0 {
 			continue
 		}
@@ -31,7 +70,8 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 			}
 			reportedCount := 0
 			for index, held := range selected {
-				if held.isReported = statuses[index] == protocol.CopyStatusCurrent || statuses[index] == protocol.CopyStatusLeaving; held.isReported {
+				isCurrent := statuses[index] == protocol.CopyStatusCurrent || statuses[index] == protocol.CopyStatusLeaving
+				if held.isReported = isCurrent && held.state == stateDamaged; held.isReported {
 					reportedCount++
 				}
 			}
@@ -39,34 +79,138 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 				h.reactor.Logger.Error("current copies are unreadable", "group", g.id, "copy_count", reportedCount, "damage", damage)
 			}
 			h.applyCopyStatuses(g, selected, statuses)
+			h.removeCopies(slices.DeleteFunc(selected, func(held *heldCopy) bool {
+				return !held.isAbsent || held.isObsolete() || !h.damage.discarded[held.label.GetRef()]
+			}))
 		})
 	}
 }
 
-// verifyDamagedCopies returns to rotation the damaged copies that are readable again, as after a transient disk error.
-func (h *Holder) verifyDamagedCopies() {
-	var refs []protocol.CopyRef
+func (h *Holder) findCopy(ref protocol.CopyRef) *heldCopy {
+	return h.inventory.findCopy(ref.Object.GetGroup(h.table.GetArchive().GroupCount), ref)
+}
+
+func (h *Holder) listDamagedCopies(isIncluded func(*heldCopy) bool) (copies []*heldCopy) {
 	for _, b := range h.inventory.batches {
 		for _, held := range b.copies {
-			if held.state == stateDamaged && !held.isAbsent {
-				refs = append(refs, held.label.GetRef())
+			if held.state == stateDamaged && isIncluded(held) {
+				copies = append(copies, held)
 			}
 		}
 	}
-	if len(refs) == 0 || h.isVerifying {
+	return copies
+}
+
+// listUnreadableCopies returns the copies that have a label, but no intact bytes.
+func (h *Holder) listUnreadableCopies() []*heldCopy {
+	return h.listDamagedCopies(func(held *heldCopy) bool { return !held.isAbsent && !held.isOrphaned() })
+}
+
+// verifyDamagedCopies reads damaged labels and copies again, and returns to rotation those that are intact.
+func (h *Holder) verifyDamagedCopies() {
+	d := &h.damage
+	if d.isVerifying {
 		return
 	}
-	h.isVerifying = true
-	h.store.FindReadable(refs, func(readable []protocol.CopyRef) {
-		h.isVerifying = false
-		for _, ref := range readable {
-			if held := h.inventory.findCopy(ref.Object.GetGroup(h.table.GetArchive().GroupCount), ref); held != nil && held.state == stateDamaged {
-				held.setState(stateUnconfirmed)
-				held.damage, held.isReported = protocol.CodeOK, false
-				h.requestCheck(held.batch, 0)
+	d.isVerifying = true
+	h.store.ReloadLabels(func(found []StoredBatch) {
+		h.addFoundCopies(found)
+		d.labelCount = h.store.GetDamagedLabelCount()
+		copies := h.listUnreadableCopies()
+		h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
+			d.isVerifying = false
+			h.applyVerification(copies, readable)
+			if len(d.suspected) > 0 {
+				d.timer.RunWithin(0)
+			} else if len(copies) > len(readable) || d.labelCount > 0 {
+				h.scheduleVerification()
+			}
+		})
+	})
+}
+
+func (h *Holder) scheduleVerification() {
+	maxDelay := sweepInterval
+	if h.table.IsEvacuating(h.reactor.Self) {
+		maxDelay = maxEvacuationVerificationDelay
+	}
+	h.damage.timer.RunWithin(reactor.Backoff{Min: minVerificationDelay, Max: maxDelay}.GetDelay(h.damage.retryCount))
+	h.damage.retryCount++
+}
+
+func (h *Holder) applyVerification(verified []*heldCopy, readable []protocol.CopyRef) {
+	d, faultCount := &h.damage, 0
+	for _, ref := range readable {
+		if held := h.findCopy(ref); held != nil && held.state == stateDamaged {
+			h.restoreCopy(held)
+			if d.counted[held] {
+				faultCount--
 			}
 		}
-	})
+	}
+	maps.DeleteFunc(d.counted, func(held *heldCopy, _ bool) bool { return held.state != stateDamaged })
+	maps.DeleteFunc(d.suspected, func(held *heldCopy, _ bool) bool { return held.state != stateDamaged })
+	for _, held := range verified {
+		if !d.suspected[held] {
+			continue
+		}
+		delete(d.suspected, held)
+		h.requestCheck(held.batch, 0)
+		if d.retryCount = 0; !slices.Contains(d.record.ClearedCopies, held.label.GetRef()) {
+			d.counted[held] = true
+			faultCount++
+		}
+	}
+	h.addFaults(faultCount)
+}
+
+func (h *Holder) restoreCopy(held *heldCopy) {
+	held.setState(stateUnconfirmed)
+	held.damage, held.isReported, held.isRetained = protocol.CodeOK, false, false
+	// The pause bounds the rate of attempts if the only receiver keeps rejecting an intact copy.
+	held.batch.retryAt = max(held.batch.retryAt, h.reactor.GetNow()+minVerificationDelay)
+	h.requestCheck(held.batch, 0)
+}
+
+// addFoundCopies adds the copies whose labels were unreadable when the peer started.
+func (h *Holder) addFoundCopies(found []StoredBatch) {
+	for _, stored := range found {
+		for _, label := range stored.Labels {
+			b := h.inventory.findBatch(stored.Group, stored.Transfer)
+			if b == nil {
+				b = h.addBatch(stored.Group, stored.Transfer, nil, 0)
+			}
+			held := h.inventory.findCopy(stored.Group, label.GetRef())
+			if held == nil || !held.isAbsent || held.isObsolete() {
+				held = &heldCopy{batch: b}
+				b.copies = append(b.copies, held)
+			}
+			held.label, held.isAbsent = label, false
+			h.inventory.copyCount, h.inventory.byteCount = h.inventory.copyCount+1, h.inventory.byteCount+label.Size
+			h.restoreCopy(held)
+		}
+	}
+}
+
+// DiscardDamaged wipes those of the copies that are still damaged, without the group's answer. Only the volunteer may order that.
+func (h *Holder) DiscardDamaged(refs []protocol.CopyRef) {
+	for _, ref := range refs {
+		if held := h.findCopy(ref); held != nil && held.state == stateDamaged {
+			h.damage.discarded[held.label.GetRef()] = true
+		}
+	}
+	for _, b := range h.inventory.batches {
+		h.wipeCopies(b.group.id, slices.DeleteFunc(slices.Clone(b.copies), func(held *heldCopy) bool {
+			return held.state != stateDamaged || !h.damage.discarded[held.label.GetRef()]
+		}))
+	}
+	// The caller may have erased damaged labels, which does not clear the damage.
+	d, labelCount := &h.damage, h.store.GetDamagedLabelCount()
+	if d.labelCount > max(labelCount, d.record.ClearedLabelCount) {
+		d.record.FaultCount++
+	}
+	d.labelCount, d.record.ClearedLabelCount = labelCount, min(labelCount, d.record.ClearedLabelCount)
+	h.store.SaveDamageRecord(d.record)
 }
 
 // addAbsentCopy records a copy that the group may list on this peer although the disk has no trace of it.

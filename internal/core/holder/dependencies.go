@@ -14,8 +14,18 @@ type Store interface {
 	GetAvailableBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
 	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))
-	// FindReadable reads every byte of the copies, and passes those that are present and authentic to done.
+	// FindReadable reads every byte of the copies from the device, and passes those that match their digest to done.
 	FindReadable(copies []protocol.CopyRef, done func(readable []protocol.CopyRef))
+	// GetDamagedLabelCount returns the number of labels that are set aside, with the space that they may refer to.
+	GetDamagedLabelCount() int
+	// ReloadLabels reads the labels again, and passes the copies that it had not found before to done.
+	ReloadLabels(done func(found []StoredBatch))
+	// ReleaseUnlabelledSpace frees the space that had no label when the peer started, unless it has one now.
+	ReleaseUnlabelledSpace()
+	// LoadDamageRecord returns the record that was durable when the peer started.
+	LoadDamageRecord() DamageRecord
+	// SaveDamageRecord replaces the record in the background. A failing disk may lose it.
+	SaveDamageRecord(record DamageRecord)
 }
 
 // StoredBatch is what the disk holds of one transfer when the peer starts.

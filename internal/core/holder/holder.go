@@ -55,9 +55,9 @@ type Holder struct {
 	scheduler scheduler
 	contacts  contactQueue
 	uplink    uplinkEstimate
+	damage    damageState
 
 	isStopping      bool
-	isVerifying     bool // A call of Store.FindReadable is running.
 	lastAttempt     uint64
 	counters        Status
 	handoffObserver func(CompletedHandoff)
@@ -72,6 +72,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
 	}
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
+	h.startDamageTracking()
 	for _, found := range stored {
 		// The wall clock may have been stepped, so the age is only a hint; the leader reports overdue copies.
 		age := min(max(h.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*h.scheduler.epoch)
@@ -91,16 +92,22 @@ func New(config Config, stored []StoredBatch) *Holder {
 // BeginStop makes the peer refuse transfers and hand off its copies, until the process ends.
 func (h *Holder) BeginStop() {
 	h.isStopping, h.counters.LacksReceiver = true, false
+	h.damage.timer.RunWithin(0)
 	h.requestScheduling()
 }
 
-func (h *Holder) isEvacuating() bool { return h.isStopping || h.table.IsEvacuating(h.reactor.Self) }
+func (h *Holder) isEvacuating() bool {
+	return h.isStopping || h.isDiskDamaging() || h.table.IsEvacuating(h.reactor.Self)
+}
 
 func (h *Holder) isWitness(id protocol.GroupID) bool {
 	return h.table.GetRoute(id).HasPeer(h.reactor.Self)
 }
 
 func (h *Holder) handleDirectoryChange(change directory.Change) {
+	if (change.Kind == directory.ChangeOrder || change.Peer == h.reactor.Self) && h.table.IsEvacuating(h.reactor.Self) {
+		h.damage.timer.RunWithin(0)
+	}
 	switch change.Kind {
 	case directory.ChangeOrder:
 		h.rescaleDeadlines(h.table.GetSettings().Epoch)

@@ -97,7 +97,7 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 	})
 }
 
-// applyCopyStatuses is the only code that decides to wipe a copy.
+// applyCopyStatuses is the only code that decides to wipe a copy, apart from the volunteer's DiscardDamaged.
 func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
 	var obsolete, undecided, pending, unreported, unrecoverable, spares []*heldCopy
 	generation := h.table.GetRoute(g.id).Position.GetGeneration()

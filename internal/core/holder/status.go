@@ -13,7 +13,8 @@ type Status struct {
 	UnconfirmedCount   int
 	ActiveHandoffCount int
 	BlockedGroupCount  int           // Groups with copies here whose witness majority is unreachable.
-	Damaged            []DamagedCopy // Current copies that cannot move.
+	Damaged            []DamagedCopy // Copies that can be neither sent nor wiped.
+	DamagedLabelCount  int           // Labels that are set aside. Their copies are unknown, or count as missing.
 	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
 	OldestHoldDuration time.Duration
@@ -45,6 +46,7 @@ func (h *Holder) GetStatus() Status {
 	status, now := h.counters, h.reactor.GetNow()
 	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
 	status.ActiveHandoffCount, status.BlockedGroupCount, status.UploadRate = h.scheduler.handoffCount, h.countBlockedGroups(), h.uplink.rate
+	status.DamagedLabelCount = h.damage.labelCount
 	for _, b := range h.inventory.batches {
 		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)
 		if b.currentCount == len(b.copies) {
@@ -54,7 +56,7 @@ func (h *Holder) GetStatus() Status {
 			switch {
 			case held.state == stateUnconfirmed:
 				status.UnconfirmedCount++
-			case held.state == stateDamaged && held.isReported:
+			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked):
 				status.Damaged = append(status.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
 			}
 			if held.isAbsent {
@@ -65,14 +67,14 @@ func (h *Holder) GetStatus() Status {
 	return status
 }
 
-// IsEmpty reports whether the peer has no copy, has lost none, and is receiving none.
+// IsEmpty reports whether the peer has no copy and no damaged label, has lost none, and is receiving none.
 func (h *Holder) IsEmpty() bool {
-	return len(h.inventory.batches) == 0 && len(h.admission.streams) == 0
+	return len(h.inventory.batches) == 0 && len(h.admission.streams) == 0 && h.damage.labelCount == 0
 }
 
 // IsDrained reports whether an evacuation has moved everything that can move now.
 func (h *Holder) IsDrained() bool {
-	if len(h.admission.streams) > 0 {
+	if len(h.admission.streams) > 0 || len(h.damage.suspected) > 0 || h.damage.isVerifying {
 		return false
 	}
 	for _, b := range h.inventory.batches {

@@ -16,23 +16,30 @@ const formatVersion = 1
 type Request struct {
 	// CheckReachability makes the peer ask others to connect to it.
 	CheckReachability bool
+	// ClearDamage lets the peer accept transfers again.
+	ClearDamage bool
+	// DiscardDamaged makes the peer erase its damaged labels, and those of DiscardedCopies that are still damaged.
+	DiscardDamaged  bool
+	DiscardedCopies []protocol.CopyRef
 }
 
 // Report describes a running peer.
 type Report struct {
-	Status         protocol.PeerStatus
-	IsAlerted      bool // The administrator has put the peer in danger.
-	IsRevoked      bool
-	HasWitnessLog  bool
-	OtherPeerCount int // Eligible peers other than this one.
-	Damaged        []DamagedCopy
-	Observations   []Observation // Only with CheckReachability.
+	Status            protocol.PeerStatus
+	IsAlerted         bool // The administrator has put the peer in danger.
+	IsRevoked         bool
+	HasWitnessLog     bool
+	OtherPeerCount    int // Eligible peers other than this one.
+	Damaged           []DamagedCopy
+	DamagedLabelCount int
+	WriteError        string        // Of the last wipe or the last write of the witness log, or empty.
+	Observations      []Observation // Only with CheckReachability.
 }
 
 // DamagedCopy is a copy that cannot be handed off.
 type DamagedCopy struct {
 	Copy   protocol.CopyRef
-	Damage protocol.Code // CodeMissing or CodeCorrupt.
+	Damage protocol.Code // CodeMissing, CodeCorrupt, or CodeUnrecovered for an intact copy that its group cannot judge.
 }
 
 // Observation is what one other peer reports about this one.

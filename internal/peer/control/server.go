@@ -9,11 +9,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 )
 
 const (
-	maxRequestSize     = 4 << 10
+	maxRequestSize     = 16 << 20 // It fits 100,000 DiscardedCopies.
 	maxConnectionCount = 16
 	ioTimeout          = 5 * time.Second
 	acceptRetryDelay   = 100 * time.Millisecond
@@ -24,42 +25,76 @@ type Handler func(Request) (Report, error)
 
 // Server answers the requests of local commands.
 type Server struct {
-	listener *net.UnixListener
-	path     string
+	directory string
+	handle    Handler
+
+	mutex    sync.Mutex
+	listener *net.UnixListener // nil until EnsureSocket succeeds.
 	socket   fs.FileInfo
+	isClosed bool
 }
 
-// Listen serves the socket of a data directory, whose lock the caller holds.
+// NewServer returns the server of a data directory, whose lock the caller holds. It has no socket until EnsureSocket.
+func NewServer(directory string, handle Handler) *Server {
+	return &Server{directory: directory, handle: handle}
+}
+
+// Listen is NewServer followed by EnsureSocket.
 func Listen(directory string, handle Handler) (*Server, error) {
-	server := &Server{path: filepath.Join(directory, socketName)}
-	if err := os.Remove(server.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	server := NewServer(directory, handle)
+	return server, server.EnsureSocket()
+}
+
+// EnsureSocket creates the socket unless it exists, and so restores one that was removed.
+func (s *Server) EnsureSocket() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed || s.isSocketLinked() {
+		return nil
 	}
-	var err error
-	server.listener, err = useSocketPath(directory, func(path string) (*net.UnixListener, error) {
+	if err := os.Remove(s.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listener, err := useSocketPath(s.directory, func(path string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("create the control socket in %s: %w", directory, err)
+		return fmt.Errorf("create the control socket in %s: %w", s.directory, err)
 	}
-	server.listener.SetUnlinkOnClose(false)
-	server.socket, _ = os.Lstat(server.path)
-	go server.acceptConnections(handle)
-	return server, nil
+	listener.SetUnlinkOnClose(false)
+	if s.listener != nil {
+		s.listener.Close()
+	}
+	s.listener = listener
+	s.socket, _ = os.Lstat(s.getPath())
+	go acceptConnections(listener, s.handle)
+	return nil
+}
+
+func (s *Server) getPath() string { return filepath.Join(s.directory, socketName) }
+
+func (s *Server) isSocketLinked() bool {
+	current, err := os.Lstat(s.getPath())
+	return err == nil && os.SameFile(current, s.socket)
 }
 
 // Close stops listening and removes the socket, unless another process has replaced it.
 func (s *Server) Close() error {
-	if current, err := os.Lstat(s.path); err == nil && os.SameFile(current, s.socket) {
-		os.Remove(s.path)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed = true; s.listener == nil {
+		return nil
+	}
+	if s.isSocketLinked() {
+		os.Remove(s.getPath())
 	}
 	return s.listener.Close()
 }
 
-func (s *Server) acceptConnections(handle Handler) {
+func acceptConnections(listener net.Listener, handle Handler) {
 	slots := make(chan struct{}, maxConnectionCount)
 	for {
-		conn, err := s.listener.Accept()
+		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

@@ -65,16 +65,20 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 			checkClock(report.Observations),
 		}}
 	} else {
-		diagnosis.Progress, err = scanDisk(directory, ObstacleStopped)
-		diagnosis.Checks = []Check{checkUnresponsivePeer(reportErr)}
+		obstacle := classifyMissingSocket(directory)
+		diagnosis.Progress, err = scanDisk(directory, obstacle)
+		diagnosis.Checks = []Check{checkUnresponsivePeer(obstacle, reportErr)}
 	}
 	diagnosis.Checks = append(diagnosis.Checks,
-		checkSettings(directory), checkSpace(directory, report), checkCopies(directory, report),
+		checkSettings(directory), checkDisk(directory, report, diagnosis.Progress.DamagedLabelCount), checkCopies(directory, report),
 		checkCertificate(directory.Identity.GetExpiry(), time.Now()))
 	return diagnosis, err
 }
 
-func checkUnresponsivePeer(err error) Check {
+func checkUnresponsivePeer(obstacle Obstacle, err error) Check {
+	if errors.Is(err, control.ErrNotRunning) && obstacle != ObstacleStopped {
+		return newCheck("peer", VerdictFailed, "running without its control socket: if that lasts, restart it")
+	}
 	if errors.Is(err, control.ErrNotRunning) {
 		return newCheck("peer", VerdictFailed, "not running, so the network and the clock were not checked: start it with 'custody peer'")
 	}
@@ -137,6 +141,19 @@ func checkSettings(directory *datadir.Directory) Check {
 		return newCheck("settings", VerdictFailed, "%v", err)
 	}
 	return newCheck("settings", VerdictOK, "peer.toml is valid")
+}
+
+// checkDisk reads the damage record if report is nil.
+func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabelCount int) Check {
+	record, _ := directory.ReadDamageRecord()
+	switch {
+	case report == nil && record.IsDiskDamaging(damagedLabelCount), report != nil && report.Status.RefusalReason == protocol.RefusalDamagedDisk:
+		return newCheck("disk", VerdictFailed,
+			"it has damaged documents, so this peer accepts none: test or replace the disk, then run 'custody doctor --clear-damage'")
+	case report != nil && report.WriteError != "":
+		return newCheck("disk", VerdictFailed, "writes fail: free space, or repair the disk (%s)", report.WriteError)
+	}
+	return checkSpace(directory, report)
 }
 
 // checkSpace includes the quota if report is not nil.

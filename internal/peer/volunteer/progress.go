@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
@@ -13,11 +14,16 @@ import (
 )
 
 const (
-	reportTimeout = 3 * time.Second
+	reportTimeout  = 3 * time.Second
+	discardTimeout = time.Minute // A failing disk can take seconds for each sector.
 	// AssumedUploadRate is the basis of a time estimate until a rate has been measured.
 	AssumedUploadRate units.Rate = 20e6 / 8
+	// slowestUploadRate is the rate below which running handoffs count as stalled.
+	slowestUploadRate units.Rate = 1e6 / 8
 	// minMeasurementPeriod is how long a Monitor must have seen progress before it trusts that rate.
 	minMeasurementPeriod = 2 * time.Second
+	// stallTimeout is how long nothing may leave or be under way before that is an obstacle.
+	stallTimeout = 10 * time.Second
 )
 
 // Obstacle is a reason why an evacuation may not be advancing.
@@ -28,29 +34,35 @@ const (
 	ObstacleNone         Obstacle = ""
 	ObstacleStopped      Obstacle = "peer_stopped"
 	ObstacleUnresponsive Obstacle = "peer_unresponsive"
+	ObstacleWriteError   Obstacle = "write_error"
+	ObstacleReadError    Obstacle = "read_error"
 	ObstacleNoMajority   Obstacle = "no_majority"
 	ObstacleNoReceiver   Obstacle = "no_receiver"
+	ObstacleUndecided    Obstacle = "undecided" // The witnesses answer, but give no copy status.
+	ObstacleStalled      Obstacle = "stalled"   // Nothing advances, for no known reason.
 )
 
 // Progress is what remains on a peer's disk.
 type Progress struct {
-	State         protocol.PeerState
-	IsRunning     bool
-	IsAlerted     bool
-	IsEmpty       bool // The disk has no copy and no custody log.
-	CopyCount     int  // Includes Damaged.
-	ByteCount     int64
-	ReplicaCount  int // Zero if the peer is not running.
-	HasWitnessLog bool
-	Damaged       []control.DamagedCopy
-	Obstacle      Obstacle
-	RemainingTime time.Duration // Estimated for the copies.
-	IsRateAssumed bool          // Whether RemainingTime rests on AssumedUploadRate.
+	State             protocol.PeerState
+	IsRunning         bool
+	IsAlerted         bool
+	IsEmpty           bool // The disk has no copy and no custody log.
+	CopyCount         int  // Includes Damaged.
+	ByteCount         int64
+	ReplicaCount      int // Zero if the peer is not running.
+	HasWitnessLog     bool
+	Damaged           []control.DamagedCopy
+	DamagedLabelCount int
+	WriteError        string
+	Obstacle          Obstacle
+	RemainingTime     time.Duration // Estimated for the copies.
+	IsRateAssumed     bool          // Whether RemainingTime rests on AssumedUploadRate.
 }
 
-// HasOnlyDamagedCopies reports whether everything that can leave has left, and something cannot.
+// HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.
 func (p Progress) HasOnlyDamagedCopies() bool {
-	return len(p.Damaged) > 0 && p.CopyCount == len(p.Damaged) && !p.HasWitnessLog
+	return len(p.Damaged)+p.DamagedLabelCount > 0 && p.CopyCount == len(p.Damaged) && p.Obstacle != ObstacleUnresponsive
 }
 
 // Monitor follows the evacuation of one data directory.
@@ -59,6 +71,9 @@ type Monitor struct {
 	// The rate is measured since the sample with the most bytes.
 	peakTime      time.Time
 	peakByteCount int64
+	// lastCounts has the numbers of copies and of replicas since lastChangeTime.
+	lastCounts     [2]int
+	lastChangeTime time.Time
 }
 
 // NewMonitor returns a Monitor without samples.
@@ -73,9 +88,11 @@ func (m *Monitor) GetProgress(ctx context.Context) (Progress, error) {
 	case err == nil:
 		progress := convertReport(report)
 		m.estimateTime(&progress, units.Rate(report.Status.Holder.UploadRate), time.Now())
-		return progress, nil
+		err = confirmFromFiles(m.directory, &progress)
+		m.detectStall(&progress, report.Status.Holder, time.Now())
+		return progress, err
 	case errors.Is(err, control.ErrNotRunning):
-		return scanDisk(m.directory, ObstacleStopped)
+		return scanDisk(m.directory, classifyMissingSocket(m.directory))
 	case reportCtx.Err() != nil:
 		return scanDisk(m.directory, ObstacleUnresponsive)
 	}
@@ -88,9 +105,12 @@ func convertReport(report *control.Report) Progress {
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsEmpty: status.IsEmpty,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
+		DamagedLabelCount: report.DamagedLabelCount, WriteError: report.WriteError,
 	}
 	switch {
 	case status.IsEmpty:
+	case report.WriteError != "":
+		progress.Obstacle = ObstacleWriteError
 	case status.Holder.BlockedGroupCount > 0:
 		progress.Obstacle = ObstacleNoMajority
 	case report.OtherPeerCount == 0 || status.Holder.LacksReceiver && progress.CopyCount > len(progress.Damaged):
@@ -99,19 +119,47 @@ func convertReport(report *control.Report) Progress {
 	return progress
 }
 
+// classifyMissingSocket tells a stopped peer from one that is starting, is stopping, or has lost its control socket.
+func classifyMissingSocket(directory *datadir.Directory) Obstacle {
+	if isLocked, err := fsutil.IsDirectoryLocked(directory.Path); isLocked || err != nil {
+		return ObstacleUnresponsive
+	}
+	return ObstacleStopped
+}
+
+// detectStall sets an obstacle once nothing has left for stallTimeout, plus the time that the running handoffs may need.
+func (m *Monitor) detectStall(progress *Progress, counters protocol.HolderCounters, now time.Time) {
+	if counts := [2]int{progress.CopyCount, progress.ReplicaCount}; counts != m.lastCounts || m.lastChangeTime.IsZero() {
+		m.lastCounts, m.lastChangeTime = counts, now
+	}
+	timeout := stallTimeout
+	if counters.ActiveHandoffCount > 0 {
+		timeout += time.Duration(progress.ByteCount/int64(slowestUploadRate)) * time.Second
+	}
+	switch {
+	case progress.IsEmpty || progress.Obstacle != ObstacleNone || now.Sub(m.lastChangeTime) < timeout:
+	case counters.UnconfirmedCount > 0 && counters.ActiveHandoffCount == 0:
+		progress.Obstacle = ObstacleUndecided
+	default:
+		progress.Obstacle = ObstacleStalled
+	}
+}
+
 func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error) {
 	state, stateErr := directory.ReadState()
 	hasWitnessLog, logErr := directory.HasWitnessLog()
 	scan, scanErr := directory.ScanCopies(false)
-	progress := Progress{State: state, HasWitnessLog: hasWitnessLog, Obstacle: obstacle}
+	progress := Progress{State: state, HasWitnessLog: hasWitnessLog, DamagedLabelCount: scan.DamagedLabelCount, Obstacle: obstacle}
 	for _, found := range append(scan.Copies, scan.Unreadable...) {
 		progress.CopyCount++
 		progress.ByteCount += found.Label.Size
 	}
 	// A process that has not yet applied the state may be about to store a transfer or accept a replica.
-	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount == 0 && !hasWitnessLog
+	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount+scan.DamagedLabelCount == 0 && !hasWitnessLog
 	if progress.IsEmpty {
 		progress.Obstacle = ObstacleNone
+	} else if scan.HasReadError && progress.HasOnlyDamagedCopies() {
+		progress.Obstacle = ObstacleReadError
 	}
 	return progress, errors.Join(stateErr, logErr, scanErr)
 }

@@ -18,6 +18,8 @@ type allocator struct {
 	directory    string
 	limitBytes   int64 // For the busy and idle pages of both files.
 	reserveBytes int64
+	// releaseUnlabelledSpace frees the space that is set aside, if it can. It requires mutex.
+	releaseUnlabelledSpace func()
 
 	mutex   sync.Mutex // Held during system calls that grow and shrink the files.
 	labels  fileSpace
@@ -25,6 +27,7 @@ type allocator struct {
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
+	damagedLabelCount    atomic.Int64
 	freeSpace            atomic.Pointer[freeSpaceMeasurement]
 }
 
@@ -48,6 +51,11 @@ func getUsageLimit(quotaBytes int64) int64 {
 
 func (a *allocator) publishUsage() (usedBytes int64) {
 	busyBytes, idleBytes := a.labels.busyBytes+a.objects.busyBytes, a.labels.idleBytes+a.objects.idleBytes
+	busyBytes -= a.labels.setAsideHoleBytes + a.objects.setAsideHoleBytes
+	if a.damagedLabelCount.Load() == 0 {
+		releasableBytes := a.labels.setAsideBlockBytes + a.objects.setAsideBlockBytes
+		busyBytes, idleBytes = busyBytes-releasableBytes, idleBytes+releasableBytes
+	}
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)
 	return busyBytes + idleBytes
@@ -112,6 +120,7 @@ func (a *allocator) planReservation(slotBytes, objectBytes int64) (slots, bytes 
 			return slots, bytes, fmt.Errorf("%w: the batch needs %d bytes and %d are available; raise the quota or free disk space",
 				ErrFull, neededBytes, max(availableBytes, 0))
 		}
+		a.releaseUnlabelledSpace()
 		if err := a.releaseIdlePages(); err != nil {
 			return slots, bytes, err
 		}

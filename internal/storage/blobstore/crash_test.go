@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -19,7 +18,7 @@ const sectorSize = 512
 
 // recordingFile tracks which contents of a file are durable.
 type recordingFile struct {
-	*os.File
+	systemFile
 	durable    []byte
 	afterWrite func()
 	// nextSyncErr makes the next fsync fail and discard the unsynchronized writes, as Linux may.
@@ -68,12 +67,12 @@ type recordedStore struct {
 
 func openRecordedStore(t *testing.T, afterWrite func()) *recordedStore {
 	recorded := &recordedStore{}
-	store, _, err := openStore(t.TempDir(), Options{}, func(file *os.File) diskFile {
+	store, _, err := openStore(t.TempDir(), Options{}, func(file systemFile) diskFile {
 		wrapper := &recorded.objectFile
 		if filepath.Base(file.Name()) == labelFileName {
 			wrapper = &recorded.labelFile
 		}
-		*wrapper = recordingFile{File: file, afterWrite: afterWrite}
+		*wrapper = recordingFile{systemFile: file, afterWrite: afterWrite}
 		return wrapper
 	})
 	testassert.RequireNoError(t, err)

@@ -3,7 +3,6 @@ package blobstore
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/internal/storage/crc"
 	"custody/test/testassert"
 )
 
@@ -77,24 +77,6 @@ func TestLabelsOutliveTheirBytes(t *testing.T) {
 	}
 }
 
-func TestDamagedSlotAffectsOneCopy(t *testing.T) {
-	directory := t.TempDir()
-	store, _ := openTestStore(t, directory, Options{})
-	labels := storeObjects(t, store, 1, 100, 100, 100, 100)
-	testassert.RequireNoError(t, store.Close())
-	flipBit(t, directory, labelFileName, 0)
-	flipBit(t, directory, labelFileName, 2*slotSize+keyOffset)
-	requireEqual(t, "scanned damage", scanContents(t, directory).DamagedLabelCount, 1)
-
-	store, batches := openTestStore(t, directory, Options{})
-	requireEqual(t, "labels", collectLabels(batches), labels[1:])
-	requireEqual(t, "reported damage", store.GetUsage().DamagedLabelCount, 1)
-	requireEqual(t, "damage after Open", scanContents(t, directory).DamagedLabelCount, 0)
-	requireReadable(t, store, labels[1], labels[3])
-	err := readCopy(store, labels[2])
-	testassert.RequireErrorIs(t, err, ErrCorrupt)
-}
-
 func TestWipingStaleLabelKeepsTheBytesThatReplacedIt(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
@@ -150,7 +132,7 @@ func FuzzOpen(f *testing.F) {
 		labelFile = slices.Clone(labelFile)
 		for encoded := range slices.Chunk(labelFile, slotSize) {
 			if repairsChecksums && len(encoded) == slotSize {
-				binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32.Checksum(encoded[:checksumOffset], castagnoli))
+				binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc.ComputeChecksum(encoded[:checksumOffset]))
 			}
 		}
 		directory := createDirectory(t, labelFile, objectFile)

@@ -17,6 +17,10 @@ var (
 	ErrCorrupt error = protocol.NewError(protocol.CodeCorrupt, "the copy's bytes are corrupt")
 	// ErrReadFailed is the ErrCorrupt of an I/O error, which may be transient.
 	ErrReadFailed = fmt.Errorf("%w: the read failed", ErrCorrupt)
+	// errNotAuthentic is the ErrCorrupt of bytes that were read, but do not match their key and GCM tag.
+	errNotAuthentic = fmt.Errorf("%w: authentication failed", ErrCorrupt)
+	// ErrReadBackFailed is returned by SyncBytes if the device does not return the bytes that it has just stored.
+	ErrReadBackFailed error = protocol.NewError(protocol.CodeIneligible, "the disk did not store the bytes that were written")
 	// ErrDigestMismatch is returned by WriteObject if the object's SHA-256 differs from its label.
 	ErrDigestMismatch error = protocol.NewError(protocol.CodeCorrupt, "the object does not match its digest")
 	// ErrBatchExists is returned by CreateBatch if the transfer is stored or being written.

@@ -12,32 +12,55 @@ import (
 // busy (some allocated extent touches it), idle (free, but keeps its disk block for reuse) or a hole.
 // Overwriting an idle page changes no file system metadata, which makes writes and fsync cheap.
 type fileSpace struct {
-	file         *os.File
-	alignment    int64 // Of the start of an allocated extent.
-	minIdleLimit int64 // The idle bytes that even a nearly empty file may retain.
+	file              *os.File
+	alignment         int64 // Of the start of an allocated extent.
+	minIdleLimit      int64 // The idle bytes that even a nearly empty file may retain.
+	overwritesInPlace bool  // Whether to disable copy-on-write.
 
 	free      extentSet // Unallocated bytes. The last element extends to maxFileSize.
 	idle      extentSet // Idle pages.
 	busyBytes int64
 	idleBytes int64
+
+	setAside extentSet // Allocated bytes that no known copy owns.
+	// The pages that only setAside makes busy are divided into those with and without disk blocks.
+	setAsideBlockBytes, setAsideHoleBytes int64
 }
 
-// loadExtents initializes the space from the allocated extents, and counts every other page of the file as idle.
-func (s *fileSpace) loadExtents(allocated extentSet) error {
+// loadExtents initializes the space from the extents of the known copies, and sets the rest of the file aside.
+func (s *fileSpace) loadExtents(owned extentSet) error {
 	information, err := s.file.Stat()
 	if err != nil {
 		return err
 	}
-	s.free = extentSet{{0, maxFileSize}}
-	s.idle.addExtent(extent{0, information.Size()}.getOuterPages())
-	var busy extentSet
-	for _, element := range allocated {
-		s.free.removeExtent(element)
-		s.idle.removeExtent(element.getOuterPages())
-		busy.addExtent(element.getOuterPages())
+	all, ownedPages := extent{0, information.Size()}.getOuterPages(), extentSet{}
+	if len(owned) > 0 {
+		all.end = max(all.end, owned[len(owned)-1].getOuterPages().end)
 	}
-	s.busyBytes, s.idleBytes = busy.getLength(), s.idle.getLength()
+	s.free, s.busyBytes = extentSet{{all.end, maxFileSize}}, all.end
+	s.setAside.addExtent(all)
+	for _, element := range owned {
+		s.setAside.removeExtent(element)
+		ownedPages.addExtent(element.getOuterPages())
+	}
+	unownedBytes := all.end - ownedPages.getLength()
+	s.setAsideBlockBytes = min(max(fsutil.GetAllocatedBytes(information)-ownedPages.getLength(), 0), unownedBytes)
+	s.setAsideHoleBytes = unownedBytes - s.setAsideBlockBytes
 	return nil
+}
+
+// allocateSetAside gives an extent to a copy, and reports whether all of it was set aside.
+func (s *fileSpace) allocateSetAside(owned extent) bool {
+	length := s.setAside.removeExtent(owned)
+	s.setAsideBlockBytes = max(s.setAsideBlockBytes-length, 0)
+	return length == owned.getLength()
+}
+
+func (s *fileSpace) freeSetAside() {
+	for _, element := range s.setAside {
+		s.freeExtent(element)
+	}
+	s.setAside, s.setAsideBlockBytes, s.setAsideHoleBytes = nil, 0, 0
 }
 
 // allocation is a planned change to a fileSpace.
@@ -59,6 +82,9 @@ func (s *fileSpace) planAllocation(length int64) allocation {
 
 // applyAllocation assigns disk blocks at once where it can, so that no later write or wipe needs free space.
 func (s *fileSpace) applyAllocation(plan allocation) error {
+	if s.overwritesInPlace && s.busyBytes == 0 {
+		fsutil.DisableCopyOnWrite(s.file)
+	}
 	s.free.removeExtent(plan.extent)
 	s.idleBytes -= s.idle.removeExtent(plan.pages)
 	s.busyBytes += plan.pages.getLength()

@@ -1,18 +1,15 @@
 package blobstore
 
 import (
-	"bufio"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"os"
 	"strings"
 
 	"custody/internal/protocol"
+	"custody/internal/storage/crc"
 )
 
 // Format version 1. The version is part of the file names, so no header exists whose damage could hide every copy.
@@ -23,7 +20,7 @@ import (
 //	object ID [16], transfer u64, version u64, size u64, digest [32],
 //	group u32, stored at i64, offset u64, CRC-32C of the preceding bytes u32, key [32]
 //
-// The checksum excludes the key, so a copy with a damaged key is still listed, and reads as corrupt.
+// The checksum excludes the key, so a copy with a damaged key is still listed.
 //
 // A copy's bytes start at its offset in the object file: AES-256-GCM chunks of chunkSize bytes
 // (the last may be shorter), each followed by its tag. The nonce is the chunk's index,
@@ -34,6 +31,7 @@ const (
 	objectFileName  = "objects.v1"
 
 	slotSize       = 128
+	digestOffset   = 40
 	checksumOffset = 92
 	keyOffset      = 96
 	keySize        = 32
@@ -45,8 +43,6 @@ const (
 	// maxFileSize bounds every offset, so that sums of offsets cannot overflow.
 	maxFileSize = 1 << 60
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type copyKey [keySize]byte
 
@@ -64,6 +60,8 @@ type storedCopy struct {
 	// isWiping is set before the key is overwritten, so that no byte is read after a scan of the files omits the copy.
 	isWiping      bool
 	hasFailedWipe bool
+	// isKeyChecked is set once repairKey has run, so that the reads of a corrupt copy do not repeat its search.
+	isKeyChecked bool
 }
 
 func (c *storedCopy) getLabel(transfer protocol.TransferID) protocol.Label {
@@ -100,14 +98,21 @@ func (s *slot) appendEncoding(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(s.batch.group))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.storedAt))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.offset))
-	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+	buffer = binary.LittleEndian.AppendUint32(buffer, crc.ComputeChecksum(buffer[start:]))
 	return append(buffer, s.key[:]...)
 }
 
 func decodeSlot(encoded *[slotSize]byte, slotOffset int64) (decoded slot, isValid bool) {
+	if crc.ComputeChecksum(encoded[:checksumOffset]) != binary.LittleEndian.Uint32(encoded[checksumOffset:]) {
+		return slot{}, false
+	}
+	return decodeSlotFields(encoded, slotOffset)
+}
+
+// decodeSlotFields ignores the checksum.
+func decodeSlotFields(encoded *[slotSize]byte, slotOffset int64) (decoded slot, isInRange bool) {
 	size, offset := binary.LittleEndian.Uint64(encoded[32:]), binary.LittleEndian.Uint64(encoded[84:])
-	if crc32.Checksum(encoded[:checksumOffset], castagnoli) != binary.LittleEndian.Uint32(encoded[checksumOffset:]) ||
-		size > protocol.MaxObjectSize || offset > maxFileSize/2 {
+	if size > protocol.MaxObjectSize || offset > maxFileSize/2 {
 		return slot{}, false
 	}
 	return slot{
@@ -119,35 +124,13 @@ func decodeSlot(encoded *[slotSize]byte, slotOffset int64) (decoded slot, isVali
 		storedCopy: storedCopy{
 			object:     protocol.ObjectID(encoded[:16]),
 			version:    protocol.Version(binary.LittleEndian.Uint64(encoded[24:])),
-			digest:     protocol.Digest(encoded[40:72]),
+			digest:     protocol.Digest(encoded[digestOffset:]),
 			key:        copyKey(encoded[keyOffset:]),
 			offset:     int64(offset),
 			slotOffset: slotOffset,
 			size:       int32(size),
 		},
 	}, true
-}
-
-// readSlots returns the valid slots in a range of the label file, and the extents of the damaged ones.
-func readSlots(file io.ReaderAt, within extent) (slots []slot, damaged []extent, err error) {
-	reader := bufio.NewReaderSize(io.NewSectionReader(file, within.start, within.getLength()), int(min(within.getLength(), 64<<10)))
-	var encoded [slotSize]byte
-	for offset := within.start; ; offset += slotSize {
-		clear(encoded[:])
-		if _, err := io.ReadFull(reader, encoded[:]); errors.Is(err, io.EOF) {
-			return slots, damaged, nil
-		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, nil, err
-		}
-		if encoded == [slotSize]byte{} {
-			continue
-		}
-		if decoded, isValid := decodeSlot(&encoded, offset); isValid {
-			slots = append(slots, decoded)
-		} else {
-			damaged = append(damaged, extent{offset, offset + slotSize})
-		}
-	}
 }
 
 // checkFormatVersion fails if directory is missing or has a label file of another version.
@@ -192,7 +175,7 @@ func (c *chunkCipher) decryptChunk(index int64, sealed []byte) ([]byte, error) {
 	binary.LittleEndian.PutUint64(c.nonce[:], uint64(index))
 	chunk, err := c.aead.Open(sealed[:0], c.nonce[:], sealed, nil)
 	if err != nil {
-		return nil, fmt.Errorf("%w: chunk %d failed authentication", ErrCorrupt, index)
+		return nil, fmt.Errorf("chunk %d: %w", index, errNotAuthentic)
 	}
 	return chunk, nil
 }

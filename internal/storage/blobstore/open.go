@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"custody/internal/base/fsutil"
 )
 
@@ -19,13 +21,13 @@ const (
 
 // Open opens the store in an existing directory, which only one process may use at a time.
 // It returns every batch, ordered by group and transfer, and makes them durable.
-// It frees the bytes of unfinished batches and erases damaged labels.
+// It changes no byte of the files.
 func Open(directory string, options Options) (*Store, []Batch, error) {
-	return openStore(directory, options, func(file *os.File) diskFile { return systemFile{file} })
+	return openStore(directory, options, func(file systemFile) diskFile { return file })
 }
 
-func openStore(directory string, options Options, wrapFile func(*os.File) diskFile) (*Store, []Batch, error) {
-	store := &Store{batches: map[batchID]*storedBatch{}}
+func openStore(directory string, options Options, wrapFile func(systemFile) diskFile) (*Store, []Batch, error) {
+	store := &Store{batches: map[batchID]*storedBatch{}, readBackBudget: rate.NewLimiter(readBackRate, readBackBurstSize)}
 	var batches []Batch
 	err := store.openFiles(directory, options, wrapFile)
 	if err == nil {
@@ -37,7 +39,7 @@ func openStore(directory string, options Options, wrapFile func(*os.File) diskFi
 	return store, batches, nil
 }
 
-func (s *Store) openFiles(directory string, options Options, wrapFile func(*os.File) diskFile) error {
+func (s *Store) openFiles(directory string, options Options, wrapFile func(systemFile) diskFile) error {
 	if options.QuotaBytes < 0 || options.ReserveBytes < 0 {
 		return fmt.Errorf("QuotaBytes is %d and ReserveBytes is %d, expected neither to be negative", options.QuotaBytes, options.ReserveBytes)
 	}
@@ -49,37 +51,40 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(*os.F
 		if err != nil {
 			return err
 		}
-		s.files = append(s.files, file)
-		if err := errors.Join(wrapFile(file).SyncData(), fsutil.DropCache(file)); err != nil {
+		device, err := fsutil.OpenDeviceReader(file.Name())
+		if err != nil {
+			return errors.Join(err, file.Close())
+		}
+		opened := systemFile{file, device}
+		s.files = append(s.files, opened)
+		if err := errors.Join(wrapFile(opened).SyncData(), fsutil.DropCache(file)); err != nil {
 			return err
 		}
 	}
-	objectFile, labelFile := s.files[0], s.files[1]
-	s.objects.diskFile, s.labels.diskFile = wrapFile(objectFile), wrapFile(labelFile)
+	objectFile, labelFile := s.files[0].File, s.files[1].File
+	s.objects.diskFile, s.labels.diskFile = wrapFile(s.files[0]), wrapFile(s.files[1])
 	s.allocator = allocator{
-		directory:    directory,
-		limitBytes:   getUsageLimit(options.QuotaBytes),
-		reserveBytes: options.ReserveBytes,
-		labels:       fileSpace{file: labelFile, alignment: slotSize, minIdleLimit: minIdleLabelLimit},
-		objects:      fileSpace{file: objectFile, alignment: fsutil.PageSize, minIdleLimit: minIdleObjectLimit},
+		directory:              directory,
+		limitBytes:             getUsageLimit(options.QuotaBytes),
+		reserveBytes:           options.ReserveBytes,
+		releaseUnlabelledSpace: s.releaseUnlabelledSpace,
+		labels:                 fileSpace{file: labelFile, alignment: slotSize, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
+		objects:                fileSpace{file: objectFile, alignment: fsutil.PageSize, minIdleLimit: minIdleObjectLimit},
 	}
 	return fsutil.SyncDirectory(directory)
 }
 
 func (s *Store) loadCopies() ([]Batch, error) {
-	slots, damaged, err := readSlots(&s.labels, extent{0, maxFileSize})
+	information, err := s.allocator.labels.file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	if s.damagedLabelCount = len(damaged); len(damaged) > 0 {
-		if err := errors.Join(s.labels.zeroExtents(damaged), s.labels.SyncData()); err != nil {
-			return nil, fmt.Errorf("erase %d damaged labels: %w", len(damaged), err)
-		}
-	}
-	if err := s.loadAllocations(slots); err != nil {
+	listing := s.listSlots(extent{0, information.Size()}.getOuterPages())
+	s.allocator.damagedLabelCount.Store(int64(listing.countDamaged()))
+	if err := s.loadAllocations(listing.valid); err != nil {
 		return nil, err
 	}
-	return s.loadBatches(slots), nil
+	return s.loadBatches(listing.valid), nil
 }
 
 // loadAllocations takes slots in file order, and sorts them by the offset of their bytes.
@@ -103,9 +108,6 @@ func (s *Store) loadAllocations(slots []slot) error {
 	if err := errors.Join(s.allocator.labels.loadExtents(usedSlots), s.allocator.objects.loadExtents(usedBytes)); err != nil {
 		return err
 	}
-	// Releasing the free pages makes the accounting exact, because some of them are already holes.
-	// A full file system may refuse; the pages then stay counted.
-	_ = s.allocator.releaseIdlePages()
 	s.allocator.publishUsage()
 	return nil
 }
@@ -114,16 +116,20 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 	slices.SortStableFunc(slots, func(a, b slot) int {
 		return cmp.Or(cmp.Compare(a.batch.group, b.batch.group), cmp.Compare(a.batch.transfer, b.batch.transfer))
 	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for i := range slots {
 		id := slots[i].batch
 		if s.batches[id] == nil {
 			s.batches[id] = &storedBatch{id: id}
+		}
+		if i == 0 || id != slots[i-1].batch {
 			batches = append(batches, Batch{Group: id.group, Transfer: id.transfer, StoredAt: slots[i].storedAt})
 		}
 		stored, listed := s.batches[id], &batches[len(batches)-1]
 		stored.copies = append(stored.copies, slots[i].storedCopy)
 		listed.Labels = append(listed.Labels, slots[i].getLabel(id.transfer))
 	}
-	s.copyCount = len(slots)
+	s.copyCount += len(slots)
 	return batches
 }

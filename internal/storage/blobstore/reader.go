@@ -74,6 +74,9 @@ func (r *Reader) copyRange(destination io.Writer, index int, requested extent, r
 	}
 	for requested.getLength() > 0 {
 		chunk, err := r.decoder.readChunk(&handle.storedCopy, requested.start/chunkSize, readAheadEnd)
+		if handle.isKeyChecked {
+			r.store.updateCopies(r.handles[index:index+1], func(stored *storedCopy) { stored.key, stored.isKeyChecked = handle.key, true })
+		}
 		// The check follows the read: if the copy is still stored, nothing had reused its bytes.
 		if !r.store.isReadable(handle) {
 			err = ErrWiped
@@ -105,7 +108,22 @@ type copyDecoder struct {
 }
 
 // readChunk returns a chunk of the copy whose key is set. The result is valid until the next call.
+// It may repair the key of stored.
 func (d *copyDecoder) readChunk(stored *storedCopy, index, readAheadEnd int64) ([]byte, error) {
+	chunk, err := d.decodeChunk(stored, index, readAheadEnd)
+	if !errors.Is(err, errNotAuthentic) || stored.isKeyChecked {
+		return chunk, err
+	}
+	if stored.isKeyChecked = true; !repairKey(d.file, stored) {
+		return nil, err
+	}
+	if err := d.cipher.setKey(&stored.key); err != nil {
+		return nil, err
+	}
+	return d.decodeChunk(stored, index, readAheadEnd)
+}
+
+func (d *copyDecoder) decodeChunk(stored *storedCopy, index, readAheadEnd int64) ([]byte, error) {
 	sealed := stored.getChunkExtent(index)
 	if sealed.start < d.unreadOffset || sealed.end > d.unreadOffset+int64(len(d.unread)) {
 		if err := d.fillBuffer(sealed, readAheadEnd); err != nil {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"custody/internal/base/fsutil"
 )
 
 // ScanOptions selects how thoroughly Scan checks each copy.
@@ -28,6 +30,7 @@ type ScanResult struct {
 	Copies            []ScannedCopy // Readable copies.
 	Unreadable        []ScannedCopy // Copies whose label is intact but whose bytes are not.
 	DamagedLabelCount int
+	HasReadError      bool // Some of the damage is an I/O error, which may be transient.
 }
 
 // Scan lists the copies in directory from the files alone, and changes nothing.
@@ -48,76 +51,63 @@ func scanDirectory(directory string, options ScanOptions) (ScanResult, error) {
 	if err := checkFormatVersion(directory); err != nil {
 		return ScanResult{}, err
 	}
-	scan := scanner{options: options, objectPath: filepath.Join(directory, objectFileName)}
-	for path, reader := range map[string]*io.ReaderAt{
-		filepath.Join(directory, labelFileName): &scan.labels, scan.objectPath: &scan.decoder.file,
-	} {
-		switch file, err := os.Open(path); {
-		case errors.Is(err, fs.ErrNotExist):
-			*reader = bytes.NewReader(nil)
-		case err != nil:
-			return ScanResult{}, err
-		default:
-			defer file.Close()
-			*reader = file
-		}
+	labels, err := fsutil.OpenDeviceReader(filepath.Join(directory, labelFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ScanResult{}, nil
+	} else if err != nil {
+		return ScanResult{}, err
 	}
-	defer scan.decoder.releaseBuffer()
-	err := scan.scanSlots()
-	return scan.result, err
+	defer labels.Close()
+	size, err := labels.GetSize()
+	if err != nil {
+		return ScanResult{}, err
+	}
+	scan := scanner{options: options, labels: labels, objects: bytes.NewReader(nil), objectPath: filepath.Join(directory, objectFileName)}
+	if objects, err := os.Open(scan.objectPath); err == nil {
+		defer objects.Close()
+		if scan.objects = objects; options.VerifyContents {
+			_ = fsutil.DropCache(objects) // After a failure the scan sees what the peer would read.
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return ScanResult{}, err
+	}
+	scan.scanSlots(extent{0, size}.getOuterPages())
+	return scan.result, nil
 }
 
 type scanner struct {
-	options    ScanOptions
-	labels     io.ReaderAt
-	objectPath string
-	decoder    copyDecoder
-	result     ScanResult
+	options         ScanOptions
+	labels, objects io.ReaderAt
+	objectPath      string
+	result          ScanResult
 }
 
-func (s *scanner) scanSlots() error {
-	slots, damaged, err := readSlots(s.labels, extent{0, maxFileSize})
-	if err != nil {
-		return err
+func (s *scanner) scanSlots(within extent) {
+	listing := listSlots(s.labels, s.objects, within)
+	for _, found := range listing.valid {
+		s.scanCopy(found)
 	}
-	for i := range slots {
-		if err := s.scanCopy(&slots[i]); err != nil {
-			return err
-		}
+	for _, suspect := range listing.damaged { // A read that overlaps a write may be torn.
+		current := listSlots(s.labels, s.objects, suspect)
+		s.result.DamagedLabelCount += current.countDamaged()
+		s.result.HasReadError = s.result.HasReadError || current.hasReadError
 	}
-	for _, suspect := range damaged { // A read that overlaps a write may be torn.
-		_, stillDamaged, err := readSlots(s.labels, suspect)
-		if err != nil {
-			return err
-		}
-		s.result.DamagedLabelCount += len(stillDamaged)
-	}
-	return nil
 }
 
-func (s *scanner) scanCopy(found *slot) error {
-	damage := s.checkCopy(&found.storedCopy)
+func (s *scanner) scanCopy(found slot) {
+	checkCopy := checkPresence
+	if s.options.VerifyContents {
+		checkCopy = verifyContents
+	}
+	damage := checkCopy(s.objects, new(found.storedCopy))
 	scanned := ScannedCopy{ListedCopy: found.describeCopy(found.batch, damage), Path: s.objectPath}
 	if damage == nil {
 		s.result.Copies = append(s.result.Copies, scanned)
-		return nil
+		return
 	}
 	// The damage is real only if the copy was not wiped meanwhile.
-	current, _, err := readSlots(s.labels, found.getSlotExtent())
-	if len(current) == 1 && current[0] == *found {
+	if slices.Contains(listSlots(s.labels, s.objects, found.getSlotExtent()).valid, found) {
 		s.result.Unreadable = append(s.result.Unreadable, scanned)
+		s.result.HasReadError = s.result.HasReadError || errors.Is(damage, ErrReadFailed)
 	}
-	return err
-}
-
-func (s *scanner) checkCopy(stored *storedCopy) error {
-	if !s.options.VerifyContents {
-		return checkPresence(s.decoder.file, stored)
-	}
-	s.decoder.unread = nil
-	err := s.decoder.cipher.setKey(&stored.key)
-	for index := int64(0); err == nil && index*chunkSize < int64(stored.size); index++ {
-		_, err = s.decoder.readChunk(stored, index, stored.getExtent().end)
-	}
-	return err
 }

@@ -15,10 +15,24 @@ type diskFile interface {
 	io.ReaderAt
 	io.WriterAt
 	SyncData() error
+	// ReadDeviceAt is like ReadAt, but bypasses the page cache where the platform allows it.
+	ReadDeviceAt(buffer []byte, offset int64) (int, error)
+}
+
+// deviceReader is the io.ReaderAt of ReadDeviceAt.
+type deviceReader struct{ file diskFile }
+
+func (r deviceReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.file.ReadDeviceAt(buffer, offset)
 }
 
 type systemFile struct {
 	*os.File
+	device *fsutil.DeviceReader
+}
+
+func (f systemFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	return f.device.ReadAt(buffer, offset)
 }
 
 // SyncData also fails if the file was unlinked, because its contents would not survive a restart.

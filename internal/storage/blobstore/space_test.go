@@ -125,7 +125,11 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 			busyBytes := store.allocator.busyBytes.Load()
 			testassert.RequireNoError(t, store.Close())
 			store, _ = openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
-			requireEqual(t, "disk bytes after reopening", store.GetUsage().DiskBytes, busyBytes)
+			requireEqual(t, "busy bytes after reopening", store.allocator.busyBytes.Load(), busyBytes)
+			if transfer%100 == 49 { // Otherwise the quota makes a later batch release the space.
+				store.ReleaseUnlabelledSpace()
+				requireEqual(t, "disk bytes after the release", store.GetUsage().DiskBytes, busyBytes)
+			}
 			requireReadable(t, store, stored...)
 		}
 		const metadataBytes = 3 * fsutil.PageSize

@@ -15,8 +15,9 @@ package blobstore
 
 import (
 	"errors"
-	"os"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
@@ -46,7 +47,7 @@ type Batch struct {
 type Usage struct {
 	CopyCount int
 	DiskBytes int64 // Includes unfinished batches and space that is kept for reuse.
-	// DamagedLabelCount is the number of unreadable labels that Open erased.
+	// DamagedLabelCount is the number of slots that are set aside because they can be neither read nor repaired.
 	DamagedLabelCount int
 }
 
@@ -80,10 +81,10 @@ type copyHandle struct {
 
 // Store is an open directory of copies.
 type Store struct {
-	files             []*os.File
-	labels, objects   sharedFile
-	allocator         allocator
-	damagedLabelCount int
+	files           []systemFile
+	labels, objects sharedFile
+	allocator       allocator
+	readBackBudget  *rate.Limiter
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
 	wipeMutex sync.Mutex
@@ -109,7 +110,7 @@ func (s *Store) GetUsage() Usage {
 	return Usage{
 		CopyCount:         s.copyCount,
 		DiskBytes:         s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
-		DamagedLabelCount: s.damagedLabelCount,
+		DamagedLabelCount: int(s.allocator.damagedLabelCount.Load()),
 	}
 }
 
@@ -117,7 +118,7 @@ func (s *Store) GetUsage() Usage {
 // removed or replaced. The store then accepts no batch until it is opened again.
 func (s *Store) CheckFiles() (err error) {
 	for _, file := range s.files {
-		err = errors.Join(err, fsutil.CheckLinked(file))
+		err = errors.Join(err, fsutil.CheckLinked(file.File))
 	}
 	return err
 }
@@ -125,7 +126,7 @@ func (s *Store) CheckFiles() (err error) {
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
 func (s *Store) Close() (err error) {
 	for _, file := range s.files {
-		err = errors.Join(err, file.Close())
+		err = errors.Join(err, file.Close(), file.device.Close())
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 )
 
@@ -28,6 +29,9 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	s.wipeMutex.Unlock()
 	if len(slots) > 0 {
 		s.allocator.freeExtents(slots, bytes)
+		if s.GetUsage().CopyCount == 0 {
+			s.ReleaseUnlabelledSpace()
+		}
 	}
 	return nil
 }
@@ -42,7 +46,14 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) 
 	for i := range handles {
 		slots.addExtent(handles[i].getSlotExtent())
 	}
-	return handles, s.labels.zeroExtents(slots)
+	err := s.labels.zeroExtents(slots)
+	if fsutil.IsNoSpace(err) {
+		for _, pages := range s.deallocateWipingPages() {
+			slots.removeExtent(pages)
+		}
+		err = s.labels.zeroExtents(slots)
+	}
+	return handles, err
 }
 
 // updateCopies applies update to those of the copies that are still stored.

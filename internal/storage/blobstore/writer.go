@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 	"io"
+	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
@@ -14,6 +16,13 @@ import (
 
 // maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
 const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
+
+// A store reads every batch back up to readBackRate bytes per second, 11 times what rotation brings a home,
+// and a sample beyond that. Reading everything halves the rate of a saturated disk: see journal/disk-faults.md.
+const (
+	readBackRate      = 100e6 / 8
+	readBackBurstSize = 64 << 20
+)
 
 type writerState uint8
 
@@ -45,10 +54,11 @@ type BatchWriter struct {
 	hash      hash.Hash
 	digest    protocol.Digest
 
-	buffer        *[]byte
-	bufferOffset  int64 // In the object file; a multiple of the page size.
-	bufferLength  int
-	unsyncedBytes int
+	buffer          *[]byte
+	bufferOffset    int64 // In the object file; a multiple of the page size.
+	bufferLength    int
+	unsyncedBytes   int
+	writtenChecksum hash.Hash32 // Of the bytes before bufferOffset.
 }
 
 // CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
@@ -71,7 +81,7 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 	writer := &BatchWriter{
 		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
 		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)),
-		hash: sha256.New(), buffer: acquireBuffer(), bufferOffset: reserved.bytes.start,
+		hash: sha256.New(), writtenChecksum: crc32.NewIEEE(), buffer: acquireBuffer(), bufferOffset: reserved.bytes.start,
 	}
 	rand.Read(writer.keys)
 	return writer, nil
@@ -178,6 +188,7 @@ func (w *BatchWriter) flushPages() error {
 	if _, w.err = w.store.objects.WriteAt(buffer[:length], w.bufferOffset); w.err != nil {
 		return w.err
 	}
+	w.writtenChecksum.Write(buffer[:length])
 	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
 	w.bufferOffset += int64(length)
 	if w.unsyncedBytes += length; w.unsyncedBytes > maxUnsyncedBytes {
@@ -186,7 +197,7 @@ func (w *BatchWriter) flushPages() error {
 	return w.err
 }
 
-// SyncBytes makes the encrypted bytes durable and returns the labels of the objects that were not dropped.
+// SyncBytes makes the encrypted bytes durable, reads them back, and returns the labels of the objects that were not dropped.
 func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if err := w.checkState(stateWritingBytes); err != nil {
 		return nil, err
@@ -197,16 +208,37 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if err := w.flushPages(); err != nil {
 		return nil, err
 	}
-	w.releaseBuffer()
 	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
 		return nil, w.err
 	}
+	// One wrong read does not show that the stored bytes are wrong.
+	if w.store.claimReadBack(w.reserved.bytes.getLength()) && w.readBack() != nil {
+		if w.err = w.readBack(); w.err != nil {
+			return nil, w.err
+		}
+	}
+	w.releaseBuffer()
 	w.state = stateBytesDurable
 	labels := make([]protocol.Label, len(w.verified))
 	for i := range w.verified {
 		labels[i] = w.verified[i].getLabel(w.batch.id.transfer)
 	}
 	return labels, nil
+}
+
+// claimReadBack reports whether the budget allows reading byteCount bytes back, and if so charges them.
+func (s *Store) claimReadBack(byteCount int64) bool {
+	return s.readBackBudget.Tokens() > 0 && s.readBackBudget.ReserveN(time.Now(), int(min(byteCount, readBackBurstSize))).OK()
+}
+
+// readBack compares the bytes on the device with those that were written, while the sender still has its copy.
+func (w *BatchWriter) readBack() error {
+	checksum, start := crc32.NewIEEE(), w.reserved.bytes.start
+	stored := io.NewSectionReader(deviceReader{w.store.objects.diskFile}, start, w.bufferOffset-start)
+	if _, err := io.CopyBuffer(checksum, stored, *w.buffer); err != nil || checksum.Sum32() != w.writtenChecksum.Sum32() {
+		return errors.Join(ErrReadBackFailed, err)
+	}
+	return nil
 }
 
 // WriteKeys makes the copies that SyncBytes returned readable and durable. From then on only Wipe removes them.

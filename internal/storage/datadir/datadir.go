@@ -4,6 +4,7 @@
 //	identity.toml  the Invitation: format version, credentials, archive parameters and contacts
 //	state          active, danger, leaving or left
 //	revision       the revision of the peer's directory record at its last start
+//	damage         the damage that the disk has caused; absent until there is any
 //	directory      the peers, routes and orders that were last known; see Retention
 //	witness/       the witness log
 //	copies/        the copies

@@ -15,17 +15,24 @@ import (
 // The state and the revision are single values, each in a file of valueFileSize bytes: the format
 // version and the value as text, padded with spaces. The file is overwritten in place. That is
 // atomic within one sector, and needs no free space, so a peer on a full disk can start and report danger.
+//
+// A full copy-on-write file system refuses even that. The state file is then replaced by a hole, which needs
+// no block, and whose length is the state's number times stateHoleUnit.
 const (
 	stateFileName    = "state"
 	revisionFileName = "revision"
 	valueFileSize    = 32
+	stateHoleUnit    = fsutil.PageSize
 )
 
 // ReadState returns the state that was last recorded.
 func (d *Directory) ReadState() (protocol.PeerState, error) {
-	text, err := d.readValue(stateFileName)
-	if err != nil || text == "" {
+	text, size, err := d.readValue(stateFileName)
+	if err != nil {
 		return protocol.PeerActive, err
+	}
+	if text == "" {
+		text = protocol.PeerState(size / stateHoleUnit).String()
 	}
 	for state := range protocol.PeerLeft + 1 {
 		if state.String() == text {
@@ -38,30 +45,34 @@ func (d *Directory) ReadState() (protocol.PeerState, error) {
 
 // WriteState durably records a state. A peer that is running applies it at its next check.
 func (d *Directory) WriteState(state protocol.PeerState) error {
-	return d.writeValue(stateFileName, state.String())
+	if err := d.writeValue(stateFileName, state.String()); !fsutil.IsNoSpace(err) {
+		return err
+	}
+	return fsutil.WriteHole(d.getFilePath(stateFileName), int64(state)*stateHoleUnit, fileMode)
 }
 
 // RaiseRevision durably records and returns a revision above that of every earlier start.
 // The wall clock raises it too, which covers a disk that was emptied or restored from a backup.
+// It returns the revision also if it cannot record it.
 func (l *Locked) RaiseRevision(now protocol.Timestamp) (uint64, error) {
 	// An unreadable file counts as an emptied one.
-	text, _ := l.readValue(revisionFileName)
+	text, _, _ := l.readValue(revisionFileName)
 	previous, _ := strconv.ParseUint(text, 10, 63)
 	revision := max(previous+1, uint64(max(now, 0)))
 	return revision, l.writeValue(revisionFileName, strconv.FormatUint(revision, 10))
 }
 
 // readValue returns the empty string if no value was ever written completely.
-func (d *Directory) readValue(name string) (string, error) {
+func (d *Directory) readValue(name string) (value string, fileSize int, err error) {
 	contents, err := os.ReadFile(d.getFilePath(name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return "", 0, err
 	}
 	text := strings.Trim(string(contents), "\x00 \r\n")
 	if value, found := strings.CutPrefix(text, strconv.Itoa(formatVersion)+" "); found || text == "" {
-		return value, nil
+		return value, len(contents), nil
 	}
-	return "", fmt.Errorf("%s is damaged, or its format version is not %d", d.getFilePath(name), formatVersion)
+	return "", 0, fmt.Errorf("%s is damaged, or its format version is not %d", d.getFilePath(name), formatVersion)
 }
 
 func (d *Directory) writeValue(name, value string) error {
@@ -77,6 +88,8 @@ func (d *Directory) overwriteValue(name, value string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%-*s\n", valueFileSize-1, fmt.Sprintf("%d %s", formatVersion, value))
-	return errors.Join(err, file.Truncate(valueFileSize), fsutil.SyncData(file), file.Close())
+	if _, err := fmt.Fprintf(file, "%-*s\n", valueFileSize-1, fmt.Sprintf("%d %s", formatVersion, value)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(file.Truncate(valueFileSize), fsutil.SyncData(file), file.Close())
 }

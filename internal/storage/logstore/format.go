@@ -3,37 +3,51 @@ package logstore
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
+	"math/bits"
+	"slices"
 
 	"custody/internal/base/fsutil"
+	"custody/internal/storage/crc"
 )
 
-// Format version 1. Integers are little-endian and checksums are CRC-32C.
+// Format version 2. Integers are little-endian and checksums are CRC-32C.
 // The file header and each frame start at a multiple of sectorSize and are
-// padded with zeros, so an append never rewrites a sector of an earlier record.
+// padded to one, so an append never rewrites a physical sector of an earlier record.
 //
 //	file header: magic [8], version u32, salt u64, base size u64, checksum u32
 //	frame:       record length u32, record checksum u32, header checksum u32, record
 //
 // The checksum of a frame header also covers the salt and the frame's offset,
 // so bytes within a record are not mistaken for a frame.
+//
+// Version 1 differs only in its sector size. It is read, but never written.
 const (
-	formatVersion   = 1
-	magic           = "custodyW"
-	sectorSize      = 512
-	fileHeaderSize  = 32
-	frameHeaderSize = 12
+	formatVersion      = 2
+	magic              = "custodyW"
+	sectorSize         = 4096
+	version1SectorSize = 512
+	fileHeaderSize     = 32
+	frameHeaderSize    = 12
+	// paddingByte follows a record, so that the written sectors can be told from the zeros that extend the file.
+	paddingByte = 0xff
 
 	// MaxRecordSize is the largest record, in bytes.
-	MaxRecordSize = math.MaxInt32 - fsutil.PageSize
+	MaxRecordSize = math.MaxInt32 - 2*sectorSize
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	padding = slices.Repeat([]byte{paddingByte}, sectorSize)
+
+	errInvalidHeader = errors.New("invalid file header")
+)
 
 type fileHeader struct {
-	salt uint64 // Random for each file.
+	sectorSize int
+	isRepaired bool   // One byte of the encoding was wrong.
+	salt       uint64 // Random for each file.
 	// baseSize is the size of the part that was written atomically, and therefore cannot be torn.
 	baseSize uint64
 }
@@ -41,7 +55,7 @@ type fileHeader struct {
 func newFileHeader(records [][]byte) fileHeader {
 	var salt [8]byte
 	rand.Read(salt[:])
-	header := fileHeader{salt: binary.LittleEndian.Uint64(salt[:]), baseSize: sectorSize}
+	header := fileHeader{sectorSize: sectorSize, salt: binary.LittleEndian.Uint64(salt[:]), baseSize: sectorSize}
 	for _, record := range records {
 		header.baseSize += uint64(getFrameSize(len(record)))
 	}
@@ -52,19 +66,30 @@ func (h fileHeader) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.salt)
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.baseSize)
-	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli))
+	encoded = binary.LittleEndian.AppendUint32(encoded, crc.ComputeChecksum(encoded))
 	return append(encoded, make([]byte, sectorSize-fileHeaderSize)...)
 }
 
 func decodeFileHeader(contents []byte) (fileHeader, error) {
-	if len(contents) < sectorSize || string(contents[:len(magic)]) != magic ||
-		crc32.Checksum(contents[:28], castagnoli) != binary.LittleEndian.Uint32(contents[28:]) {
-		return fileHeader{}, fmt.Errorf("%w: invalid file header", ErrCorrupt)
+	if len(contents) < fileHeaderSize {
+		return fileHeader{}, errInvalidHeader
 	}
-	if version := binary.LittleEndian.Uint32(contents[8:]); version != formatVersion {
-		return fileHeader{}, fmt.Errorf("format version is %d, expected %d: use a newer release", version, formatVersion)
+	encoded := slices.Clone(contents[:fileHeaderSize])
+	index, mask := crc.FindByteError(encoded[:28], binary.LittleEndian.Uint32(encoded[28:]))
+	encoded[index] ^= mask
+	if string(encoded[:len(magic)]) != magic || crc.ComputeChecksum(encoded[:28]) != binary.LittleEndian.Uint32(encoded[28:]) {
+		return fileHeader{}, errInvalidHeader
 	}
-	return fileHeader{salt: binary.LittleEndian.Uint64(contents[12:]), baseSize: binary.LittleEndian.Uint64(contents[20:])}, nil
+	header := fileHeader{isRepaired: mask != 0, salt: binary.LittleEndian.Uint64(encoded[12:]), baseSize: binary.LittleEndian.Uint64(encoded[20:])}
+	switch version := binary.LittleEndian.Uint32(encoded[8:]); version {
+	case 1:
+		header.sectorSize = version1SectorSize
+	case formatVersion:
+		header.sectorSize = sectorSize
+	default:
+		return fileHeader{}, fmt.Errorf("format version is %d, expected at most %d: use a newer release", version, formatVersion)
+	}
+	return header, nil
 }
 
 func getFrameSize(recordSize int) int { return fsutil.AlignUp(frameHeaderSize+recordSize, sectorSize) }
@@ -72,52 +97,92 @@ func getFrameSize(recordSize int) int { return fsutil.AlignUp(frameHeaderSize+re
 // encodeFrameHeader returns the header of the frame that stores record at offset.
 func (h fileHeader) encodeFrameHeader(offset int64, record []byte) []byte {
 	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeaderSize), uint32(len(record)))
-	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(record, castagnoli))
-	return binary.LittleEndian.AppendUint32(encoded, h.computeHeaderChecksum(offset, encoded))
+	encoded = binary.LittleEndian.AppendUint32(encoded, crc.ComputeChecksum(record))
+	return binary.LittleEndian.AppendUint32(encoded, crc.ComputeChecksum(h.getChecksumInput(offset, encoded)))
 }
 
-func (h fileHeader) computeHeaderChecksum(offset int64, frame []byte) uint32 {
-	var input [24]byte
-	binary.LittleEndian.PutUint64(input[0:], h.salt)
-	binary.LittleEndian.PutUint64(input[8:], uint64(offset))
-	copy(input[16:], frame[:8])
-	return crc32.Checksum(input[:], castagnoli)
+// getChecksumInput returns the bytes that the header checksum of a frame covers.
+func (h fileHeader) getChecksumInput(offset int64, frame []byte) []byte {
+	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 24), h.salt)
+	return append(binary.LittleEndian.AppendUint64(input, uint64(offset)), frame[:8]...)
 }
 
-func (h fileHeader) hasFrameHeader(contents []byte, offset int) bool {
-	return offset+frameHeaderSize <= len(contents) &&
-		h.computeHeaderChecksum(int64(offset), contents[offset:]) == binary.LittleEndian.Uint32(contents[offset+8:])
-}
+// frameState is what the checksums show about the bytes at a sector boundary.
+type frameState uint8
 
-func (h fileHeader) decodeFrame(contents []byte, offset int) (record []byte, isValid bool) {
-	if !h.hasFrameHeader(contents, offset) {
-		return nil, false
+const (
+	frameAbsent     frameState = iota // No frame header.
+	frameIncomplete                   // A frame header without its record.
+	frameBitFlipped                   // One bit is wrong, which no interrupted write causes.
+	frameValid
+)
+
+func (h fileHeader) decodeFrame(contents []byte, offset int) ([]byte, frameState) {
+	frame := contents[offset:]
+	if len(frame) < frameHeaderSize {
+		return nil, frameAbsent
 	}
-	length, rest := binary.LittleEndian.Uint32(contents[offset:]), contents[offset+frameHeaderSize:]
+	if state := compareChecksum(h.getChecksumInput(int64(offset), frame), frame[8:], frameAbsent); state != frameValid {
+		return nil, state
+	}
+	length, rest := binary.LittleEndian.Uint32(frame), frame[frameHeaderSize:]
 	if uint64(length) > uint64(len(rest)) {
-		return nil, false
+		return nil, frameIncomplete
 	}
-	record = rest[:length:length]
-	return record, crc32.Checksum(record, castagnoli) == binary.LittleEndian.Uint32(contents[offset+4:])
+	record := rest[:length:length]
+	return record, compareChecksum(record, frame[4:], frameIncomplete)
 }
 
-// decodeRecords returns the records, which alias contents, and the offset after the last of them.
-// An invalid frame is a torn tail only if it was appended and no later append began.
-func (h fileHeader) decodeRecords(contents []byte) (records [][]byte, end int, err error) {
-	for end = sectorSize; ; {
-		record, isValid := h.decodeFrame(contents, end)
-		if !isValid {
-			break
+// compareChecksum returns frameValid, frameBitFlipped, or else mismatchState.
+func compareChecksum(data, encodedChecksum []byte, mismatchState frameState) frameState {
+	checksum := binary.LittleEndian.Uint32(encodedChecksum)
+	if crc.ComputeChecksum(data) == checksum {
+		return frameValid
+	}
+	if _, mask := crc.FindByteError(data, checksum); bits.OnesCount8(mask) == 1 {
+		return frameBitFlipped
+	}
+	return mismatchState
+}
+
+// decodedFile is the result of one read of a log file.
+type decodedFile struct {
+	header     fileHeader
+	records    [][]byte // They alias the contents. A nil element stands for one or more lost records.
+	validCount int
+	end        int // The offset after the last valid frame.
+}
+
+func (f *decodedFile) isDamaged() bool { return f.validCount < len(f.records) }
+
+// decodeFile fails only for an unknown version. unreadableOffsets lists the pages that contents lacks.
+// Invalid bytes are a torn tail only if they were appended and no later append began.
+func decodeFile(contents []byte, unreadableOffsets []int64) (decodedFile, error) {
+	header, err := decodeFileHeader(contents)
+	if errors.Is(err, errInvalidHeader) {
+		return decodedFile{records: [][]byte{nil}}, nil
+	} else if err != nil {
+		return decodedFile{}, err
+	}
+	file, lacksTail := decodedFile{header: header, end: header.sectorSize}, false
+	for offset := file.end; offset < len(contents); {
+		record, state := header.decodeFrame(contents, offset)
+		if state != frameValid {
+			lacksTail = lacksTail || state == frameBitFlipped && offset == file.end || state == frameIncomplete && offset > file.end
+			offset += header.sectorSize
+			continue
 		}
-		records = append(records, record)
-		end += getFrameSize(len(record))
+		if offset > file.end {
+			file.records = append(file.records, nil)
+		}
+		offset += fsutil.AlignUp(frameHeaderSize+len(record), header.sectorSize)
+		file.records, file.validCount, file.end, lacksTail = append(file.records, record), file.validCount+1, offset, false
 	}
-	isCorrupt := uint64(end) < h.baseSize
-	for offset := end + sectorSize; offset < len(contents) && !isCorrupt; offset += sectorSize {
-		isCorrupt = h.hasFrameHeader(contents, offset)
+	// A power failure can leave the sector that it interrupts unreadable. Two such sectors may hide a complete append.
+	end := int64(file.end)
+	isTailHidden := slices.Contains(unreadableOffsets, end) && slices.Contains(unreadableOffsets, end+sectorSize)
+	if lacksTail || isTailHidden || header.isRepaired || uint64(end) < header.baseSize {
+		file.records = append(file.records, nil)
 	}
-	if isCorrupt {
-		return nil, 0, fmt.Errorf("%w: invalid record %d at offset %d", ErrCorrupt, len(records), end)
-	}
-	return records, end, nil
+	return file, nil
 }

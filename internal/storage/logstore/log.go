@@ -4,12 +4,14 @@ package logstore
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"custody/internal/base/fsutil"
 )
@@ -25,11 +27,8 @@ const (
 	maxRetainedBufferSize = 2 * growthSize
 )
 
-// ErrCorrupt is returned by Open if the log is damaged before its tail. Call Discard to start again without records.
-var ErrCorrupt = errors.New("witness log is corrupt")
-
-// errRewriteIncomplete is returned by Append while it is unknown which file would survive a crash.
-var errRewriteIncomplete = errors.New("the previous Rewrite failed and must be repeated")
+// errRewriteIncomplete is returned by Append while the file is damaged, or it is unknown which file would survive a crash.
+var errRewriteIncomplete = errors.New("the log is damaged or its last Rewrite failed, so a Rewrite must come first")
 
 // Log is an open witness log. Its methods block, and are not safe for concurrent use.
 type Log struct {
@@ -40,11 +39,15 @@ type Log struct {
 	fileSize     int64
 	buffer       []byte
 	needsRewrite bool
-	syncData     func(*os.File) error
+	// unmigratedRecords are the contents of a version 1 file, which the next write replaces atomically. file is nil until then.
+	unmigratedRecords [][]byte
+	syncData          func(*os.File) error
 }
 
 // Open opens the log in an existing directory and returns its records, which are durable.
-// It drops a torn last record, and creates no file.
+// It drops a torn last record, and neither creates nor changes the file.
+//
+// A nil record stands for records that damage has destroyed. Append then fails until a Rewrite succeeds.
 func Open(directory string) (*Log, [][]byte, error) {
 	log := &Log{path: filepath.Join(directory, FileName), syncData: fsutil.SyncData}
 	records, err := log.recoverRecords()
@@ -53,9 +56,6 @@ func Open(directory string) (*Log, [][]byte, error) {
 	}
 	return log, records, nil
 }
-
-// Discard durably removes the log in directory, which must not be open.
-func Discard(directory string) error { return fsutil.RemoveFile(filepath.Join(directory, FileName)) }
 
 func (l *Log) recoverRecords() ([][]byte, error) {
 	if err := fsutil.RemoveTemporaryFiles(l.path); err != nil {
@@ -69,19 +69,40 @@ func (l *Log) recoverRecords() ([][]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	contents, err := os.ReadFile(l.path)
+	decoded, err := readFile(l.path)
 	if err != nil {
 		return nil, err
 	}
-	if l.header, err = decodeFileHeader(contents); err != nil {
-		return nil, err
+	// The first append overwrites whatever follows the last record.
+	l.header, l.end, l.fileSize, l.needsRewrite = decoded.header, int64(decoded.end), int64(decoded.end), decoded.isDamaged()
+	if l.header.sectorSize != sectorSize {
+		l.unmigratedRecords = decoded.records
+		return decoded.records, l.closeFile()
 	}
-	records, end, err := l.header.decodeRecords(contents)
+	return decoded.records, nil
+}
+
+func readFile(path string) (decodedFile, error) {
+	file, err := fsutil.OpenDeviceReader(path)
 	if err != nil {
-		return nil, err
+		return decodedFile{}, err
 	}
-	l.end, l.fileSize = int64(end), int64(len(contents))
-	return records, fsutil.DropCache(l.file)
+	defer file.Close()
+	size, err := file.GetSize()
+	if err != nil {
+		return decodedFile{}, err
+	}
+	return decodeBestRead(func() ([]byte, []int64) { return fsutil.ReadPages(file, 0, size) })
+}
+
+// decodeBestRead reads twice, because one wrong read would pass for damage or for a shorter log.
+func decodeBestRead(readContents func() (contents []byte, unreadableOffsets []int64)) (decodedFile, error) {
+	first, firstErr := decodeFile(readContents())
+	second, secondErr := decodeFile(readContents())
+	if first.validCount > second.validCount || first.validCount == second.validCount && !first.isDamaged() {
+		return first, cmp.Or(firstErr, secondErr)
+	}
+	return second, cmp.Or(firstErr, secondErr)
 }
 
 // openFile opens the log's file and makes its cached contents equal to those on the disk.
@@ -89,7 +110,8 @@ func (l *Log) openFile() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR, 0); err != nil {
 		return err
 	}
-	return errors.Join(l.syncData(l.file), fsutil.DropCache(l.file), fsutil.EnableDirectIO(l.file, sectorSize))
+	fsutil.EnableDirectIO(l.file, sectorSize)
+	return errors.Join(l.syncData(l.file), fsutil.DropCache(l.file))
 }
 
 // Append durably adds a record with one write and one fdatasync.
@@ -110,7 +132,7 @@ func (l *Log) appendRecord(record []byte) error {
 		return err
 	}
 	if l.file == nil {
-		return l.replaceFile([][]byte{record})
+		return l.replaceFile(append(slices.Clip(l.unmigratedRecords), record))
 	}
 	frameEnd := l.end + int64(getFrameSize(len(record)))
 	writeEnd := frameEnd
@@ -138,6 +160,7 @@ func (l *Log) encodeFrame(record []byte, paddedSize int) []byte {
 	}
 	length := copy(buffer, l.header.encodeFrameHeader(l.end, record))
 	length += copy(buffer[length:], record)
+	length += copy(buffer[length:getFrameSize(len(record))], padding)
 	clear(buffer[length:paddedSize])
 	return buffer[:paddedSize]
 }
@@ -149,7 +172,7 @@ func (l *Log) Rewrite(records [][]byte) error {
 	if err := checkRecordSizes(records...); err != nil {
 		return err
 	}
-	l.needsRewrite = true
+	l.needsRewrite, l.unmigratedRecords = true, nil
 	if err := l.replaceFile(records); err != nil {
 		return fmt.Errorf("rewrite the witness log with %d records: %w", len(records), err)
 	}
@@ -175,6 +198,7 @@ func (l *Log) replaceFile(records [][]byte) error {
 	if err != nil {
 		return errors.Join(err, l.closeFile())
 	}
+	l.unmigratedRecords = nil
 	return nil
 }
 
@@ -182,7 +206,6 @@ func writeRecords(file io.Writer, header fileHeader, records [][]byte) error {
 	// A bufio.Writer retains its first error and returns it from Flush.
 	writer := bufio.NewWriterSize(file, 64<<10)
 	_, _ = writer.Write(header.encode())
-	var padding [sectorSize]byte
 	offset := int64(sectorSize)
 	for _, record := range records {
 		frameSize := getFrameSize(len(record))

@@ -4,16 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 
+	"custody/internal/storage/crc"
 	"custody/test/testassert"
+	"custody/test/testdisk"
 )
 
 func createRecords(sizes ...int) (records [][]byte) {
@@ -118,39 +120,94 @@ func TestTornRecordThatContainsFramesIsDropped(t *testing.T) {
 	openLog(t, createDirectory(t, contents), records[:1])
 }
 
-func TestDamageBeforeTailIsCorruption(t *testing.T) {
+func requireRecords(t *testing.T, name string, actual, expected [][]byte) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s: records are %.3q, expected %.3q", name, actual, expected)
+	}
+}
+
+func TestDamageIsMarkedAndSparesTheOtherRecords(t *testing.T) {
 	records := createRecords(100, 100, 100)
+	first, second, third := records[0], records[1], records[2]
 	appended, rewritten := encodeLog(t, records[:1], records[1:]), encodeLog(t, records, nil)
 	flipBit := func(contents []byte, offset int) []byte {
 		contents = slices.Clone(contents)
 		contents[offset] ^= 1
 		return contents
 	}
-	for name, contents := range map[string][]byte{
-		"empty file":            nil,
-		"version":               flipBit(appended, 8),
-		"salt":                  flipBit(appended, 12),
-		"appended length":       flipBit(appended, 2*sectorSize+1),
-		"appended record":       flipBit(appended, 2*sectorSize+50),
-		"last rewritten record": flipBit(rewritten, 3*sectorSize+50),
-		"truncated rewrite":     rewritten[:3*sectorSize],
+	for name, test := range map[string]struct {
+		contents []byte
+		expected [][]byte
+	}{
+		"empty file":            {nil, [][]byte{nil}},
+		"version":               {flipBit(appended, 8), [][]byte{first, second, third, nil}},
+		"salt":                  {flipBit(appended, 12), [][]byte{first, second, third, nil}},
+		"first record":          {flipBit(appended, sectorSize+50), [][]byte{nil, second, third}},
+		"appended length":       {flipBit(appended, 2*sectorSize+1), [][]byte{first, nil, third}},
+		"appended record":       {flipBit(appended, 2*sectorSize+50), [][]byte{first, nil, third}},
+		"last appended length":  {flipBit(appended, 3*sectorSize+1), [][]byte{first, second, nil}},
+		"last appended record":  {flipBit(appended, 3*sectorSize+50), [][]byte{first, second, nil}},
+		"last rewritten record": {flipBit(rewritten, 3*sectorSize+50), [][]byte{first, second, nil}},
+		"truncated rewrite":     {rewritten[:3*sectorSize], [][]byte{first, second, nil}},
 	} {
-		directory := createDirectory(t, contents)
-		if _, _, err := Open(directory); !errors.Is(err, ErrCorrupt) {
-			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		directory := createDirectory(t, test.contents)
+		log, actual, err := Open(directory)
+		testassert.RequireNoError(t, err)
+		requireRecords(t, name, actual, test.expected)
+		testassert.RequireErrorIs(t, log.Append(first), errRewriteIncomplete)
+		if !bytes.Equal(testassert.RequireValue(os.ReadFile(log.path)), test.contents) {
+			t.Errorf("%s: the damaged file changed before Rewrite", name)
 		}
-		testassert.RequireNoError(t, Discard(directory))
-		openLog(t, directory, nil)
+		testassert.RequireNoError(t, errors.Join(log.Rewrite(records[:1]), log.Append(second), log.Close()))
+		openLog(t, directory, records[:2])
 	}
 }
 
-func TestUnknownVersionIsNotCorruption(t *testing.T) {
+func TestAppendChangesNoPhysicalSectorOfAnEarlierRecord(t *testing.T) {
+	const physicalSectorSize = 4096
+	records := createRecords(10, 600, 0, 4084, 4085, 100)
+	log := openLog(t, t.TempDir(), nil)
+	for index, record := range records {
+		testassert.RequireNoError(t, log.Append(record))
+		contents := testassert.RequireValue(os.ReadFile(log.path))
+		clear(contents[log.end/physicalSectorSize*physicalSectorSize:])
+		openLog(t, createDirectory(t, contents), records[:index+1])
+	}
+}
+
+func TestOneWrongReadLosesNoRecord(t *testing.T) {
+	records := createRecords(100, 100, 100)
+	contents := encodeLog(t, records[:1], records[1:])
+	for wrongIndex := range 2 {
+		for offset := 0; offset < len(contents); offset += sectorSize {
+			readIndex := -1
+			decoded, err := decodeBestRead(func() ([]byte, []int64) {
+				result := slices.Clone(contents)
+				if readIndex++; readIndex == wrongIndex {
+					clear(result[offset:][:sectorSize])
+				}
+				return result, nil
+			})
+			testassert.RequireNoError(t, err)
+			requireRecords(t, "zeroed read", decoded.records, records)
+		}
+	}
+}
+
+func TestOnlyOneUnreadableSectorIsATornTail(t *testing.T) {
+	records := createRecords(100)
+	contents := append(encodeLog(t, records, nil), make([]byte, 2*sectorSize)...)
+	requireRecords(t, "one sector", testassert.RequireValue(decodeFile(contents, []int64{2 * sectorSize})).records, records)
+	requireRecords(t, "two sectors", testassert.RequireValue(decodeFile(contents, []int64{2 * sectorSize, 3 * sectorSize})).records, append(records, nil))
+}
+
+func TestUnknownVersionIsRefused(t *testing.T) {
 	contents := encodeLog(t, createRecords(1), nil)
 	contents[8] = formatVersion + 1
-	binary.LittleEndian.PutUint32(contents[28:], crc32.Checksum(contents[:28], castagnoli))
-	if _, _, err := Open(createDirectory(t, contents)); err == nil || errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error is %v, expected one other than ErrCorrupt", err)
-	}
+	binary.LittleEndian.PutUint32(contents[28:], crc.ComputeChecksum(contents[:28]))
+	_, _, err := Open(createDirectory(t, contents))
+	testassert.RequireErrorText(t, err, "use a newer release")
 }
 
 func TestAppendRewritesRecordAfterFailedSync(t *testing.T) {
@@ -202,30 +259,89 @@ func TestRemovedDirectoryFailsEveryOperation(t *testing.T) {
 	}
 }
 
-// The fixture was written by the first release and must never be regenerated.
-func TestVersion1FixtureOpens(t *testing.T) {
-	contents, err := os.ReadFile("testdata/v1.witness")
+// Each fixture was written by the first release with its version, and must never be regenerated.
+func readFixture(t *testing.T, name string) (contents []byte, records [][]byte) {
+	t.Helper()
+	contents, err := os.ReadFile(filepath.Join("testdata", name))
 	testassert.RequireNoError(t, err)
-	openLog(t, createDirectory(t, contents), createRecords(10, 600, 0, 1000))
+	return contents, createRecords(10, 600, 0, 1000)
 }
 
-func FuzzDecodeRecords(f *testing.F) {
+func TestFixturesOpenAndAcceptAppends(t *testing.T) {
+	for _, name := range []string{"v1.witness", "v2.witness"} {
+		contents, records := readFixture(t, name)
+		directory, added := createDirectory(t, contents), createRecords(5, 6)
+		log := openLog(t, directory, records)
+		testassert.RequireNoError(t, errors.Join(log.Append(added[0]), log.Append(added[1])))
+		if reopened := openLog(t, directory, slices.Concat(records, added)); reopened.header.sectorSize != sectorSize {
+			t.Errorf("%s has sector size %d after an append, expected %d", name, reopened.header.sectorSize, sectorSize)
+		}
+	}
+}
+
+// The migration writes a temporary file and renames it, so a crash leaves a part of that file, or the result.
+func TestMigrationSurvivesACrashAtEachStep(t *testing.T) {
+	contents, records := readFixture(t, "v1.witness")
+	expected := append(slices.Clone(records), []byte("added"))
+	migrated := encodeLog(t, expected, nil)
+	for length := 0; length <= len(migrated); length += sectorSize / 2 {
+		directory := createDirectory(t, contents)
+		testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, FileName+".tmp-1"), migrated[:length], 0o600))
+		testassert.RequireNoError(t, openLog(t, directory, records).Append([]byte("added")))
+		testassert.RequireNoError(t, openLog(t, directory, expected).Rewrite(nil))
+		requireEmptyDirectory(t, directory)
+	}
+
+	directory := createDirectory(t, contents)
+	log := openLog(t, directory, records)
+	syncData := log.syncData
+	log.syncData = func(*os.File) error { return syscall.EIO } // It runs after the rename.
+	testassert.RequireErrorIs(t, log.Append([]byte("added")), syscall.EIO)
+	testassert.RequireNoError(t, openLog(t, directory, expected).Close())
+	log.syncData = syncData
+	testassert.RequireNoError(t, log.Append([]byte("added")))
+	openLog(t, directory, expected)
+}
+
+func TestMigrationOnAFullFileSystem(t *testing.T) {
+	contents, records := readFixture(t, "v1.witness")
+	for _, isRemoved := range []bool{false, true} {
+		disk := testdisk.MountTmpfs(t, 1<<20)
+		directory := filepath.Join(disk.Path, "witness")
+		testassert.RequireNoError(t, os.CopyFS(directory, os.DirFS(createDirectory(t, contents))))
+		disk.FillSpace()
+		log := openLog(t, directory, records)
+		testassert.RequireErrorIs(t, log.Append([]byte("added")), syscall.ENOSPC)
+		openLog(t, directory, records)
+		if isRemoved {
+			testassert.RequireNoError(t, log.Rewrite(nil))
+			requireEmptyDirectory(t, directory)
+		} else {
+			disk.FreeSpace()
+			testassert.RequireNoError(t, log.Append([]byte("added")))
+			openLog(t, directory, append(slices.Clone(records), []byte("added")))
+		}
+	}
+}
+
+func FuzzDecodeFile(f *testing.F) {
 	f.Add(encodeLog(f, createRecords(10, 600), createRecords(0, 30)))
 	f.Add([]byte(magic))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		header, err := decodeFileHeader(contents)
-		if err != nil {
-			return
-		}
-		records, end, err := header.decodeRecords(contents)
-		if err != nil {
+		decoded, err := decodeFile(contents, nil)
+		if err != nil || decoded.isDamaged() {
 			return
 		}
 		var encoded bytes.Buffer
-		testassert.RequireNoError(t, writeRecords(&encoded, header, records))
-		decoded, decodedEnd, err := header.decodeRecords(encoded.Bytes())
-		if err != nil || decodedEnd != end || !slices.EqualFunc(decoded, records, bytes.Equal) {
-			t.Fatalf("re-encoded records end at %d with error %v, expected the same records and end %d", decodedEnd, err, end)
-		}
+		testassert.RequireNoError(t, writeRecords(&encoded, newFileHeader(decoded.records), decoded.records))
+		requireRecords(t, "re-encoded", testassert.RequireValue(decodeFile(encoded.Bytes(), nil)).records, decoded.records)
 	})
+}
+
+// BenchmarkAppend appends records of the size of one small Raft entry.
+func BenchmarkAppend(b *testing.B) {
+	log, record := openLog(b, b.TempDir(), nil), createRecords(400)[0]
+	for b.Loop() {
+		testassert.RequireNoError(b, log.Append(record))
+	}
 }

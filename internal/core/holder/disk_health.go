@@ -1,0 +1,66 @@
+package holder
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// DamageRecord is what a peer remembers across restarts about the damage that its disk has caused.
+type DamageRecord struct {
+	// FaultCount counts the confirmed faults since the volunteer last cleared the damage.
+	FaultCount int
+	// The damage that existed at that time does not count again after a restart.
+	ClearedCopies     []protocol.CopyRef
+	ClearedLabelCount int
+}
+
+// IsDiskDamaging reports whether the peer must accept nothing and hand off its intact copies.
+func (r DamageRecord) IsDiskDamaging(damagedLabelCount int) bool {
+	return r.FaultCount > 0 || damagedLabelCount > r.ClearedLabelCount
+}
+
+// GetRefusalReason returns why the peer accepts no transfer, or protocol.RefusalNone.
+func (h *Holder) GetRefusalReason() protocol.RefusalReason {
+	switch {
+	case h.isDiskDamaging():
+		return protocol.RefusalDamagedDisk
+	case h.isEvacuating():
+		return protocol.RefusalEvacuating
+	case h.store.GetAvailableBytes() == 0:
+		return protocol.RefusalNoSpace
+	default:
+		return protocol.RefusalNone
+	}
+}
+
+func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h.damage.labelCount) }
+
+// ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.
+func (h *Holder) ReportDamagedWrite() { h.addFaults(1) }
+
+// addFaults takes a negative count for copies that have become readable again.
+func (h *Holder) addFaults(count int) {
+	if count == 0 {
+		return
+	}
+	record := &h.damage.record
+	if record.FaultCount == 0 {
+		h.reactor.Logger.Error("the disk damages copies; this peer accepts none, and hands off the intact ones, until 'custody doctor --clear-damage'")
+	}
+	record.FaultCount += count
+	h.store.SaveDamageRecord(*record)
+	h.requestScheduling()
+}
+
+// ClearDamage lets the peer accept transfers until its disk causes new damage.
+func (h *Holder) ClearDamage() {
+	// A cleared copy that has not been read since the last restart is not yet in stateDamaged.
+	cleared := slices.DeleteFunc(slices.Clone(h.damage.record.ClearedCopies), func(ref protocol.CopyRef) bool {
+		held := h.findCopy(ref)
+		return held == nil || held.state == stateDamaged
+	})
+	h.damage.record = DamageRecord{ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount}
+	clear(h.damage.counted)
+	h.store.SaveDamageRecord(h.damage.record)
+}

@@ -1,0 +1,108 @@
+package volunteer
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"custody/internal/core/holder"
+	"custody/internal/peer/control"
+	"custody/internal/protocol"
+	"custody/internal/storage/blobstore"
+	"custody/internal/storage/datadir"
+)
+
+// confirmFromFiles corrects a running peer's report that nothing can leave any more, because its last read may predate a recovery of the disk.
+func confirmFromFiles(directory *datadir.Directory, progress *Progress) error {
+	if !progress.IsEmpty && !progress.HasOnlyDamagedCopies() {
+		return nil
+	}
+	scan, err := directory.ScanCopies(true)
+	for _, found := range scan.Copies {
+		index := slices.IndexFunc(progress.Damaged, func(damaged control.DamagedCopy) bool { return damaged.Copy == found.Label.GetRef() })
+		if index < 0 {
+			progress.CopyCount++
+		} else if progress.Damaged[index].Damage != protocol.CodeUnrecovered {
+			progress.Damaged = slices.Delete(progress.Damaged, index, index+1)
+		}
+	}
+	progress.DamagedLabelCount = scan.DamagedLabelCount
+	progress.IsEmpty = progress.IsEmpty && len(scan.Copies)+len(scan.Unreadable)+scan.DamagedLabelCount == 0
+	if scan.HasReadError {
+		progress.Obstacle = ObstacleReadError
+	}
+	return err
+}
+
+// DiscardDamaged erases the damaged copies and labels of progress, after passing them to list.
+// If the peer is stopped, it finds them by reading every copy, and erases nothing while the disk returns I/O errors for some of them.
+func DiscardDamaged(ctx context.Context, directory *datadir.Directory, progress Progress, list func(Progress)) error {
+	if !progress.IsRunning {
+		return useStoppedDisk(directory, func(_ *datadir.Locked, scan blobstore.ScanResult) error {
+			if len(scan.Unreadable)+scan.DamagedLabelCount == 0 || scan.HasReadError && progress.Obstacle != ObstacleReadError {
+				return nil
+			}
+			return discardScanned(directory, scan, list)
+		})
+	}
+	list(progress)
+	request := control.Request{DiscardDamaged: true}
+	for _, damaged := range progress.Damaged {
+		request.DiscardedCopies = append(request.DiscardedCopies, damaged.Copy)
+	}
+	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
+	defer cancel()
+	_, err := control.GetReport(ctx, directory.Path, request)
+	return err
+}
+
+func discardScanned(directory *datadir.Directory, scan blobstore.ScanResult, list func(Progress)) error {
+	listed := Progress{DamagedLabelCount: scan.DamagedLabelCount}
+	for _, found := range scan.Unreadable {
+		listed.Damaged = append(listed.Damaged, control.DamagedCopy{Copy: found.Label.GetRef(), Damage: found.Damage})
+	}
+	list(listed)
+	store, _, err := blobstore.Open(directory.GetCopiesPath(), blobstore.Options{})
+	if err != nil {
+		return err
+	}
+	for _, found := range scan.Unreadable {
+		err = errors.Join(err, store.Wipe(found.Group, []protocol.CopyRef{found.Label.GetRef()}))
+	}
+	return errors.Join(err, store.DiscardDamagedLabels(), store.Close())
+}
+
+// ClearDamage durably lets a running or stopped peer accept transfers despite the damage that its disk has caused so far.
+func ClearDamage(ctx context.Context, directory *datadir.Directory) (Progress, error) {
+	report, err := control.GetReport(ctx, directory.Path, control.Request{ClearDamage: true})
+	if err == nil {
+		return convertReport(report), nil
+	}
+	if errors.Is(err, control.ErrNotRunning) {
+		err = useStoppedDisk(directory, func(locked *datadir.Locked, scan blobstore.ScanResult) error {
+			record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount}
+			for _, found := range scan.Unreadable {
+				record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
+			}
+			return locked.WriteDamageRecord(record)
+		})
+	}
+	if err != nil {
+		return Progress{}, err
+	}
+	return scanDisk(directory, ObstacleStopped)
+}
+
+// useStoppedDisk reads every copy and calls use, while no peer can start.
+func useStoppedDisk(directory *datadir.Directory, use func(*datadir.Locked, blobstore.ScanResult) error) error {
+	locked, err := directory.Lock()
+	if err != nil {
+		return err
+	}
+	defer locked.Close()
+	scan, err := directory.ScanCopies(true)
+	if err != nil {
+		return err
+	}
+	return use(locked, scan)
+}

@@ -1,0 +1,56 @@
+package blobstore
+
+import (
+	"errors"
+	"slices"
+
+	"custody/internal/base/fsutil"
+)
+
+// deallocateWipingPages frees every page that only copies whose wipe has begun occupy, and returns those of the label file.
+// It serves a full copy-on-write file system, on which overwriting a slot needs a new block. It requires wipeMutex.
+func (s *Store) deallocateWipingPages() (labelPages extentSet) {
+	var slots, bytes []extent
+	s.mutex.RLock()
+	for _, batch := range s.batches {
+		for i := range batch.copies {
+			stored := &batch.copies[i]
+			if stored.isWiping {
+				slots = append(slots, stored.getSlotExtent())
+			}
+			if stored.isWiping && !stored.isOverlapped {
+				bytes = append(bytes, stored.getExtent())
+			}
+		}
+	}
+	s.mutex.RUnlock()
+
+	s.allocator.mutex.Lock()
+	defer s.allocator.mutex.Unlock()
+	defer s.allocator.publishUsage()
+	s.releaseUnlabelledSpace()
+	_ = s.allocator.releaseIdlePages() // Its failure only leaves less free space.
+	s.allocator.objects.deallocatePages(bytes)
+	return s.allocator.labels.deallocatePages(slots)
+}
+
+// deallocatePages frees the disk blocks of the pages that consist of free and obsolete extents, and returns those pages.
+// The obsolete extents stay allocated, and read as zeros.
+func (s *fileSpace) deallocatePages(obsolete []extent) (deallocated extentSet) {
+	unneeded := slices.Clone(s.free)
+	for _, element := range obsolete {
+		unneeded.addExtent(element)
+	}
+	for _, element := range unneeded {
+		pages, err := element.getInnerPages(), errors.ErrUnsupported
+		if element.end == maxFileSize {
+			err = s.file.Truncate(pages.start)
+		} else if pages.getLength() > 0 {
+			err = fsutil.PunchHole(s.file, pages.start, pages.getLength())
+		}
+		if err == nil {
+			deallocated.addExtent(pages)
+		}
+	}
+	return deallocated
+}

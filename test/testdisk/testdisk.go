@@ -1,0 +1,69 @@
+// Package testdisk mounts small file systems that a test can fill. It skips the test where it cannot mount one.
+package testdisk
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"custody/internal/base/fsutil"
+	"custody/test/testassert"
+)
+
+// Disk is a file system that is mounted until its test ends.
+type Disk struct {
+	Path string
+	t    testing.TB
+}
+
+// MountTmpfs mounts a file system of size bytes that overwrites blocks in place.
+func MountTmpfs(t testing.TB, size int64) *Disk {
+	return mountDisk(t, "-t", "tmpfs", "-o", fmt.Sprintf("size=%d", size), "tmpfs")
+}
+
+// MountBtrfs mounts a copy-on-write file system on a sparse image of size bytes.
+func MountBtrfs(t testing.TB, size int64) *Disk {
+	image := filepath.Join(t.TempDir(), "image")
+	runOrSkip(t, "truncate", "-s", fmt.Sprint(size), image)
+	runOrSkip(t, "mkfs.btrfs", "-q", image)
+	return mountDisk(t, "-o", "loop", image)
+}
+
+func mountDisk(t testing.TB, arguments ...string) *Disk {
+	disk := &Disk{Path: t.TempDir(), t: t}
+	runOrSkip(t, "mount", append(arguments, disk.Path)...)
+	t.Cleanup(func() { testassert.RequireNoError(t, exec.Command("umount", "--lazy", disk.Path).Run()) })
+	return disk
+}
+
+func runOrSkip(t testing.TB, program string, arguments ...string) {
+	if output, err := exec.Command(program, arguments...).CombinedOutput(); err != nil {
+		t.Skipf("the test needs root and the program %s: %v: %s", program, err, output)
+	}
+}
+
+// FillSpace extends a file until the file system can allocate no further block.
+func (d *Disk) FillSpace() {
+	filler, err := os.OpenFile(d.getFillerPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	testassert.RequireNoError(d.t, err)
+	defer filler.Close()
+	for range 3 { // A sync can release reserved space.
+		for _, size := range []int{1 << 20, fsutil.PageSize} {
+			block := make([]byte, size)
+			for err = nil; err == nil; {
+				_, err = filler.Write(block)
+			}
+			if !fsutil.IsNoSpace(err) {
+				d.t.Fatalf("filling %s failed with %v, expected ENOSPC", d.Path, err)
+			}
+		}
+		testassert.RequireNoError(d.t, exec.Command("sync", "-f", d.Path).Run())
+	}
+}
+
+// FreeSpace undoes FillSpace.
+func (d *Disk) FreeSpace() { testassert.RequireNoError(d.t, os.Remove(d.getFillerPath())) }
+
+func (d *Disk) getFillerPath() string { return filepath.Join(d.Path, "filler") }
