@@ -1,105 +1,100 @@
 package peer
 
 import (
-	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
+	"custody/internal/core/holder"
 	"custody/internal/network/stream"
-	"custody/internal/network/transport"
 	"custody/internal/protocol"
-	"custody/internal/storage/blobstore"
 )
 
-// Reads share no queue with handoffs, and the upload limiter serves all streams in turn, so handoffs cannot starve them.
-const (
-	maxReadCount = 1024
-	// maxLargeReadCount bounds the buffers that slow readers can occupy. A read of at most
-	// smallReadSize bytes fits a socket buffer, so it neither waits for its reader nor counts here.
-	maxLargeReadCount = 128
-	smallReadSize     = 32 << 10
-	// maxConfirmationCount bounds how often one read follows a copy that is wiped after its confirmation.
-	maxConfirmationCount = 3
-)
-
-type readService struct {
-	activeCount, largeCount, batchCount atomic.Int64
-	servedCount, refusedCount           atomic.Uint64
+// readConnection passes the answers of the holder.ReadServer to the goroutine of a reader's connection.
+type readConnection struct {
+	peer    *Peer
+	answers chan pendingAnswer // The server gives one answer at a time.
 }
 
-type confirmedCopy struct {
-	location              protocol.Location
-	label                 protocol.Label
-	remainingHoldDuration time.Duration
+type pendingAnswer struct {
+	holder.ReadAnswer
+	done func(holder.ReadDelivery)
 }
 
-func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
-	if err := p.answerRead(exchange, request); err != nil {
-		p.refuseRead(exchange, err)
+func (p *Peer) newReadConnection() readConnection {
+	return readConnection{p, make(chan pendingAnswer, 1)}
+}
+
+func (p *Peer) serveRead(exchange stream.Exchange, request *protocol.ReadRequest) {
+	connection := p.newReadConnection()
+	p.host.Run(func() { p.node.Reads.ServeRead(request, connection.queueAnswer) })
+	connection.answerObject(exchange)
+}
+
+func (p *Peer) serveReadBatch(exchange stream.Exchange, request *protocol.ReadBatchRequest) {
+	connection := p.newReadConnection()
+	var refusal *protocol.Error
+	if p.host.Run(func() { refusal = p.node.Reads.ServeReadBatch(request, connection.queueAnswer) }); refusal != nil {
+		_ = exchange.WriteMessage(refusal) // The connection closes whatever the result.
+		return
 	}
-}
-
-func (p *Peer) refuseRead(exchange stream.Exchange, cause error) {
-	p.reads.refusedCount.Add(1)
-	stream.Reply(exchange, protocol.ConvertError(cause))
-}
-
-// answerRead sends the copy or a redirect, or returns the reason for a refusal.
-func (p *Peer) answerRead(exchange *transport.Stream, request *protocol.ReadRequest) error {
-	defer p.reads.activeCount.Add(-1)
-	if p.reads.activeCount.Add(1) > maxReadCount {
-		return protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d reads", p.GetID(), maxReadCount)
-	}
-	for attempt := 1; ; attempt++ {
-		confirmed, err := p.confirmRead(request.Object)
-		if err != nil {
-			return err
-		}
-		if err := p.sendConfirmed(exchange, request, confirmed); !errors.Is(err, blobstore.ErrWiped) || attempt == maxConfirmationCount {
-			return err
-		}
-	}
-}
-
-func (p *Peer) confirmRead(object protocol.ObjectID) (confirmedCopy, error) {
-	return awaitResult(p, func(deliver func(confirmedCopy, error)) { p.startConfirmation(object, deliver) })
-}
-
-// startConfirmation must run inside an event.
-func (p *Peer) startConfirmation(object protocol.ObjectID, done func(confirmedCopy, error)) {
-	p.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-		done(confirmedCopy{location, label, p.node.Holder.GetRemainingHoldDuration(location.Copy)}, err)
+	answeredCount := 0
+	stream.ServeReadBatch(exchange, len(request.Objects), func(part stream.Exchange, _ int) {
+		connection.answerObject(part)
+		answeredCount++
 	})
+	if answeredCount < len(request.Objects) {
+		connection.deliverNext(func(holder.ReadAnswer) holder.ReadDelivery { return holder.ReadDelivery{IsDisconnected: true} })
+	}
 }
 
-// sendConfirmed sends the copy or a redirect. It returns an error only if it has sent nothing.
-func (p *Peer) sendConfirmed(exchange stream.Exchange, request *protocol.ReadRequest, confirmed confirmedCopy) error {
-	if confirmed.location.Holder != p.GetID() {
-		stream.Reply(exchange, &protocol.ReadHeader{Location: confirmed.location})
-		return nil
-	}
-	offset, length := clampRange(request, confirmed.label.Size)
-	if length > smallReadSize {
-		defer p.reads.largeCount.Add(-1)
-		if p.reads.largeCount.Add(1) > maxLargeReadCount {
-			return protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d large reads", p.GetID(), maxLargeReadCount)
-		}
-	}
-	ref, group := confirmed.label.GetRef(), p.getGroup(request.Object)
-	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.label.Size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
-	isAnswered, err := stream.ServeRead(exchange, header, func(destination io.Writer) error {
-		return p.disk.store.CopyRange(destination, group, ref, offset, length)
-	})
-	if errors.Is(err, blobstore.ErrMissing) || errors.Is(err, blobstore.ErrCorrupt) {
-		p.host.Run(func() { p.node.Holder.ReportDamage(group, protocol.GetCode(err), []protocol.CopyRef{ref}) })
-	}
-	if !isAnswered {
-		return err
-	}
-	p.reads.servedCount.Add(1)
-	return nil
+// queueAnswer is a holder.ReadResponder.
+func (c readConnection) queueAnswer(answer holder.ReadAnswer, done func(holder.ReadDelivery)) {
+	c.answers <- pendingAnswer{answer, done}
 }
+
+// answerObject returns when one object has its reply, or the peer stops.
+func (c readConnection) answerObject(exchange stream.Exchange) {
+	for needsAnswer := true; needsAnswer; {
+		needsAnswer = c.deliverNext(func(answer holder.ReadAnswer) holder.ReadDelivery { return c.peer.sendAnswer(exchange, answer) })
+	}
+}
+
+func (c readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDelivery) (needsAnswer bool) {
+	select {
+	case pending := <-c.answers:
+		delivery := send(pending.ReadAnswer)
+		c.peer.host.Run(func() {
+			pending.done(delivery)
+			c.peer.reads.servedCount.Store(c.peer.node.Reads.GetCounters().ServedCount)
+			c.peer.reads.refusedCount.Store(c.peer.node.Reads.GetCounters().RefusedCount)
+		})
+		return delivery.NeedsAnswer
+	case <-c.peer.host.GetStopSignal():
+		return false
+	}
+}
+
+func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer) (delivery holder.ReadDelivery) {
+	switch {
+	case answer.Refusal != nil:
+		stream.Reply(exchange, answer.Refusal)
+	case !answer.HasCopy:
+		stream.Reply(exchange, answer.Header)
+	default:
+		ref := answer.Header.Location.Copy
+		isAnswered, err := stream.ServeRead(exchange, answer.Header, func(destination io.Writer) error {
+			return p.disk.store.CopyRange(destination, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
+		})
+		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered}
+	}
+	return delivery
+}
+
+func (p *Peer) getGroup(object protocol.ObjectID) protocol.GroupID {
+	return object.GetGroup(p.disk.Invitation.Archive.GroupCount)
+}
+
+type readService struct{ servedCount, refusedCount atomic.Uint64 }
 
 func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64) {
 	offset = min(max(request.Offset, 0), size)
@@ -107,8 +102,4 @@ func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64
 		return offset, size - offset
 	}
 	return offset, min(request.Length, size-offset)
-}
-
-func (p *Peer) getGroup(object protocol.ObjectID) protocol.GroupID {
-	return object.GetGroup(p.disk.Invitation.Archive.GroupCount)
 }

@@ -1,130 +1,144 @@
 package simulator
 
 import (
+	"errors"
 	"time"
 
+	"custody/internal/core/holder"
+	clientcore "custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
-const (
-	// missesBeforeDelay is the number of redirects after which a reader asks the leader to delay stores.
-	missesBeforeDelay = 3
-	holderTimeout     = 5 * time.Second
-)
-
-// readCall is one read of an object, across its redirects and retries.
+// readCall is one read of an object in one or two ranges. It is the Downloader of that read.
 type readCall struct {
 	*client
-	op        *operation
-	deadline  time.Duration
-	missCount int
-	done      func()
+	op         *operation
+	read       *clientcore.Read
+	rangeCount int
+	body       protocol.Label // Of the bytes that the latest exchange delivered.
+	finish     func()
 }
 
 // readReply is a holder's answer on a data connection.
 type readReply struct {
-	holder protocol.PeerID
+	header *protocol.ReadHeader
 	label  protocol.Label // Of the bytes sent, if the answering peer is the holder.
 	err    error
 }
 
 func (cl *client) readObject(object protocol.ObjectID, done func()) *operation {
 	op := cl.cluster.history.beginOperation(operation{kind: kindRead, object: object})
-	call := &readCall{client: cl, op: op, deadline: cl.cluster.GetNow() + operationTimeout, done: done}
-	if cached := cl.holders[object]; cached != 0 {
-		call.askHolder(cached)
-	} else {
-		call.locateObject()
+	call := &readCall{client: cl, op: op, rangeCount: 1, finish: cl.watchOperation(kindRead, done)}
+	call.read = cl.operations.NewRead(clientcore.ReadOptions{Object: object, Timeout: operationTimeout, Downloader: call})
+	if cl.drawVariation() {
+		call.rangeCount = 2
 	}
+	call.openFirstRange(nil)
+	cl.scheduleInterruption(call.read.Cancel)
 	return op
 }
 
-func (r *readCall) locateObject() {
-	r.askGroup(&protocol.Locate{Object: r.op.object, DelayStores: r.missCount >= missesBeforeDelay})
+func (r *readCall) openFirstRange(cause error) {
+	r.read.Open(clientcore.Range{Length: 1}, cause, func(header *protocol.ReadHeader, err error) {
+		if err == nil && r.rangeCount > 1 {
+			r.openSecondRange(header.Location.Copy.Version)
+		} else {
+			r.finishRead(err)
+		}
+	})
 }
 
-func (r *readCall) askGroup(query protocol.Message) {
-	callGroup(r.client, r.op.object, query, r.deadline, func(location *protocol.Location, err error) {
+func (r *readCall) openSecondRange(version protocol.Version) {
+	first := r.body
+	r.read.Open(clientcore.Range{Offset: 1, Length: 1, Version: version}, nil, func(_ *protocol.ReadHeader, err error) {
 		switch {
-		case err != nil:
-			r.finishRead(protocol.Label{}, convertCode(protocol.GetCode(err)))
-		case location.Holder == 0:
-			r.askGroup(&protocol.ConfirmRead{Object: r.op.object})
+		case errors.Is(err, clientcore.ErrVersionReplaced):
+			r.openFirstRange(protocol.ConvertError(err))
+		case err == nil && r.body.Digest != first.Digest:
+			r.cluster.failRun("P1: one read returned bytes of %+v and of %+v", first, r.body)
 		default:
-			r.askHolder(location.Holder)
+			r.finishRead(err)
 		}
 	})
 }
 
-func (r *readCall) askHolder(peer protocol.PeerID) {
-	r.holders[r.op.object] = peer
-	r.requestCopy(peer, r.op.object, func(reply readReply) {
-		switch code := protocol.GetCode(reply.err); {
-		case code == protocol.CodeOK && reply.holder == peer:
-			r.finishRead(reply.label, resultOK)
-		case code == protocol.CodeNotFound || code == protocol.CodeMissing || code == protocol.CodeCorrupt:
-			r.finishRead(protocol.Label{}, convertCode(code))
-		case code != protocol.CodeOK:
-			delete(r.holders, r.op.object)
-			r.scheduleRetry(r.locateObject)
-		case r.missCount+1 < missesBeforeDelay:
-			r.missCount++
-			r.askHolder(reply.holder)
-		default:
-			r.missCount++
-			r.locateObject()
-		}
-	})
-}
-
-func (r *readCall) finishRead(label protocol.Label, outcome result) {
-	r.op.value = getValue(label.Digest)
-	if outcome != resultRefused {
-		r.lastSeen[r.op.object] = versionedValue{label.Version, r.op.value}
+func (r *readCall) finishRead(err error) {
+	outcome := convertCode(protocol.GetCode(err))
+	if err != nil {
+		r.body = protocol.Label{}
 	}
-	r.endOperation(r.op, outcome)
-	r.done()
+	if r.op.value = getValue(r.body.Digest); outcome != resultRefused {
+		r.lastSeen[r.op.object] = versionedValue{r.body.Version, r.op.value}
+	}
+	r.endOperation(r.op, err)
+	r.finish()
 }
 
-// requestCopy simulates a ReadRequest on a data connection, and runs callback exactly once.
-func (cl *client) requestCopy(peer protocol.PeerID, object protocol.ObjectID, callback func(readReply)) {
-	c, self := cl.cluster, cl.process.Caller.ID
-	timer := cl.process.Reactor.RunAfter(holderTimeout, func() {
-		cl.process.Reactor.MarkSuspect(peer)
-		callback(readReply{err: protocol.NewError(protocol.CodeUnreachable, "holder %s did not reply", peer)})
-	})
+// download is one ReadRequest on a data connection.
+type download struct {
+	call *readCall
+	done func(*protocol.ReadHeader, error) // Nil once it has run.
+}
+
+// RequestCopy implements operation.Downloader.
+func (r *readCall) RequestCopy(peer protocol.PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) clientcore.Exchange {
+	c, self, started := r.cluster, r.process.Caller.ID, &download{call: r, done: done}
 	isLinkUp := func() bool { return !c.IsCut(self, peer) && !c.IsCut(peer, self) }
-	target := cl.process.Dial(peer)
-	if target == nil || !isLinkUp() {
-		return
-	}
-	target.Post(c.DrawDelay(self, peer), func() {
-		c.hostsByID[peer].serveRead(object, func(reply readReply) {
-			cl.process.Post(c.DrawDelay(peer, self), func() {
-				if timer.IsRunning() && isLinkUp() {
-					timer.Stop()
-					callback(reply)
-				}
+	started.breakConnection(connectionTimeout)
+	if target := r.process.Dial(peer); target != nil && isLinkUp() {
+		target.Post(c.DrawDelay(self, peer), func() {
+			c.hostsByID[peer].serveRequest(request, func(reply readReply) {
+				r.process.Post(c.DrawDelay(peer, self), func() {
+					if isLinkUp() {
+						started.deliverReply(reply)
+					}
+				})
 			})
 		})
+	} else {
+		r.refreshDirectory()
+	}
+	return started
+}
+
+// GetByteCount implements operation.Exchange.
+func (*download) GetByteCount() int64 { return 0 }
+
+// Cancel implements operation.Exchange.
+func (d *download) Cancel() { d.breakConnection(0) }
+
+func (d *download) breakConnection(delay time.Duration) {
+	d.call.process.Post(delay, func() {
+		d.deliverReply(readReply{err: protocol.NewError(protocol.CodeUnreachable, "the data connection is closed")})
 	})
 }
 
-// serveRead is the peer's side of a read.
-func (h *host) serveRead(object protocol.ObjectID, reply func(readReply)) {
-	c, arrivedAt := h.cluster, h.cluster.GetNow()
-	h.node.Holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
-		if err != nil || location.Holder != h.record.ID {
-			reply(readReply{holder: location.Holder, err: err})
-			return
+func (d *download) deliverReply(reply readReply) {
+	if done := d.done; done != nil {
+		d.done, d.call.body = nil, reply.label
+		done(reply.header, reply.err)
+	}
+}
+
+// serveRequest connects the peer's read server to the disk and to reply.
+func (h *host) serveRequest(request *protocol.ReadRequest, reply func(readReply)) {
+	arrivedAt, process := h.cluster.GetNow(), h.process
+	h.node.Reads.ServeRead(request, func(answer holder.ReadAnswer, done func(holder.ReadDelivery)) {
+		var delivery holder.ReadDelivery
+		switch {
+		case answer.Refusal != nil:
+			reply(readReply{err: answer.Refusal})
+		case !answer.HasCopy:
+			reply(readReply{header: answer.Header})
+		default:
+			ref := answer.Header.Location.Copy
+			h.cluster.oracle.checkServedCopy(h, ref, arrivedAt)
+			if code := h.disk.checkCopy(ref); code != protocol.CodeOK {
+				delivery = holder.ReadDelivery{CopyErr: protocol.NewError(code, "copy %+v is %s", ref, code), NeedsAnswer: true}
+			} else {
+				reply(readReply{header: answer.Header, label: h.disk.copies[getCopyKey(ref)].label})
+			}
 		}
-		ref := label.GetRef()
-		c.oracle.checkServedCopy(h, ref, arrivedAt)
-		if code := h.disk.checkCopy(ref); code != protocol.CodeOK {
-			h.node.Holder.ReportDamage(c.getGroup(object), code, []protocol.CopyRef{ref})
-			reply(readReply{err: protocol.NewError(code, "copy %+v is %s", ref, code)})
-			return
-		}
-		reply(readReply{holder: location.Holder, label: h.disk.copies[getCopyKey(ref)].label})
+		process.Post(0, func() { done(delivery) })
 	})
 }

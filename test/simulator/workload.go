@@ -24,6 +24,7 @@ type workload struct {
 func (c *cluster) startWorkload(maxIdleTime time.Duration) *workload {
 	w := &workload{cluster: c, maxIdleTime: maxIdleTime, activeCount: len(c.clients)}
 	for _, cl := range c.clients {
+		cl.variesOperations = true
 		w.scheduleOperation(cl)
 	}
 	return w
@@ -40,6 +41,7 @@ func (w *workload) stopWorkload() {
 func (w *workload) scheduleOperation(cl *client) {
 	cl.process.Post(w.cluster.DrawDuration(0, w.maxIdleTime), func() {
 		if w.isStopped {
+			cl.variesOperations = false
 			w.activeCount--
 		} else {
 			w.startOperation(cl, func() { w.scheduleOperation(cl) })

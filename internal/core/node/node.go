@@ -37,6 +37,7 @@ type Config struct {
 // Node is one peer. Its methods must run inside the driver of its Reactor.
 type Node struct {
 	Holder  *holder.Holder
+	Reads   *holder.ReadServer
 	Witness *witness.Service
 	Gossip  *directory.Gossip
 	Router  *routing.Router
@@ -58,6 +59,7 @@ func New(config Config) (*Node, error) {
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
 	}, config.Batches)
+	n.Reads = holder.NewReadServer(n.Holder)
 	return n, nil
 }
 

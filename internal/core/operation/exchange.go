@@ -8,13 +8,11 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// probeInterval is the time without progress after which a monitor pings the peer.
-	probeInterval = 500 * time.Millisecond
-	// minProbeTimeout is the timeout of a ping. It doubles after each failed attempt, for slow links.
-	minProbeTimeout         = 1500 * time.Millisecond
-	maxProbeTimeoutExponent = 3
-)
+// probeInterval is the time without progress after which a monitor pings the peer.
+const probeInterval = 500 * time.Millisecond
+
+// probeTimeouts doubles the timeout of a ping after each failed attempt, for slow links.
+var probeTimeouts = reactor.Backoff{Min: 1500 * time.Millisecond, Max: 12 * time.Second}
 
 // Exchange is a running request on a data connection. The callback with which it was started runs exactly once,
 // as a later event, also after Cancel.
@@ -51,7 +49,7 @@ type pingKey struct {
 func (c *Client) startMonitor(peer protocol.PeerID, exchange Exchange, failureCount int, stallTimeout time.Duration) *monitor {
 	now := c.reactor.GetNow()
 	m := &monitor{
-		client: c, ping: pingKey{peer, minProbeTimeout << min(failureCount, maxProbeTimeoutExponent)},
+		client: c, ping: pingKey{peer, probeTimeouts.GetDelay(failureCount)},
 		exchange: exchange, stallTimeout: stallTimeout, startedAt: now, checkedAt: now, progressAt: now,
 	}
 	m.timer = c.reactor.RunAfter(min(probeInterval, stallTimeout), m.checkProgress)

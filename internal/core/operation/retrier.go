@@ -6,16 +6,13 @@ import (
 	"custody/internal/core/reactor"
 )
 
-const (
-	minRetryDelay = time.Millisecond
-	maxRetryDelay = 400 * time.Millisecond
-)
+var retryBackoff = reactor.Backoff{Min: time.Millisecond, Max: 400 * time.Millisecond}
 
 // retrier is the deadline and the backoff of one operation.
 type retrier struct {
-	reactor  *reactor.Reactor
-	deadline reactor.Instant
-	delay    time.Duration
+	reactor    *reactor.Reactor
+	deadline   reactor.Instant
+	retryCount int
 }
 
 func newRetrier(r *reactor.Reactor, timeout time.Duration) retrier {
@@ -28,8 +25,9 @@ func (r *retrier) isExpired() bool { return r.getRemaining() <= 0 }
 
 // scheduleAttempt runs attempt after the next backoff delay, or expire at the deadline if that comes first.
 func (r *retrier) scheduleAttempt(attempt, expire func()) {
-	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
-	r.reactor.RunAfter(min(r.reactor.AddJitter(r.delay), r.getRemaining()), func() {
+	delay := r.reactor.AddJitter(retryBackoff.GetDelay(r.retryCount))
+	r.retryCount++
+	r.reactor.RunAfter(min(delay, r.getRemaining()), func() {
 		if r.isExpired() {
 			expire()
 		} else {

@@ -98,7 +98,9 @@ func (c *groupCall) sendNext() {
 		return
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
-	c.timer.Reset(min(r.ScaleTimeout(hedgeDelay)*time.Duration(len(c.inFlight)), remaining))
+	// However slow earlier replies were, one unresponsive witness must not use up the caller's deadline.
+	inFlightCount := time.Duration(len(c.inFlight))
+	c.timer.Reset(min(r.ScaleTimeout(hedgeDelay)*inFlightCount, max(hedgeDelay*inFlightCount, remaining/2), remaining))
 	reactor.Call(r, target, c.request, max(remaining, hedgeDelay), func(response *protocol.GroupResponse, err error) {
 		c.handleResponse(target, response, err)
 	})
@@ -158,7 +160,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	case protocol.CodeUnreachable, protocol.CodeNoMajority, protocol.CodeNotWitness:
 		// Each further witness may cost a handshake, so a slow archive gets a pause first.
 		c.lastError = err
-		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, c.deadline-r.GetNow()))
+		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, (c.deadline-r.GetNow())/2))
 	default:
 		c.finishCall(nil, err)
 	}

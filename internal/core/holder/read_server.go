@@ -1,0 +1,188 @@
+package holder
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// Reads share no queue with handoffs, and the upload limiter serves all streams in turn, so handoffs cannot starve them.
+const (
+	maxReadCount = 1024
+	// maxLargeReadCount bounds the buffers that slow readers can occupy. A read of at most
+	// smallReadSize bytes fits a socket buffer, so it neither waits for its reader nor counts here.
+	maxLargeReadCount = 128
+	smallReadSize     = 32 << 10
+	// maxReadBatchCount is a limit of its own, so that batches take no slot from single reads.
+	maxReadBatchCount = 16
+	// maxConfirmationCount bounds how often one read follows a copy that is wiped after its confirmation.
+	maxConfirmationCount = 3
+)
+
+// ReadResponder sends one answer on a reader's connection, and runs done as a later event.
+type ReadResponder func(answer ReadAnswer, done func(ReadDelivery))
+
+// ReadAnswer is the reply to the read of one object: Refusal, or Header and a body of Header.Length bytes.
+type ReadAnswer struct {
+	Refusal *protocol.Error
+	Header  *protocol.ReadHeader
+	// HasCopy is false for a redirect. Otherwise the body is that of Header.Location.Copy, from Offset.
+	HasCopy bool
+	Offset  int64
+}
+
+// ReadDelivery is the result of sending a ReadAnswer.
+type ReadDelivery struct {
+	// CopyErr is the disk's error: CodeSuperseded for a wiped copy, CodeMissing or CodeCorrupt.
+	CopyErr error
+	// NeedsAnswer is set if CopyErr came before anything was sent. The holder then gives another answer for the same object.
+	NeedsAnswer bool
+	// IsDisconnected ends a batch.
+	IsDisconnected bool
+}
+
+// ReadCounters counts the objects that readers have asked for.
+type ReadCounters struct {
+	ServedCount, RefusedCount uint64
+}
+
+// ReadServer admits the requests of readers, and decides on each answer.
+type ReadServer struct {
+	holder                              *Holder
+	activeCount, largeCount, batchCount int
+	counters                            ReadCounters
+}
+
+// confirmation is the group's answer about one object.
+type confirmation struct {
+	location              protocol.Location
+	size                  int64
+	remainingHoldDuration time.Duration
+	err                   error
+}
+
+// NewReadServer returns the server of the copies of h.
+func NewReadServer(h *Holder) *ReadServer { return &ReadServer{holder: h} }
+
+// GetCounters returns the counts since the start.
+func (s *ReadServer) GetCounters() ReadCounters { return s.counters }
+
+// ServeRead answers request with the copy, a redirect or a refusal.
+func (s *ReadServer) ServeRead(request *protocol.ReadRequest, respond ReadResponder) {
+	if s.activeCount == maxReadCount {
+		s.refuseRead(s.newOverloadError(maxReadCount, "reads"), respond, func(ReadDelivery) {})
+		return
+	}
+	s.activeCount++
+	s.confirmAndAnswer(request, maxConfirmationCount-1, respond, func(ReadDelivery) { s.activeCount-- })
+}
+
+// ServeReadBatch answers each object of request in order, or returns the reason for which it answers none.
+// It asks about all objects in one event, so the questions to one leader share a write and a ReadIndex round.
+func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond ReadResponder) *protocol.Error {
+	objectCount := len(request.Objects)
+	if objectCount == 0 || objectCount > protocol.MaxReadBatchCount {
+		return protocol.NewError(protocol.CodeInvalid, "read batch has %d objects, expected 1 to %d", objectCount, protocol.MaxReadBatchCount)
+	}
+	confirmations, remainingCount := make([]confirmation, objectCount), objectCount
+	var answerFrom func(index int)
+	answerFrom = func(index int) {
+		single := &protocol.ReadRequest{Object: request.Objects[index], Length: request.Length}
+		s.answerRead(single, confirmations[index], 0, respond, func(delivery ReadDelivery) {
+			if index+1 == objectCount || delivery.IsDisconnected {
+				s.batchCount--
+			} else {
+				answerFrom(index + 1)
+			}
+		})
+	}
+	if s.batchCount++; s.batchCount > maxReadBatchCount {
+		refusal := s.newOverloadError(maxReadBatchCount, "read batches")
+		for index := range confirmations {
+			confirmations[index].err = refusal
+		}
+		answerFrom(0)
+		return nil
+	}
+	for index, object := range request.Objects {
+		s.confirmObject(object, func(confirmed confirmation) {
+			confirmations[index] = confirmed
+			if remainingCount--; remainingCount == 0 {
+				answerFrom(0)
+			}
+		})
+	}
+	return nil
+}
+
+func (s *ReadServer) confirmObject(object protocol.ObjectID, done func(confirmation)) {
+	s.holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
+		done(confirmation{location, label.Size, s.holder.GetRemainingHoldDuration(location.Copy), err})
+	})
+}
+
+func (s *ReadServer) confirmAndAnswer(request *protocol.ReadRequest, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
+	s.confirmObject(request.Object, func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) })
+}
+
+// answerRead confirms again, at most retryLimit times, if the copy is wiped before its first byte has left.
+func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirmation, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
+	switch {
+	case confirmed.err != nil:
+		s.refuseRead(confirmed.err, respond, done)
+	case confirmed.location.Holder != s.holder.reactor.Self:
+		respond(ReadAnswer{Header: &protocol.ReadHeader{Location: confirmed.location}}, done)
+	default:
+		s.sendCopy(request, confirmed, respond, func(delivery ReadDelivery) {
+			switch {
+			case !delivery.NeedsAnswer:
+				s.counters.ServedCount++
+				done(delivery)
+			case protocol.GetCode(delivery.CopyErr) == protocol.CodeSuperseded && retryLimit > 0:
+				s.confirmAndAnswer(request, retryLimit-1, respond, done)
+			default:
+				s.refuseRead(delivery.CopyErr, respond, done)
+			}
+		})
+	}
+}
+
+func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmation, respond ReadResponder, done func(ReadDelivery)) {
+	offset, length := clampRange(request, confirmed.size)
+	isLarge := length > smallReadSize
+	if isLarge {
+		if s.largeCount == maxLargeReadCount {
+			done(ReadDelivery{CopyErr: s.newOverloadError(maxLargeReadCount, "large reads"), NeedsAnswer: true})
+			return
+		}
+		s.largeCount++
+	}
+	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
+	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset}, func(delivery ReadDelivery) {
+		if isLarge {
+			s.largeCount--
+		}
+		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {
+			group := request.Object.GetGroup(s.holder.table.GetArchive().GroupCount)
+			s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})
+		}
+		done(delivery)
+	})
+}
+
+func (s *ReadServer) refuseRead(cause error, respond ReadResponder, done func(ReadDelivery)) {
+	s.counters.RefusedCount++
+	respond(ReadAnswer{Refusal: protocol.ConvertError(cause)}, done)
+}
+
+func (s *ReadServer) newOverloadError(limit int, requestKind string) error {
+	return protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d %s", s.holder.reactor.Self, limit, requestKind)
+}
+
+func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64) {
+	offset = min(max(request.Offset, 0), size)
+	if request.Length < 0 {
+		return offset, size - offset
+	}
+	return offset, min(request.Length, size-offset)
+}
