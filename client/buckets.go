@@ -107,7 +107,7 @@ func (c *Client) putMarker(ctx context.Context, bucket string) (Info, error) {
 
 // hasDocument needs every group only to prove that a bucket is empty.
 func (c *Client) hasDocument(ctx context.Context, bucket string) (bool, error) {
-	options := ListOptions{Prefix: bucket + sealing.Separator, ContinueOnError: true}
+	options := ListOptions{Prefix: bucket + sealing.Separator, ContinueOnError: true, RecordsOnly: true}
 	for _, err := range c.newScan(options, true).iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
 		return err == nil, err
 	}

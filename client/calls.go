@@ -19,13 +19,6 @@ func callGroup[Reply protocol.Message](
 	return session.CallGroup[Reply](ctx, c.session, group, body)
 }
 
-func (c *Client) pingPeer(ctx context.Context, peer PeerID, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := session.Call[*protocol.Done](ctx, c.session, peer, &protocol.Ping{})
-	return err
-}
-
 func (c *Client) openStream(ctx context.Context, peer PeerID) (stream.Exchange, error) {
 	exchange, err := c.session.OpenStream(ctx, peer)
 	if err != nil {

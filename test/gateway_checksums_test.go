@@ -55,3 +55,11 @@ func TestGatewayConfirmsOrRefusesServerSideEncryption(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayVerifiesAChecksumInTheQuery(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{})
+	const path = "/bucket/key?x-amz-checksum-crc32=NhCmhg%3D%3D"
+	gateway.repeatRequest(http.MethodPut, path, "jello").expectResult(t, http.StatusBadRequest, "BadDigest")
+	gateway.repeatRequest(http.MethodPut, path, "hello").expectResult(t, http.StatusOK, "")
+}

@@ -66,6 +66,8 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	if err := settings.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
+	// Ctrl-C also ends the reader of a pipe, as in "custody peer 2>&1 | tee", and the handoffs must outlast it.
+	signal.Ignore(syscall.SIGPIPE)
 	secondSignal, stopWatching := watchSecondSignal()
 	defer stopWatching()
 	logger := app.createLogger(options.logLevel)

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"net/url"
+	"os"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -52,7 +54,7 @@ func newS3ConfigCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "s3-config",
 		Short: "Print the settings with which an S3 client reaches the gateway",
-		Long:  "Print the settings with which an S3 client reaches the gateway. They include the secret key.",
+		Long:  "Print the settings with which an S3 client reaches the gateway. They include the secret key,\nso a file to which stdout is redirected becomes accessible only to its owner.",
 		Example: `  eval "$(custody s3-config --format env)"
   custody s3-config --format aws >> ~/.aws/config     # then: aws --profile custody s3 ls
   custody s3-config --format rclone >> rclone.conf    # then: rclone --config rclone.conf lsd custody:`,
@@ -62,6 +64,20 @@ func newS3ConfigCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&format, "format", "env", "aws, rclone or env")
 	command.Flags().StringVar(&endpoint, "endpoint", "http://"+defaultGatewayAddress, "`URL` of the gateway")
 	return command
+}
+
+// restrictStdoutFile removes the permissions of the group and of others from a regular file to which stdout is redirected.
+func (a *application) restrictStdoutFile() error {
+	const groupAndOthers = 0o077
+	stdout, isFile := a.stdout.Writer.(*os.File)
+	if !isFile || runtime.GOOS == "windows" { // Windows has no such permission bits.
+		return nil
+	}
+	status, err := stdout.Stat()
+	if err != nil || !status.Mode().IsRegular() || status.Mode()&groupAndOthers == 0 {
+		return err
+	}
+	return stdout.Chmod(status.Mode() &^ groupAndOthers)
 }
 
 func (a *application) printS3Config(format, endpoint string) error {
@@ -78,6 +94,9 @@ func (a *application) printS3Config(format, endpoint string) error {
 	}
 	if loaded.S3AccessKey == "" || loaded.S3SecretKey == "" {
 		return fmt.Errorf("profile %s has no s3_access_key or no s3_secret_key; add both", path)
+	}
+	if err := a.restrictStdoutFile(); err != nil {
+		return fmt.Errorf("keep the secret key from other accounts: %w", err)
 	}
 	settings := s3Settings{Endpoint: endpoint, Region: "us-east-1", AccessKey: loaded.S3AccessKey, SecretKey: loaded.S3SecretKey}
 	if a.isJSON {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/base64"
 	"encoding/hex"
 	"net/http"
 	"net/url"
@@ -12,9 +13,9 @@ import (
 // normalizeHeaders gives gofakes3, which reads only the first value of a header, all that an authenticated request states.
 func normalizeHeaders(header http.Header, query url.Values) {
 	for name, values := range query {
-		// Presigners move X-Amz-* headers to the query. They have no body, so the digests there are those of an empty one.
+		// Presigners move X-Amz-* headers to the query. They have no body, so a digest there is that of an empty one unless the caller supplied it.
 		name = http.CanonicalHeaderKey(name)
-		if strings.HasPrefix(name, "X-Amz-") && !strings.HasPrefix(name, payload.ChecksumPrefix) && name != "X-Amz-Content-Sha256" {
+		if strings.HasPrefix(name, "X-Amz-") && !isEmptyBodyChecksum(name, values[0]) && name != "X-Amz-Content-Sha256" {
 			header[name] = values
 		}
 	}
@@ -23,6 +24,11 @@ func normalizeHeaders(header http.Header, query url.Values) {
 			header[name] = []string{strings.Join(values, ",")}
 		}
 	}
+}
+
+func isEmptyBodyChecksum(name, value string) bool {
+	digest, err := payload.NewChecksumHash(name)
+	return err == nil && value == base64.StdEncoding.EncodeToString(digest.Sum(nil))
 }
 
 // normalizeCopySource leaves only the key encoded, because gofakes3 looks for the bucket's slash before it decodes.
