@@ -225,6 +225,58 @@ var mutations = []mutation{
 		name: "slow receiver never abandoned", file: "core/holder/uplink.go", tests: "SlowReceiver",
 		original: "m.handle.Cancel()", replacement: "",
 	},
+	{
+		name: "refusal although a stream may have committed", file: "core/operation/write.go",
+		original: "err = NewUnknownOutcomeError(err)", replacement: "",
+	},
+	{
+		name: "abandoned object counts as unsent", file: "core/operation/write.go",
+		original: " && s.upload.WithholdObject(w.labelIndex)", replacement: "",
+	},
+	{
+		name: "abandoned object is sent", file: "core/operation/write.go",
+		original: "w.body, w.onEnd = nil, nil", replacement: "w.onEnd = nil",
+	},
+	{
+		name: "new request ID for each attempt of a store", file: "core/operation/store.go",
+		original: "s.command.Attempt.Number++", replacement: "s.command.Token.Request = s.client.drawRequestID()",
+	},
+	{
+		name: "store leaves no time to resolve its stream", file: "core/operation/store.go", tests: "StalledStore",
+		original: "s.client.writeTimeout-s.getResolutionTimeout())", replacement: "s.client.writeTimeout)",
+	},
+	{
+		name: "repeated delete gets a new request ID", file: "core/operation/deletion.go",
+		original: "case d.command != nil:", replacement: "case false:",
+	},
+	{
+		name: "denial of a sent delete is final", file: "core/operation/deletion.go", tests: "DenialOfARepeatedDelete",
+		original: "case d.IsSent():", replacement: "case d.IsSent() && protocol.GetCode(cause) != protocol.CodeDenied:",
+	},
+	{
+		name: "read mixes two versions", file: "core/operation/read.go",
+		original: "r.selection.Version != location.Copy.Version:", replacement: "false:",
+	},
+	{
+		name: "redirect taken for the copy", file: "core/operation/read.go",
+		original: "case location.Holder != r.peer:", replacement: "case false:",
+	},
+	{
+		name: "absence without a majority", file: "core/operation/read.go", tests: "DeposedLeaderDoesNotProveAbsence",
+		original: "r.confirmHolder(r.askHolder)", replacement: "r.failOpen(&protocol.Error{Code: protocol.CodeNotFound})",
+	},
+	{
+		name: "each call of a read has its own timeout", file: "core/operation/read.go",
+		original: "query, r.retrier.getRemaining(),", replacement: "query, r.options.Timeout,",
+	},
+	{
+		name: "read server does not report a damaged copy", file: "core/holder/read_server.go", tests: "ReadOfADamagedCopy",
+		original: "s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})", replacement: "_ = group",
+	},
+	{
+		name: "depositor has the rights of a writer", file: "core/ledger/deposits.go", tests: "Depositor",
+		original: "role != protocol.RoleDepositor", replacement: "true",
+	},
 }
 
 // writeOverlay returns the path of a go build overlay that applies the mutation.

@@ -84,3 +84,30 @@ func TestStalledStoreIsResolvedWithinItsDeadline(t *testing.T) {
 func (h *host) serveRead(object protocol.ObjectID, reply func(readReply)) {
 	h.serveRequest(&protocol.ReadRequest{Object: object, Length: -1}, reply)
 }
+
+// The reader first asks the former leader, which has not seen the store.
+func TestDeposedLeaderDoesNotProveAbsence(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		leader, _ := c.getRoles()
+		leader.process.Pause()
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return c.hostsByID[from] != nil && c.hostsByID[to] != nil && (from == leader.record.ID || to == leader.record.ID)
+		})
+		c.assertResult(c.startFirstStore(c.startClient(protocol.RoleWriter))(), resultOK)
+		leader.process.Resume()
+		c.assertResult(c.readFirstObject(), resultOK)
+	})
+}
+
+func TestReadOfADamagedCopyMarksItsRecord(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		damaged := c.getHolder(c.objects[0]).disk
+		damaged.corruptCopy(damaged.listCopyKeys()[0])
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.waitForCondition(10*time.Second, "the record is marked", func() bool { return c.oracle.objects[c.objects[0]].record.Damage == protocol.CodeCorrupt })
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
