@@ -45,6 +45,7 @@ var accessRules = map[string]accessRule{
 	"PollReplica":      {roles: allRoles, path: controlPath},
 	"CompareDirectory": {roles: allRoles, path: controlPath},
 	"PullDirectory":    {roles: allRoles, path: controlPath},
+	"Splice":           {roles: allRoles, path: dataPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
 	"Offer":             {roles: peerRole, path: controlPath, otherPath: dataPath},
@@ -55,6 +56,10 @@ var accessRules = map[string]accessRule{
 	"ProbeMembership":   {roles: peerRole, path: controlPath},
 	"CreateReplica":     {roles: peerRole, path: controlPath},
 	"ObserveAddress":    {roles: peerRole, path: controlPath},
+	"DialBack":          {roles: peerRole, path: controlPath},
+	"Introduce":         {roles: peerRole, path: dataPath},
+	"AttachRelay":       {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
+	"OfferRelayLeg":     {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
 	"RaftBatch":         {roles: peerRole, path: controlPath, isNotification: true},
 	"ReplicaGone":       {roles: peerRole, path: controlPath, isNotification: true},
 	"RecordWatermarks":  {roles: peerRole, path: controlPath, isNotification: true},
@@ -92,6 +97,7 @@ var accessRules = map[string]accessRule{
 	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
+	"DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},

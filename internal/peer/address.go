@@ -4,23 +4,19 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"time"
 
 	"custody/internal/core/directory"
-	"custody/internal/core/reactor"
-	"custody/internal/peer/control"
+	"custody/internal/peer/reachability"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
 const (
-	firstAddressCheckDelay = time.Second
-	// addressRecheckDelay follows a broken connection, since a change of address breaks all of them.
-	addressRecheckDelay  = 20 * time.Second
-	addressCheckInterval = 5 * time.Minute
-	lookupTimeout        = 3 * time.Second
+	lookupTimeout = 3 * time.Second
+	// routeLookupCount known peers are tried for a route.
+	routeLookupCount = 3
 )
 
 // chooseAddress returns the address that a peer announces when it starts.
@@ -43,7 +39,7 @@ func chooseAddress(settings datadir.Config, bound *net.TCPAddr, table *directory
 func findSourceHost(table *directory.Table) string {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	for index := range min(table.GetPeerCount(), observerCount) {
+	for index := range min(table.GetPeerCount(), routeLookupCount) {
 		// Connecting a UDP socket selects a route and sends nothing.
 		if conn, err := new(net.Dialer).DialContext(ctx, "udp", table.GetPeerAt(index).Address); err == nil {
 			defer conn.Close()
@@ -53,86 +49,30 @@ func findSourceHost(table *directory.Table) string {
 	return "127.0.0.1"
 }
 
-// addressFollower keeps the announced address equal to the one at which others can reach the peer.
-// One peer is asked routinely. Only if it disagrees are several asked to dial back.
-type addressFollower struct {
-	peer       *Peer
-	timer      *reactor.Timer
-	isChecking bool
-}
-
-func (p *Peer) followAddress() {
-	r, follower := p.host.Reactor, &addressFollower{peer: p}
-	follower.timer = r.RunAfter(r.AddJitter(firstAddressCheckDelay), follower.checkAddress)
-	r.ObserveDisconnects(func(protocol.PeerID) { follower.timer.RunWithin(addressRecheckDelay) })
-}
-
-func (f *addressFollower) checkAddress() {
-	p := f.peer
-	f.timer.Reset(p.host.Reactor.AddJitter(addressCheckInterval))
-	if f.isChecking {
-		return
+// chooseReachability returns what a peer announces when it starts. A new peer has yet to show that it can be dialled.
+func chooseReachability(bound *net.TCPAddr, table *directory.Table, self protocol.PeerID) protocol.Reachability {
+	if previous, isKnown := table.GetPeer(self); isKnown && !bound.IP.IsLoopback() {
+		return previous.Reachability
 	}
-	f.isChecking = true
-	p.collectObservations(1, false, func(observations []control.Observation) {
-		if len(observations) == 0 {
-			f.isChecking = false
-			f.timer.RunWithin(addressRecheckDelay)
-			return
-		}
-		host, _, _ := net.SplitHostPort(p.node.Gossip.GetSelf().Address)
-		var current []netip.Addr
-		p.runInBackground(func() error {
-			current = ResolveHost(p.lifetime, host)
-			return nil
-		}, func(error) { f.compareAddress(current, observations[0]) })
+	return protocol.Reachability{IsOutboundOnly: !bound.IP.IsLoopback()}
+}
+
+// monitorReachability leaves a peer on loopback alone, because no router is in its way. It must be called inside an event.
+func (p *Peer) monitorReachability(bound *net.TCPAddr) {
+	settings := p.config.Settings
+	p.reachability = reachability.NewMonitor(reachability.Config{
+		Host: p.host, Table: p.table, Gossip: p.node.Gossip, Logger: p.logger, ListenPort: uint16(bound.Port),
+		HasFixedAddress: settings.Advertise != "", AllowsPortMapping: !settings.DisablePortMapping,
 	})
-}
-
-func (f *addressFollower) compareAddress(current []netip.Addr, first control.Observation) {
-	p := f.peer
-	if _, isNew := parseNewHost(current, first.Host); !isNew {
-		f.isChecking = false
-		return
+	if !bound.IP.IsLoopback() {
+		p.tasks.Go(func() { p.reachability.Run(p.lifetime) })
 	}
-	p.collectObservations(observerCount, true, func(observations []control.Observation) {
-		f.isChecking = false
-		if host, found := electHost(current, observations); found {
-			p.node.Gossip.UpdateSelf(func(record *protocol.PeerRecord) {
-				_, port, _ := net.SplitHostPort(record.Address)
-				record.Address = net.JoinHostPort(host.String(), port)
-			})
-			p.logger.Info("address changed", "address", p.node.Gossip.GetSelf().Address)
-		}
-	})
-}
-
-// electHost returns a new host at which most observers have reached the peer.
-func electHost(current []netip.Addr, observations []control.Observation) (netip.Addr, bool) {
-	voteCounts := map[netip.Addr]int{}
-	for _, observation := range observations {
-		if host, isNew := parseNewHost(current, observation.Host); isNew && observation.DialError == "" {
-			if voteCounts[host]++; 2*voteCounts[host] > len(observations) {
-				return host, true
-			}
-		}
-	}
-	return netip.Addr{}, false
-}
-
-// parseNewHost reports whether observed could replace current. What a peer on the same machine or link sees cannot.
-func parseNewHost(current []netip.Addr, observed string) (netip.Addr, bool) {
-	host, err := netip.ParseAddr(observed)
-	return host, err == nil && host.IsGlobalUnicast() && !slices.Contains(current, host)
 }
 
 // ResolveHost returns the IP addresses of a host name or literal, or none if the lookup fails.
-func ResolveHost(ctx context.Context, host string) []netip.Addr {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	for index, address := range addresses {
-		addresses[index] = address.Unmap()
+func ResolveHost(ctx context.Context, host string) (addresses []netip.Addr) {
+	for _, address := range reachability.ResolveAddress(ctx, net.JoinHostPort(host, "0")) {
+		addresses = append(addresses, address.Addr())
 	}
 	return addresses
 }

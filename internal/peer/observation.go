@@ -2,37 +2,31 @@ package peer
 
 import (
 	"context"
-	"net"
 	"net/netip"
-	"slices"
-	"strconv"
 	"time"
 
 	"custody/internal/core/reactor"
 	"custody/internal/peer/control"
+	"custody/internal/peer/reachability"
 	"custody/internal/protocol"
 )
 
-const (
-	observerCount      = 3
-	dialBackTimeout    = 4 * time.Second
-	observationTimeout = 2 * dialBackTimeout
-	// observerDrawCount bounds the random draws for one choice of observers.
-	observerDrawCount = 64
-)
-
-// handleObserveAddress dials only the IP address from which the request came, so it cannot be aimed at a third party.
-func (p *Peer) handleObserveAddress(request reactor.Request, query *protocol.ObserveAddress) {
-	origin := p.host.GetRemoteAddress().Addr().Unmap()
-	reply := &protocol.ObservedAddress{Host: origin.String(), Time: p.host.Reactor.Clock.GetWallTime()}
-	if query.DialPort == 0 {
+// handleObserveAddress dials only the IP address from which the request came, or the one that every peer dials anyway.
+func (p *Peer) handleObserveAddress(request reactor.Request, query *protocol.DialBack) {
+	origin, address := p.host.GetRemoteAddress(), query.DialAddress
+	reply := &protocol.DialBackResult{Host: origin.Addr().String(), Port: origin.Port(), Time: p.host.Reactor.Clock.GetWallTime()}
+	switch record, _ := p.table.GetPeer(request.Caller.ID); {
+	case query.DialPort != 0:
+		address = netip.AddrPortFrom(origin.Addr(), query.DialPort).String()
+	case address == "":
 		request.Reply(reply)
+		return
+	case address != record.Address:
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "DialAddress is not the address of peer %s in this directory", request.Caller.ID))
 		return
 	}
 	p.answerInBackground(request, func() (protocol.Message, error) {
-		ctx, cancel := context.WithTimeout(p.lifetime, dialBackTimeout)
-		defer cancel()
-		if err := p.host.Endpoint.Probe(ctx, request.Caller.ID, netip.AddrPortFrom(origin, query.DialPort).String()); err != nil {
+		if err := p.dialBack(request.Caller.ID, address, query.SkipsHandshake); err != nil {
 			reply.DialError = err.Error()
 		}
 		reply.Time = protocol.NewTimestamp(time.Now())
@@ -40,42 +34,25 @@ func (p *Peer) handleObserveAddress(request reactor.Request, query *protocol.Obs
 	})
 }
 
-// collectObservations asks up to count random peers, and passes the answers of those that replied to done.
-func (p *Peer) collectObservations(count int, requestsDialBack bool, done func([]control.Observation)) {
-	query := &protocol.ObserveAddress{}
-	if requestsDialBack {
-		_, portText, _ := net.SplitHostPort(p.node.Gossip.GetSelf().Address)
-		port, _ := strconv.ParseUint(portText, 10, 16)
-		query.DialPort = uint16(port)
+func (p *Peer) dialBack(caller protocol.PeerID, address string, skipsHandshake bool) error {
+	ctx, cancel := context.WithTimeout(p.lifetime, reachability.DialBackTimeout)
+	defer cancel()
+	if skipsHandshake {
+		return p.host.Endpoint.ProbePort(ctx, address)
 	}
-	r, observers := p.host.Reactor, p.chooseObservers(count)
-	pendingCount := len(observers)
-	if pendingCount == 0 {
-		done(nil)
-	}
-	var observations []control.Observation
-	for _, observer := range observers {
-		reactor.Call(r, observer, query, observationTimeout, func(reply *protocol.ObservedAddress, err error) {
-			if err == nil {
-				observations = append(observations,
-					control.Observation{Host: reply.Host, DialError: reply.DialError, ClockOffset: r.Clock.GetWallTime().Sub(reply.Time)})
-			}
-			if pendingCount--; pendingCount == 0 {
-				done(observations)
-			}
-		})
-	}
+	return p.host.Endpoint.Probe(ctx, caller, address)
 }
 
-// chooseObservers prefers peers that have not failed recently. After a change of address all may have.
-func (p *Peer) chooseObservers(count int) (observers []protocol.PeerID) {
-	r := p.host.Reactor
-	for draw := 0; draw < observerDrawCount && len(observers) < count; draw++ {
-		id := p.table.GetPeerAt(r.Random.IntN(p.table.GetPeerCount())).ID
-		isAcceptable := !r.IsSuspect(id) || draw >= observerDrawCount/2
-		if id != r.Self && !p.table.IsRetired(id) && isAcceptable && !slices.Contains(observers, id) {
-			observers = append(observers, id)
+const observerCount = 3
+
+// collectObservations passes the answers of the peers that replied to done. It must be called inside an event.
+func (p *Peer) collectObservations(_ int, _ bool, done func([]control.Observation)) {
+	var observations []control.Observation
+	p.runInBackground(func() error {
+		for _, observed := range p.reachability.CollectObservations(p.lifetime) {
+			observations = append(observations,
+				control.Observation{Host: observed.Source.Addr().String(), DialError: observed.DialError, ClockOffset: observed.ClockOffset})
 		}
-	}
-	return observers
+		return nil
+	}, func(error) { done(observations) })
 }

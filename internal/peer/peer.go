@@ -25,6 +25,7 @@ import (
 	"custody/internal/network/eventloop"
 	"custody/internal/network/transport"
 	"custody/internal/peer/control"
+	"custody/internal/peer/reachability"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -53,13 +54,14 @@ type Config struct {
 
 // Peer is a running peer.
 type Peer struct {
-	config    Config
-	logger    *slog.Logger
-	startedAt protocol.Timestamp
-	disk      *disk
-	host      *eventloop.Host
-	limiter   *rate.Limiter
-	reads     readService
+	config       Config
+	logger       *slog.Logger
+	startedAt    protocol.Timestamp
+	disk         *disk
+	host         *eventloop.Host
+	reachability *reachability.Monitor
+	limiter      *rate.Limiter
+	reads        readService
 
 	streamedByteCount   atomic.Uint64 // Of all outgoing transfers, finished or not.
 	outgoingStreamCount atomic.Int64
@@ -127,6 +129,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	self := protocol.PeerRecord{
 		ID: p.GetID(), Revision: contents.revision, Address: address, State: contents.state,
 		Domain: cmp.Or(p.disk.Invitation.Domain, host), SoftwareVersion: version.Get(),
+		Reachability: chooseReachability(bound, p.table, p.GetID()),
 	}
 	if err := directory.ValidatePeer(self); err != nil {
 		return err
@@ -149,9 +152,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.updateUploadLimit()
 		p.logEvacuation()
 		p.scheduleMaintenance(&heapTuner{})
-		if p.config.Settings.Advertise == "" && !bound.IP.IsLoopback() {
-			p.followAddress()
-		}
+		p.monitorReachability(bound)
 	})
 	return err
 }

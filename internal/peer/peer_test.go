@@ -4,11 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"net"
-	"net/netip"
 	"testing"
 
 	"custody/internal/core/directory"
-	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -24,26 +22,6 @@ func TestChooseAddress(t *testing.T) {
 		host, _, _ := net.SplitHostPort(settings.Listen)
 		if actual := chooseAddress(settings, &net.TCPAddr{IP: net.ParseIP(host), Port: 7200}, table, 1); actual != expected {
 			t.Errorf("address for %+v is %s, expected %s", settings, actual, expected)
-		}
-	}
-}
-
-func TestElectHostNeedsAMajorityThatDialledBack(t *testing.T) {
-	current := []netip.Addr{netip.MustParseAddr("192.0.2.1")}
-	moved, unchanged := control.Observation{Host: "192.0.2.2"}, control.Observation{Host: "192.0.2.1"}
-	firewalled := control.Observation{Host: "192.0.2.2", DialError: "refused"}
-	for name, testCase := range map[string]struct {
-		observations []control.Observation
-		isElected    bool
-	}{
-		"majority":           {[]control.Observation{moved, unchanged, moved}, true},
-		"one local observer": {[]control.Observation{unchanged, {Host: "10.0.0.5"}, unchanged}, false},
-		"tie":                {[]control.Observation{moved, unchanged}, false},
-		"no dial-back":       {[]control.Observation{firewalled, firewalled, moved}, false},
-		"loopback":           {[]control.Observation{{Host: "127.0.0.1"}}, false},
-	} {
-		if host, isElected := electHost(current, testCase.observations); isElected != testCase.isElected || isElected && host.String() != moved.Host {
-			t.Errorf("%s: host is %s and elected is %t", name, host, isElected)
 		}
 	}
 }

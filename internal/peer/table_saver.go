@@ -5,6 +5,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
@@ -22,17 +23,17 @@ type tableSaver struct {
 	peer  *Peer
 	timer *reactor.Timer
 
-	ownAddress string
-	retention  datadir.Retention // Of the last save, even if it failed. RetainAll before the first.
-	isDirty    bool              // Whether the disk may lack a change.
-	isSaving   bool
-	hasFailed  bool
-	waiters    []func() // They wait for the next save.
+	self      protocol.PeerRecord
+	retention datadir.Retention // Of the last save, even if it failed. RetainAll before the first.
+	isDirty   bool              // Whether the disk may lack a change.
+	isSaving  bool
+	hasFailed bool
+	waiters   []func() // They wait for the next save.
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
 	self, _ := p.table.GetPeer(p.GetID())
-	s := &tableSaver{peer: p, ownAddress: self.Address}
+	s := &tableSaver{peer: p, self: self}
 	s.timer = p.host.Reactor.NewTimer(s.saveTable)
 	p.table.Observe(s.handleChange)
 	return s
@@ -42,7 +43,7 @@ func (s *tableSaver) handleChange(change directory.Change) {
 	isUrgent := change.Kind == directory.ChangeOrder
 	if change.Kind == directory.ChangePeer && change.Peer == s.peer.GetID() {
 		self, _ := s.peer.table.GetPeer(change.Peer)
-		isUrgent, s.ownAddress = self.Address != s.ownAddress, self.Address
+		isUrgent, s.self = self.Address != s.self.Address || self.Reachability != s.self.Reachability, self
 	}
 	s.isDirty = true
 	if isUrgent || s.retention != datadir.RetainAll && s.getDueRetention() != s.retention {

@@ -36,6 +36,7 @@ type PeerRecord struct {
 	Domain          string // Failure domain.
 	State           PeerState
 	SoftwareVersion string
+	Reachability    Reachability
 }
 
 // OrderKind selects the effect of an Order.

@@ -47,9 +47,10 @@ type Channel uint8
 
 // The channels.
 const (
-	ChannelProbe   Channel = iota // Ends after the handshake.
-	ChannelControl                // Carries envelopes.
-	ChannelData                   // Carries one stream at a time.
+	ChannelProbe    Channel = iota // Ends after the handshake.
+	ChannelControl                 // Carries envelopes.
+	ChannelData                    // Carries one stream at a time.
+	ChannelReversed                // The acceptor asked for the connection, and chooses one of the other channels.
 )
 
 // Target is what a ClientHello asks for.

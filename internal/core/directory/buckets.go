@@ -106,6 +106,9 @@ func hashPeer(record *protocol.PeerRecord) digest {
 	for _, text := range [...]string{record.Address, record.Domain, record.SoftwareVersion} {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 	}
+	if record.Reachability != (protocol.Reachability{}) {
+		buffer = append(buffer, protocol.Encode(&record.Reachability)...)
+	}
 	return hashBytes(buffer)
 }
 

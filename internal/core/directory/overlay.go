@@ -87,7 +87,7 @@ func (o *overlay) refillNeighbors() {
 	}
 }
 
-// chooseCandidate returns a random peer that is not yet a neighbor and may still run.
+// chooseCandidate returns a random dialable peer that is not yet a neighbor and may still run.
 func (o *overlay) chooseCandidate(allowsSuspect bool) (protocol.PeerID, bool) {
 	peerCount := o.table.GetPeerCount()
 	if peerCount == 0 {
@@ -95,9 +95,10 @@ func (o *overlay) chooseCandidate(allowsSuspect bool) (protocol.PeerID, bool) {
 	}
 	start := o.reactor.Random.IntN(peerCount)
 	for step := range min(peerCount, candidateScanLength) {
-		id := o.table.GetPeerAt((start + step) % peerCount).ID
+		record := o.table.GetPeerAt((start + step) % peerCount)
+		id := record.ID
 		isLinked := id == o.reactor.Self || slices.Contains(o.neighbors, id) || slices.Contains(o.exchanging, id)
-		if !isLinked && !o.table.IsRetired(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
+		if !isLinked && !record.Reachability.IsOutboundOnly && !o.table.IsRetired(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
 			return id, true
 		}
 	}

@@ -33,6 +33,8 @@ func ValidatePeer(record protocol.PeerRecord) error {
 		return reject("state", uint64(record.State), uint64(protocol.PeerLeft))
 	case len(record.Address) > MaxAddressSize:
 		return reject("address length", uint64(len(record.Address)), MaxAddressSize)
+	case len(record.Reachability.SecondAddress) > MaxAddressSize:
+		return reject("second address length", uint64(len(record.Reachability.SecondAddress)), MaxAddressSize)
 	case len(record.Domain) > MaxDomainSize:
 		return reject("failure domain length", uint64(len(record.Domain)), MaxDomainSize)
 	case len(record.SoftwareVersion) > MaxSoftwareVersionSize:
@@ -106,7 +108,7 @@ func (t *Table) replacePeer(b *bucket, index int32, record protocol.PeerRecord) 
 	t.peers[index] = record
 	t.replaceDigest(b, previousDigest, nextDigest)
 	t.eligibleCount += t.countEligible(&record) - t.countEligible(&previous)
-	isUrgent := record.State != previous.State || record.Address != previous.Address
+	isUrgent := record.State != previous.State || record.Address != previous.Address || record.Reachability != previous.Reachability
 	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, index}, isUrgent)
 	return true
 }
@@ -136,10 +138,16 @@ func (t *Table) IsEvacuating(id protocol.PeerID) bool {
 	return t.isRecordEvacuating(&record)
 }
 
-// IsEligible reports whether a peer is known, not evacuating and not revoked.
+// IsEligible reports whether a peer is known, can be reached, and is neither evacuating nor revoked.
 func (t *Table) IsEligible(id protocol.PeerID) bool {
 	index, found := t.findPeerIndex(id)
 	return found && t.isRecordEligible(&t.peers[index])
+}
+
+// IsOutboundOnly reports whether a peer's record says that it cannot be dialled.
+func (t *Table) IsOutboundOnly(id protocol.PeerID) bool {
+	record, _ := t.GetPeer(id)
+	return record.Reachability.IsOutboundOnly
 }
 
 // GetEligibleCount returns the number of eligible peers.
@@ -150,7 +158,7 @@ func (t *Table) isRecordEvacuating(record *protocol.PeerRecord) bool {
 }
 
 func (t *Table) isRecordEligible(record *protocol.PeerRecord) bool {
-	return !t.isRecordEvacuating(record) && !t.effects.revoked.containsID(record.ID)
+	return record.Reachability.CanBeReached() && !t.isRecordEvacuating(record) && !t.effects.revoked.containsID(record.ID)
 }
 
 // countEligible returns a record's contribution to the eligible count.

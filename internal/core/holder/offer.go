@@ -19,8 +19,12 @@ const (
 func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints, done func(receiver protocol.PeerID)) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
 	previousHolder := outgoing.copies[0].batch.sender
+	canReceive := func(id protocol.PeerID) bool {
+		record, _ := h.table.GetPeer(id)
+		return id != self.ID && protocol.CanConnectDirectly(self, record)
+	}
 	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(outgoing.group.id), placement.CandidateCount,
-		func(id protocol.PeerID) bool { return id != self.ID },
+		canReceive,
 		func(record protocol.PeerRecord) (penalty int) {
 			if h.uplink.isSlowReceiver(record.ID) {
 				penalty += 4
@@ -34,7 +38,7 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 			return penalty
 		})
 	count, collector := len(outgoing.copies), hints.Collector
-	if count <= hints.CollectorRoom && collector != self.ID && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
+	if count <= hints.CollectorRoom && canReceive(collector) && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
 		candidates = slices.Insert(candidates, 0, collector)
 		hints.CollectorRoom -= count
 	}

@@ -32,7 +32,7 @@ func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, rep
 
 func (r *repairer) chooseCandidates(replaced protocol.Member) []protocol.PeerID {
 	table := r.table
-	return placement.ChoosePeers(r.reactor, table, r.leader.GetRoute(), probedCandidateCount, func(protocol.PeerID) bool { return true },
+	return placement.ChoosePeers(r.reactor, table, r.leader.GetRoute(), probedCandidateCount, func(id protocol.PeerID) bool { return !table.IsOutboundOnly(id) },
 		func(record protocol.PeerRecord) int {
 			return r.getReplicaPenalty(record.ID, table.GetReplicaCount(record.ID), replaced)
 		})
@@ -54,9 +54,22 @@ func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
 	}
 }
 
+// countOutboundOnlyHolders counts the peers that can take no replica, but can rotate the group's objects among themselves.
+func (r *repairer) countOutboundOnlyHolders() (count int) {
+	for index := range r.table.GetPeerCount() {
+		if record := r.table.GetPeerAt(index); record.Reachability.KeepsPorts && r.table.IsEligible(record.ID) && !r.leader.GetRoute().HasPeer(record.ID) {
+			count++
+		}
+	}
+	return count
+}
+
 // recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.
 func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason) {
 	candidates, requiredCount := r.chooseCandidates(replaced), r.getRequiredCandidateCount(reason)
+	if len(candidates) < requiredCount {
+		requiredCount = max(requiredCount-r.countOutboundOnlyHolders(), len(candidates), 1)
+	}
 	if len(candidates) < requiredCount {
 		r.failRecruitment()
 		return

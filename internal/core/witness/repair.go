@@ -26,7 +26,7 @@ const (
 	maxFailedRecruitmentCount = 3
 )
 
-// repairer replaces the members of a group that are unreachable, gone, evacuating or overloaded.
+// repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only or overloaded.
 type repairer struct {
 	leaderContext
 	host             *multiraft.Host
@@ -54,6 +54,7 @@ type removalReason int
 const (
 	removalReasonNone removalReason = iota
 	removalReasonOverloaded
+	removalReasonOutboundOnly
 	removalReasonEvacuating
 	removalReasonUnreachable
 	removalReasonGone
@@ -67,6 +68,8 @@ func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
 		return removalReasonUnreachable
 	case table.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
+	case table.IsOutboundOnly(member.Peer):
+		return removalReasonOutboundOnly
 	case member.Replica == r.overloaded:
 		return removalReasonOverloaded
 	default:

@@ -41,7 +41,7 @@ func NewHost(config HostConfig) *Host {
 		Options:          config.Options,
 		Identity:         config.Identity,
 		Logger:           logger,
-		ResolveAddress:   h.resolveAddress,
+		GetRecord:        h.getRecord,
 		IsRevoked:        h.isRevoked,
 		Deliver:          h.deliverEnvelopes,
 		ReportDisconnect: h.reportDisconnect,
@@ -72,12 +72,14 @@ func (h *Host) OverrideAddress(peer protocol.PeerID, address string) {
 	}
 }
 
-func (h *Host) resolveAddress(peer protocol.PeerID) (address string) {
+func (h *Host) getRecord(peer protocol.PeerID) (record protocol.PeerRecord) {
 	h.Run(func() {
-		record, _ := h.table.GetPeer(peer)
-		address = cmp.Or(h.addressOverrides[peer], record.Address)
+		record, _ = h.table.GetPeer(peer)
+		if address := h.addressOverrides[peer]; address != "" && address != record.Address {
+			record = protocol.PeerRecord{ID: peer, Address: address}
+		}
 	})
-	return address
+	return record
 }
 
 func (h *Host) isRevoked(remote protocol.Caller) (isRevoked bool) {

@@ -10,28 +10,36 @@ import (
 	"custody/internal/protocol"
 )
 
-// parallelDialInterval is the delay before another TCP connect joins those still pending.
-// The kernel's own SYN retransmissions back off exponentially, and would delay recovery from a partition.
-const parallelDialInterval = 2 * time.Second
+const (
+	// parallelDialInterval is the delay before another TCP connect joins those still pending.
+	// The kernel's own SYN retransmissions back off exponentially, and would delay recovery from a partition.
+	parallelDialInterval = 2 * time.Second
+	// secondAddressDelay is the Connection Attempt Delay of RFC 8305.
+	secondAddressDelay = 250 * time.Millisecond
+)
 
-// Probe checks that the peer completes a handshake on a new connection to address.
-func (e *Endpoint) Probe(ctx context.Context, peer protocol.PeerID, address string) error {
-	c, err := e.dialAddress(ctx, identity.Target{Peer: peer, Channel: identity.ChannelProbe}, func() string { return address })
-	if err == nil {
-		_ = c.close(errClosed)
-	}
-	return err
-}
+type connectFunc func(context.Context, identity.Target) (*connection, error)
 
 func (e *Endpoint) dialPeer(ctx context.Context, target identity.Target) (*connection, error) {
-	return e.dialAddress(ctx, target, func() string { return e.config.ResolveAddress(target.Peer) })
+	return e.dialWith(ctx, target, e.connectByAnyPath)
 }
 
-func (e *Endpoint) dialAddress(ctx context.Context, target identity.Target, resolve func() string) (*connection, error) {
+func (e *Endpoint) dialAddresses(ctx context.Context, target identity.Target, family Family, addresses ...string) (*connection, error) {
+	return e.dialWith(ctx, target, func(ctx context.Context, target identity.Target) (*connection, error) {
+		conn, err := e.connectInParallel(ctx, family, func() []string { return addresses })
+		if err != nil {
+			return nil, err
+		}
+		return e.initiateHandshake(ctx, conn, target, conn.RemoteAddr().String())
+	})
+}
+
+// dialWith adds the timeout, the checks and the statistics of every dial to connect.
+func (e *Endpoint) dialWith(ctx context.Context, target identity.Target, connect connectFunc) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.config.DialTimeout)
 	defer cancel()
 	defer context.AfterFunc(e.lifetime, cancel)()
-	c, err := e.connectSecurely(ctx, target, resolve)
+	c, err := e.connectSecurely(ctx, target, connect)
 	if err != nil {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -41,7 +49,7 @@ func (e *Endpoint) dialAddress(ctx context.Context, target identity.Target, reso
 	return c, nil
 }
 
-func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, resolve func() string) (*connection, error) {
+func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, connect connectFunc) (*connection, error) {
 	// Only a peer has requests that it may send with an expired certificate.
 	if err := e.config.Identity.CheckExpiry(); err != nil && e.config.Identity.Role != protocol.RolePeer {
 		return nil, err
@@ -49,11 +57,19 @@ func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, 
 	if err := e.checkRevocation(protocol.Caller{ID: target.Peer, Role: protocol.RolePeer}); err != nil && !target.AcceptsRestricted {
 		return nil, err
 	}
-	result := e.connectInParallel(ctx, resolve)
-	if result.err != nil {
-		return nil, result.err
+	return connect(ctx, target)
+}
+
+func (e *Endpoint) connectDirectly(ctx context.Context, target identity.Target) (*connection, error) {
+	var record protocol.PeerRecord
+	conn, err := e.connectInParallel(ctx, FamilyAny, func() []string {
+		record = e.config.GetRecord(target.Peer)
+		return listDirectAddresses(record)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return e.initiateHandshake(ctx, result.tcp, target, result.address)
+	return e.initiateHandshake(ctx, conn, target, getRoute(record))
 }
 
 func (e *Endpoint) checkRevocation(remote protocol.Caller) error {
@@ -63,35 +79,27 @@ func (e *Endpoint) checkRevocation(remote protocol.Caller) error {
 	return nil
 }
 
-type connectResult struct {
-	tcp     *net.TCPConn
-	address string
-	err     error
-}
-
-// connectInParallel returns the first result of its attempts. Each attempt resolves the address again.
-func (e *Endpoint) connectInParallel(ctx context.Context, resolve func() string) connectResult {
-	results, finished := make(chan connectResult), make(chan struct{})
-	defer close(finished)
+// connectInParallel returns the first result of its attempts. Each attempt lists the addresses again.
+func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAddresses func() []string) (net.Conn, error) {
+	closeConn := func(conn net.Conn) { conn.Close() }
+	pending := newRace(ctx, closeConn)
+	defer pending.endRace()
 	for {
-		address := resolve()
-		if address == "" {
-			return connectResult{err: protocol.NewError(protocol.CodeUnreachable, "the directory has no address for the peer")}
+		var attempts []attempt[net.Conn]
+		for _, address := range listAddresses() {
+			attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
+				return e.newDialer(address).DialContext(ctx, string(family), address)
+			})
 		}
-		go func() {
-			generic, err := e.newDialer(address).DialContext(ctx, "tcp", address)
-			tcp, _ := generic.(*net.TCPConn)
-			select {
-			case results <- connectResult{tcp: tcp, address: address, err: err}:
-			case <-finished:
-				if err == nil {
-					tcp.Close()
-				}
-			}
-		}()
+		if len(attempts) == 0 {
+			return nil, errNoAddress
+		}
+		pending.startAttempt(func(ctx context.Context) (net.Conn, error) {
+			return raceAttempts(ctx, attempts, secondAddressDelay, closeConn)
+		})
 		select {
-		case result := <-results:
-			return result
+		case result := <-pending.results:
+			return result.connection, result.err
 		case <-time.After(parallelDialInterval):
 		}
 	}

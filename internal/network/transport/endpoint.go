@@ -62,9 +62,9 @@ type Config struct {
 	Options
 	Identity *identity.Identity
 	Logger   *slog.Logger
-	// ResolveAddress returns a peer's host:port, or the empty string if it is unknown.
-	ResolveAddress func(protocol.PeerID) string
-	IsRevoked      func(protocol.Caller) bool
+	// GetRecord returns the Address and Reachability of a peer, which may be this one. They are zero if it is unknown.
+	GetRecord func(protocol.PeerID) protocol.PeerRecord
+	IsRevoked func(protocol.Caller) bool
 	// Deliver processes envelopes that arrived together, and must not retain the slice.
 	// sendReply behaves like Endpoint.Send, but uses the connection of the envelopes.
 	Deliver func(remote Remote, envelopes []protocol.Envelope, sendReply func(protocol.Envelope))
@@ -90,6 +90,9 @@ type Endpoint struct {
 	connections           map[*connection]struct{}
 	links                 map[protocol.PeerID]*link
 	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.
+	attachments           map[protocol.PeerID]*attachedPeer // The peers for which this one relays.
+	spliceCount           int
+	reversalWaiters       map[protocol.PeerID][]chan *connection
 	flushQueue            []*controlConnection
 	sweepTimer            *time.Timer // Nil while there is nothing to expire.
 	connectionLimit       int         // Zero for none.
@@ -115,6 +118,8 @@ func New(config Config) *Endpoint {
 		pending:         pendingSockets{sources: map[netip.Prefix]*pendingSource{}},
 		connections:     map[*connection]struct{}{},
 		links:           map[protocol.PeerID]*link{},
+		attachments:     map[protocol.PeerID]*attachedPeer{},
+		reversalWaiters: map[protocol.PeerID][]chan *connection{},
 		idlePools:       map[protocol.PeerID][]*connection{},
 	}
 }

@@ -37,9 +37,10 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 type testArchive struct {
-	t         testing.TB
-	authority *identity.Authority
-	addresses sync.Map // From protocol.PeerID to string.
+	t              testing.TB
+	authority      *identity.Authority
+	addresses      sync.Map // From protocol.PeerID to string.
+	reachabilities sync.Map // From protocol.PeerID to protocol.Reachability.
 }
 
 func newTestArchive(t testing.TB) *testArchive {
@@ -71,10 +72,12 @@ func (a *testArchive) createEndpointWithLifetime(id protocol.PeerID, role protoc
 	e.Endpoint = New(Config{
 		Options:  options,
 		Identity: testassert.RequireValue(identity.Load(credentials)),
-		ResolveAddress: func(peer protocol.PeerID) string {
+		GetRecord: func(peer protocol.PeerID) protocol.PeerRecord {
 			value, _ := a.addresses.Load(peer)
 			address, _ := value.(string)
-			return address
+			value, _ = a.reachabilities.Load(peer)
+			reachability, _ := value.(protocol.Reachability)
+			return protocol.PeerRecord{ID: peer, Address: address, Reachability: reachability}
 		},
 		IsRevoked:        e.isRevoked,
 		Deliver:          e.deliverEnvelopes,
@@ -99,7 +102,7 @@ func (e *testEndpoint) startServing(handler StreamHandler) *testEndpoint {
 	return e
 }
 
-func (e *testEndpoint) getAddress() string { return e.config.ResolveAddress(e.id) }
+func (e *testEndpoint) getAddress() string { return e.config.GetRecord(e.id).Address }
 
 func (e *testEndpoint) isRevoked(remote protocol.Caller) bool {
 	_, isRevoked := e.revokedIDs.Load(remote.ID)

@@ -24,14 +24,20 @@ type link struct {
 
 // dialFailure is the backoff state after a failed dial.
 type dialFailure struct {
-	cause   error
-	address string
-	delay   time.Duration
-	retryAt time.Time
+	cause        error
+	address      string
+	reachability protocol.Reachability
+	delay        time.Duration
+	retryAt      time.Time
 }
 
 func (l *link) isUnused(now time.Time) bool {
 	return l.current == nil && !l.isDialling && now.Sub(l.failure.retryAt) > maxRedialDelay
+}
+
+// provesDirectPath reports whether an answer on the link would show that a handoff can connect too.
+func (l *link) provesDirectPath() bool {
+	return l.current != nil && !l.current.isRelayed() || l.current == nil && l.isDialling
 }
 
 // Send queues an envelope for a peer, and dials if there is no connection. It never blocks.
@@ -39,7 +45,7 @@ func (l *link) isUnused(now time.Time) bool {
 func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if l := e.getLinkLocked(peer); l.current == nil && !l.isDialling && isHandoffOffer(envelope.Body.Message) {
+	if l := e.getLinkLocked(peer); !l.provesDirectPath() && isHandoffOffer(envelope.Body.Message) {
 		e.startLocked(func() { e.sendOffer(peer, envelope) })
 	} else {
 		e.sendOnLinkLocked(peer, l, envelope)
@@ -71,8 +77,8 @@ func (e *Endpoint) getLinkLocked(peer protocol.PeerID) *link {
 
 // connectLink dials the peer, or fails at once during the backoff after the previous failure.
 func (e *Endpoint) connectLink(peer protocol.PeerID, l *link, failure dialFailure) {
-	if address := e.config.ResolveAddress(peer); address != failure.address {
-		failure = dialFailure{address: address}
+	if record := e.config.GetRecord(peer); record.Address != failure.address || record.Reachability != failure.reachability {
+		failure = dialFailure{address: record.Address, reachability: record.Reachability}
 	}
 	if time.Now().After(failure.retryAt) {
 		c, err := e.dialPeer(e.lifetime, identity.Target{Peer: peer, Channel: identity.ChannelControl})

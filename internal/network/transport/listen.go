@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -70,7 +71,10 @@ func (e *Endpoint) ServeConnection(conn net.Conn) {
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			e.pending.removeSocket(s)
-			e.statistics.RefusedCount++
+			// ProbePort closes without a byte.
+			if !errors.Is(err, io.EOF) {
+				e.statistics.RefusedCount++
+			}
 		}
 	})
 }
@@ -92,17 +96,23 @@ func (e *Endpoint) serveSocket(s *socket) error {
 	if e.handshakeCount--; err != nil {
 		return err
 	}
-	switch hello.Channel {
+	e.serveChannelLocked(c, hello.Channel)
+	return nil
+}
+
+func (e *Endpoint) serveChannelLocked(c *connection, channel identity.Channel) {
+	switch channel {
 	case identity.ChannelControl:
-		s.setRetransmissionTimeout(retransmissionTimeout)
+		c.socket.setRetransmissionTimeout(retransmissionTimeout)
 		startControlLocked(c)
 	case identity.ChannelData:
-		s.limitUnsentBytes()
+		c.socket.limitUnsentBytes()
 		e.startLocked(func() { serveStreams(c, e.handler) })
+	case identity.ChannelReversed:
+		e.acceptReversalLocked(c)
 	default:
 		c.closeLocked(errClosed)
 	}
-	return nil
 }
 
 // readHello returns a valid ClientHello, or rejects the caller.

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+
 	"custody/internal/protocol"
 )
 
@@ -13,7 +15,7 @@ func isHandoffOffer(request protocol.Message) bool {
 
 // sendOffer runs the call of an envelope as one exchange, and delivers the reply like that of a control connection.
 func (e *Endpoint) sendOffer(peer protocol.PeerID, envelope protocol.Envelope) {
-	remote, reply, err := e.exchangeOffer(peer, envelope.Body.Message)
+	remote, reply, err := e.exchangeMessage(e.lifetime, peer, envelope.Body.Message)
 	if err == nil {
 		envelope.IsReply, envelope.Body.Message = true, reply
 		e.config.Deliver(remote, []protocol.Envelope{envelope}, func(protocol.Envelope) {})
@@ -28,14 +30,15 @@ func (e *Endpoint) sendOffer(peer protocol.PeerID, envelope protocol.Envelope) {
 	}
 }
 
-func (e *Endpoint) exchangeOffer(peer protocol.PeerID, offer protocol.Message) (Remote, protocol.Message, error) {
-	stream, err := e.OpenStream(e.lifetime, peer)
+// exchangeMessage runs one call on a data connection.
+func (e *Endpoint) exchangeMessage(ctx context.Context, peer protocol.PeerID, request protocol.Message) (Remote, protocol.Message, error) {
+	stream, err := e.OpenStream(ctx, peer)
 	if err != nil {
 		return Remote{}, nil, err
 	}
 	defer stream.Close()
 	stream.limiter = nil
-	if err := stream.WriteMessage(offer); err != nil {
+	if err := stream.WriteMessage(request); err != nil {
 		return Remote{}, nil, err
 	}
 	reply, err := stream.ReadMessage()

@@ -13,27 +13,39 @@ const maxRestrictedCount = 16
 // CallRestricted sends one control request to a peer whose certificate may have expired or be revoked, on a
 // connection that carries nothing else. The reply is no evidence about custody. It may be a *protocol.Error; see protocol.CastReply.
 func (e *Endpoint) CallRestricted(ctx context.Context, peer protocol.PeerID, request protocol.Message) (protocol.Message, error) {
-	return e.CallAddress(ctx, peer, e.config.ResolveAddress(peer), request)
+	c, err := e.dialPeer(ctx, getRestrictedTarget(peer))
+	if err != nil {
+		return nil, wrapPeerError(peer, err)
+	}
+	return c.callOnce(ctx, request)
 }
 
 // CallAddress is CallRestricted for an address that may differ from the directory's.
 func (e *Endpoint) CallAddress(ctx context.Context, peer protocol.PeerID, address string, request protocol.Message) (protocol.Message, error) {
-	frame, err := appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: request}})
-	if err != nil {
-		return nil, err
-	}
-	target := identity.Target{Peer: peer, Channel: identity.ChannelControl, AcceptsRestricted: true}
-	c, err := e.dialAddress(ctx, target, func() string { return address })
+	c, err := e.dialAddresses(ctx, getRestrictedTarget(peer), FamilyAny, address)
 	if err != nil {
 		return nil, wrapPeerError(peer, err)
 	}
+	return c.callOnce(ctx, request)
+}
+
+func getRestrictedTarget(peer protocol.PeerID) identity.Target {
+	return identity.Target{Peer: peer, Channel: identity.ChannelControl, AcceptsRestricted: true}
+}
+
+// callOnce runs one call on a new control connection, and closes it.
+func (c *connection) callOnce(ctx context.Context, request protocol.Message) (protocol.Message, error) {
 	defer context.AfterFunc(ctx, func() { _ = c.close(context.Cause(ctx)) })()
+	frame, err := appendMessage(nil, &protocol.Envelope{Call: 1, Body: protocol.Payload{Message: request}})
+	if err == nil {
+		err = c.transmitBytes(frame, controlRecordSize)
+	}
 	var reply protocol.Envelope
-	for err = c.transmitBytes(frame, controlRecordSize); err == nil && !reply.IsReply; {
+	for err == nil && !reply.IsReply {
 		_, err = readFrame(c.tls, &reply)
 	}
 	if err != nil {
-		return nil, wrapPeerError(peer, c.close(err))
+		return nil, wrapPeerError(c.remote.ID, c.close(err))
 	}
 	_ = c.close(errClosed)
 	return reply.Body.Message, nil

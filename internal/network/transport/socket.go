@@ -39,8 +39,11 @@ type socket struct {
 // newSocket uses system calls directly if conn is a *net.TCPConn, and otherwise only the methods of net.Conn.
 func newSocket(conn net.Conn, traffic *trafficCounters) *socket {
 	s := &socket{Conn: conn, traffic: traffic}
-	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
-		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+	case *tunnel:
+		s.traffic = new(trafficCounters) // Its carrier counts the bytes.
 	}
 	return s
 }
@@ -120,11 +123,24 @@ func (s *socket) writeAll(bytes []byte) error {
 	return nil
 }
 
+// enableKeepAlive keeps an idle connection in the tables of routers, and fails it if the remote side has vanished.
+func (s *socket) enableKeepAlive() {
+	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) // The option only tunes timing.
+	}
+}
+
+func (s *socket) closeWrite() error {
+	if closer, canCloseWrite := s.Conn.(interface{ CloseWrite() error }); canCloseWrite {
+		return closer.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
 // discardInput signals the end of output, and discards input until the remote side closes or a linger limit
 // is reached. Closing a socket with unread input resets it, which can destroy the last bytes sent.
 func (s *socket) discardInput() {
-	closer, canCloseWrite := s.Conn.(interface{ CloseWrite() error })
-	if canCloseWrite && closer.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+	if s.closeWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.CopyN(io.Discard, s.Conn, lingerSize)
 	}
 }

@@ -12,11 +12,13 @@ type Statistics struct {
 	DroppedCount      uint64 // Envelopes that exceeded the size limit or met a full queue.
 	SentByteCount     uint64 // TCP payload, including TLS overhead.
 	ReceivedByteCount uint64
+	RelayedByteCount  uint64 // Forwarded for other peers.
 }
 
 type trafficCounters struct {
 	sentByteCount     atomic.Uint64
 	receivedByteCount atomic.Uint64
+	relayedByteCount  atomic.Uint64
 }
 
 // GetStatistics returns the current counters.
@@ -26,5 +28,6 @@ func (e *Endpoint) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.SentByteCount = e.traffic.sentByteCount.Load()
 	statistics.ReceivedByteCount = e.traffic.receivedByteCount.Load()
+	statistics.RelayedByteCount = e.traffic.relayedByteCount.Load()
 	return statistics
 }

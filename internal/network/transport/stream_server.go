@@ -17,11 +17,20 @@ func serveStreams(c *connection, handler StreamHandler) {
 			_ = c.close(err)
 			return
 		}
+		denial := protocol.Authorize(c.remote.Caller, request)
+		if denial == nil && c.isRelayed() && c.remote.Role == protocol.RolePeer {
+			denial = protocol.NewError(protocol.CodeDenied, "a handoff must not pass through a relay")
+		}
+		if denial == nil && !c.isRelayed() && c.endpoint.serveRelayRequest(c, request) {
+			return
+		}
 		stream := newStream(c.endpoint.lifetime, c)
-		if denial := protocol.Authorize(c.remote.Caller, request); denial != nil {
+		if denial != nil {
 			_ = stream.WriteMessage(denial) // The connection closes whatever the result.
 		} else if isHandoffOffer(request) {
 			serveOffer(stream, request)
+		} else if introduce, isIntroduce := request.(*protocol.Introduce); isIntroduce {
+			serveIntroduce(stream, introduce)
 		} else {
 			handler(stream, request)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"custody/internal/access/identity"
@@ -110,9 +111,9 @@ func (i *Issuer) createMembership(credentials identity.Credentials) profile.Memb
 	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: i.Contacts}
 }
 
-// ChooseContacts returns a random sample of the peers that are not retired, preferring those that are not evacuating.
+// ChooseContacts returns a random sample of the dialable peers that are not retired, preferring those that are not evacuating.
 func (a *Admin) ChooseContacts() []profile.Contact {
-	peers := a.listShuffledPeers()
+	peers := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool { return !peer.IsDialable })
 	contacts := make([]profile.Contact, min(len(peers), contactCount))
 	for index := range contacts {
 		contacts[index] = profile.Contact{ID: peers[index].ID, Address: peers[index].Address}

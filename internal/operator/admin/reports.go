@@ -82,6 +82,7 @@ type Peer struct {
 	Domain            string          `json:"domain"`
 	State             PeerState       `json:"state"`
 	IsReachable       bool            `json:"is_reachable"`
+	IsDialable        bool            `json:"is_dialable"`
 	IsAlerted         bool            `json:"is_alerted" table:"-"`
 	IsEmpty           bool            `json:"is_empty" table:"-"` // It replied that its disk has no copy and no custody log.
 	ObjectCount       int64           `json:"object_count"`

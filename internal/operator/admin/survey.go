@@ -117,7 +117,7 @@ func (a *Admin) ListKnownPeers() []Peer {
 func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	peer := Peer{
 		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
-		ReplicaCount: table.GetReplicaCount(record.ID), SoftwareVersion: record.SoftwareVersion,
+		ReplicaCount: table.GetReplicaCount(record.ID), SoftwareVersion: record.SoftwareVersion, IsDialable: !record.Reachability.IsOutboundOnly,
 	}
 	switch {
 	case table.IsRevoked(record.ID):

@@ -21,11 +21,13 @@ const (
 
 // Config holds the settings of peer.toml.
 type Config struct {
-	Listen     string     `toml:"listen" comment:"The TCP address to listen on. Other peers must be able to reach its port."`
+	Listen     string     `toml:"listen" comment:"The TCP address to listen on."`
 	Advertise  string     `toml:"advertise" comment:"The host:port that others dial. If empty, the peer follows its address as others see it."`
 	MaxStorage units.Size `toml:"max_storage" comment:"The most disk space for copies, such as '10 GB'. Zero means no limit."`
 	MaxUpload  units.Rate `toml:"max_upload" comment:"The upload limit, such as '20 Mbit/s', which danger lifts. Zero means no limit."`
 	Metrics    string     `toml:"metrics" comment:"The address of the Prometheus endpoint, such as '127.0.0.1:9710'. If empty, there is none."`
+
+	DisablePortMapping bool `toml:"disable_port_mapping" comment:"If true, the peer never asks the router to forward a port with UPnP or NAT-PMP."`
 }
 
 type configFile struct {

@@ -1,0 +1,62 @@
+// Package portmap asks a home router to forward a TCP port, with NAT-PMP or UPnP.
+//
+// A router's consent does not show that the port can be reached: another NAT may be in front of it.
+package portmap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// leaseDuration is the time after which a router removes a mapping that was not renewed.
+const leaseDuration = time.Hour
+
+// router is a gateway that speaks one of the protocols.
+type router interface {
+	// addMapping creates or renews a mapping, and returns its external port, which may differ from the requested one.
+	addMapping(ctx context.Context, internalPort, externalPort uint16) (uint16, error)
+	removeMapping(ctx context.Context, internalPort, externalPort uint16) error
+}
+
+// Mapping is a forwarded port. It must be renewed within an hour.
+type Mapping struct {
+	ExternalPort uint16
+	internalPort uint16
+	router       router
+}
+
+// Create sends requests to the default gateway, and discovery packets to the local network.
+func Create(ctx context.Context, internalPort, preferredPort uint16) (*Mapping, error) {
+	var failures error
+	for _, protocol := range []struct {
+		name     string
+		discover func(context.Context) (router, error)
+	}{{"NAT-PMP", findNATPMPRouter}, {"UPnP", discoverUPnPRouter}} {
+		found, err := protocol.discover(ctx)
+		mapping := &Mapping{ExternalPort: preferredPort, internalPort: internalPort, router: found}
+		if err == nil {
+			err = mapping.Renew(ctx)
+		}
+		if err == nil {
+			return mapping, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", protocol.name, err))
+	}
+	return nil, failures
+}
+
+// Renew extends the lease, or restores a mapping that the router has lost. ExternalPort may change.
+func (m *Mapping) Renew(ctx context.Context) error {
+	port, err := m.router.addMapping(ctx, m.internalPort, m.ExternalPort)
+	if err == nil {
+		m.ExternalPort = port
+	}
+	return err
+}
+
+// Remove ends the forwarding.
+func (m *Mapping) Remove(ctx context.Context) error {
+	return m.router.removeMapping(ctx, m.internalPort, m.ExternalPort)
+}

@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+
+	"custody/internal/access/identity"
+	"custody/internal/protocol"
+)
+
+// Family is an IP version, as the name of a network of package net.
+type Family string
+
+// The families.
+const (
+	FamilyAny  Family = "tcp"
+	FamilyIPv4 Family = "tcp4"
+	FamilyIPv6 Family = "tcp6"
+)
+
+// RequestDialBack sends query to an observer on a new, direct connection of one family,
+// also if the directory says that the observer cannot be dialled. local is the address of this side's socket.
+func (e *Endpoint) RequestDialBack(
+	ctx context.Context, observer protocol.PeerRecord, family Family, query *protocol.DialBack,
+) (observed *protocol.DialBackResult, local netip.AddrPort, err error) {
+	observer.Reachability.IsOutboundOnly = false
+	c, err := e.dialAddresses(ctx, identity.Target{Peer: observer.ID, Channel: identity.ChannelControl}, family, listDirectAddresses(observer)...)
+	if err != nil {
+		return nil, local, err
+	}
+	local = c.socket.LocalAddr().(*net.TCPAddr).AddrPort()
+	observed, err = protocol.CastReply[*protocol.DialBackResult](c.callOnce(ctx, query))
+	return observed, netip.AddrPortFrom(local.Addr().Unmap(), local.Port()), err
+}
+
+// Probe checks that the peer completes a handshake on a new connection to address.
+func (e *Endpoint) Probe(ctx context.Context, peer protocol.PeerID, address string) error {
+	c, err := e.dialAddresses(ctx, identity.Target{Peer: peer, Channel: identity.ChannelProbe}, FamilyAny, address)
+	if err == nil {
+		_ = c.close(errClosed)
+	}
+	return err
+}
+
+// ProbePort checks that any program accepts a TCP connection to address.
+func (e *Endpoint) ProbePort(ctx context.Context, address string) error {
+	conn, err := e.newDialer(address).DialContext(ctx, string(FamilyAny), address)
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/internal/access/identity"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+const relayedBodySize = 300_000
+
+// startOutboundOnlyPeer announces no address, so only its relays lead to it.
+func (a *testArchive) startOutboundOnlyPeer(id protocol.PeerID, relays ...*testEndpoint) *testEndpoint {
+	// Peers may send a StreamHeader, but no ReadRequest.
+	peer := a.createEndpoint(id, protocol.RolePeer, Options{}).startServing(func(stream *Stream, _ protocol.Message) {
+		echoStream(stream, &protocol.ReadRequest{Length: relayedBodySize})
+	})
+	reachability := protocol.Reachability{IsOutboundOnly: true}
+	for slot, relay := range relays {
+		testassert.RequireValue(peer.AttachRelay(a.t.Context(), relay.id))
+		reachability.Relays[slot] = relay.id
+	}
+	a.addresses.Delete(id)
+	a.reachabilities.Store(id, reachability)
+	return peer
+}
+
+func exchangeRandomBody(stream *Stream) error {
+	defer stream.Close()
+	sent, received := make([]byte, relayedBodySize), make([]byte, relayedBodySize)
+	rand.Read(sent)
+	_ = stream.WriteMessage(&protocol.StreamHeader{}) // The read reports a failure.
+	_, _ = stream.Write(sent)
+	if _, err := protocol.CastReply[*protocol.Done](stream.ReadMessage()); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(stream, received); err != nil || !bytes.Equal(sent, received) {
+		return errors.Join(errors.New("the echo differs"), err)
+	}
+	stream.Release()
+	return nil
+}
+
+func (e *testEndpoint) exchangeConcurrently(peer protocol.PeerID, streamCount int) error {
+	var exchanges errgroup.Group
+	for range streamCount {
+		exchanges.Go(func() error {
+			stream, err := e.OpenStream(context.Background(), peer)
+			if err != nil {
+				return err
+			}
+			return exchangeRandomBody(stream)
+		})
+	}
+	return exchanges.Wait()
+}
+
+func TestClientReachesOutboundOnlyPeerThroughEitherRelay(t *testing.T) {
+	t.Parallel()
+	const streamCount = 20
+	archive := newTestArchive(t)
+	first, second := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
+	peer, client := archive.startOutboundOnlyPeer(3, first, second), archive.createClient(Options{})
+	for _, relay := range []*testEndpoint{first, second} {
+		testassert.RequireNoError(t, client.exchangeConcurrently(peer.id, streamCount))
+		if count := relay.GetStatistics().RelayedByteCount; count < 2*streamCount*relayedBodySize {
+			t.Errorf("relay %s forwarded %d bytes, expected at least %d", relay.id, count, 2*streamCount*relayedBodySize)
+		}
+		relay.Close()
+	}
+	testassert.RequireCode(t, client.callEcho(peer.id), protocol.CodeUnreachable)
+	waitUntil(t, "the peer has closed its legs", func() bool { return peer.getConnectionCount() == 0 })
+}
+
+func TestSpliceEndsWithItsCaller(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay := archive.startPeer(1, Options{})
+	peer, client := archive.startOutboundOnlyPeer(2, relay), archive.createClient(Options{})
+	testassert.RequireNoError(t, errors.Join(client.callEcho(peer.id), client.exchangeConcurrently(peer.id, 3)))
+	client.Close()
+	waitUntil(t, "only the attachment and one spare leg remain", func() bool { return relay.getConnectionCount() == 2 && peer.getConnectionCount() == 2 })
+}
+
+func TestDialablePeerGetsReversedConnections(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay, caller := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
+	peer := archive.startOutboundOnlyPeer(3, relay)
+	for _, endpoint := range []*testEndpoint{caller, relay} {
+		testassert.RequireNoError(t, errors.Join(endpoint.callEcho(peer.id), endpoint.exchangeConcurrently(peer.id, 5)))
+	}
+	if count := relay.GetStatistics().RelayedByteCount; count > 0 {
+		t.Errorf("the relay forwarded %d bytes, expected none", count)
+	}
+	relay.Close()
+	testassert.RequireNoError(t, errors.Join(caller.exchangeConcurrently(peer.id, 1), peer.callEcho(caller.id)))
+}
+
+func TestHandoffNeverPassesThroughRelay(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay := archive.startPeer(1, Options{})
+	sender, receiver := archive.startOutboundOnlyPeer(2, relay), archive.startOutboundOnlyPeer(3, relay)
+	testassert.RequireNoError(t, sender.callEcho(receiver.id))
+	testassert.RequireCode(t, sender.exchangeConcurrently(receiver.id, 1), protocol.CodeUnreachable)
+
+	spliced := testassert.RequireValue(sender.connectThroughRelay(t.Context(), identity.Target{Peer: receiver.id, Channel: identity.ChannelData}, relay.id))
+	testassert.RequireCode(t, exchangeRandomBody(newStream(t.Context(), spliced)), protocol.CodeDenied)
+}
+
+func TestRelayRefusesAttachmentsBeyondItsLimit(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay := archive.startPeer(1, Options{})
+	for index := range maxAttachmentCount {
+		archive.startOutboundOnlyPeer(protocol.PeerID(1000+index), relay)
+	}
+	_, err := archive.startPeer(2, Options{}).AttachRelay(t.Context(), relay.id)
+	testassert.RequireErrorText(t, err, "limit of 64 peers")
+}

@@ -1,0 +1,238 @@
+// Package reachability keeps a peer reachable with no setup by its volunteer. It finds out by dial-back at which
+// addresses the peer can be dialled, asks the router for a port, and otherwise keeps the peer attached to relays.
+package reachability
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/network/eventloop"
+	"custody/internal/network/portmap"
+	"custody/internal/network/transport"
+	"custody/internal/protocol"
+)
+
+const (
+	// portCheckInterval is the period of a dialable peer's cheap check, which one observer answers on an open connection.
+	portCheckInterval = 10 * time.Second
+	// fullCheckInterval also renews the port mapping.
+	fullCheckInterval = 10 * time.Minute
+	// demotionFailureCount checks in a row must fail, so that a moment of overload does not replace a witness.
+	demotionFailureCount = 2
+
+	mappingTimeout = 8 * time.Second
+	// A mapping has a random port, because the default one would identify the program.
+	firstMappedPort = 49152
+	mappedPortCount = 16384
+)
+
+// checkBackoff follows a full check that decides nothing.
+var checkBackoff = reactor.Backoff{Min: time.Second, Max: 15 * time.Second}
+
+// Config holds the dependencies of a Monitor. Table and Gossip are used only inside Host.Run.
+type Config struct {
+	Host       *eventloop.Host
+	Table      *directory.Table
+	Gossip     *directory.Gossip
+	Logger     *slog.Logger
+	ListenPort uint16
+	// HasFixedAddress means that the announced address is a setting. It is checked, but never replaced.
+	HasFixedAddress   bool
+	AllowsPortMapping bool
+}
+
+// Monitor maintains the Address and the Reachability in a peer's own record.
+type Monitor struct {
+	Config
+	// checkRequests and relayRequests wake the two goroutines of Run.
+	checkRequests, relayRequests chan struct{}
+
+	// The following fields belong to the goroutine that checks.
+	mapping       *portmap.Mapping
+	nextMappingAt time.Time
+	failureCount  int
+	portObserver  protocol.PeerID
+}
+
+// NewMonitor returns a Monitor that only answers CollectObservations until Run is called.
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{Config: config, checkRequests: make(chan struct{}, 1), relayRequests: make(chan struct{}, 1)}
+}
+
+// Run returns when ctx has ended and the port mapping is removed.
+func (m *Monitor) Run(ctx context.Context) {
+	var relays sync.WaitGroup
+	defer relays.Wait()
+	relays.Go(func() { m.maintainRelays(ctx) })
+	defer m.removeMapping(context.WithoutCancel(ctx))
+	for retryCount := 0; ctx.Err() == nil; {
+		if m.checkAddresses(ctx) {
+			retryCount = 0
+			m.waitForChange(ctx)
+		} else {
+			waitForSignal(ctx, nil, checkBackoff.GetDelay(retryCount))
+			retryCount++
+		}
+	}
+}
+
+// waitForChange returns when a full check is due.
+func (m *Monitor) waitForChange(ctx context.Context) {
+	for range fullCheckInterval / portCheckInterval {
+		if waitForSignal(ctx, m.checkRequests, portCheckInterval) {
+			return
+		}
+		if self := m.getSelf(); !self.Reachability.IsOutboundOnly && m.isPortClosed(ctx, self.Address) {
+			m.failureCount++
+			return
+		}
+	}
+}
+
+// waitForSignal returns false if about timeout passes before a signal or the end of ctx.
+func waitForSignal(ctx context.Context, signals <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-time.After(timeout*3/4 + rand.N(timeout/2)):
+		return false
+	case <-signals:
+	case <-ctx.Done():
+	}
+	return true
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Monitor) getSelf() (self protocol.PeerRecord) {
+	m.Host.Run(func() { self = m.Gossip.GetSelf() })
+	return self
+}
+
+// checkAddresses is the full check. It returns false if it must be repeated soon.
+func (m *Monitor) checkAddresses(ctx context.Context) bool {
+	self := m.getSelf()
+	m.renewMapping(ctx)
+	found := m.collectFindings(ctx, self.Address)
+	if !found.isConclusive() {
+		return false
+	}
+	// Only a peer that others see behind a NAT sends anything to its local network.
+	if found.ipv4.isTranslated && !found.ipv4.isReached && m.createMapping(ctx, self.Address) {
+		if mapped := summarizeObservations(m.observeFamily(ctx, transport.FamilyIPv4, m.mapping.ExternalPort)); mapped.isReached {
+			found.ipv4 = mapped
+		}
+	}
+	if found.ipv4.isObserved() && !found.ipv4.isReached && (m.failureCount > 0 || self.Reachability.IsOutboundOnly) {
+		m.removeMapping(ctx)
+	}
+	address, next := found.decideReachability()
+	if !next.IsOutboundOnly {
+		m.failureCount = 0
+	} else if m.failureCount++; m.failureCount < demotionFailureCount && !self.Reachability.IsOutboundOnly {
+		return false
+	}
+	m.publishReachability(address, next)
+	return true
+}
+
+func (m *Monitor) collectFindings(ctx context.Context, announced string) findings {
+	found := findings{announced: announced, isFixed: m.HasFixedAddress}
+	ipv4Port := m.ListenPort
+	if m.mapping != nil {
+		ipv4Port = m.mapping.ExternalPort
+	}
+	var checks sync.WaitGroup
+	checks.Go(func() { found.ipv4 = summarizeObservations(m.observeFamily(ctx, transport.FamilyIPv4, ipv4Port)) })
+	checks.Go(func() { found.ipv6 = summarizeObservations(m.observeFamily(ctx, transport.FamilyIPv6, m.ListenPort)) })
+	found.resolved = ResolveAddress(ctx, announced)
+	if m.HasFixedAddress {
+		found.fixed = summarizeObservations(m.askObservers(ctx, transport.FamilyAny, &protocol.DialBack{DialAddress: announced}))
+	}
+	checks.Wait()
+	return found
+}
+
+func (m *Monitor) publishReachability(address string, next protocol.Reachability) {
+	m.Host.Run(func() {
+		self := m.Gossip.GetSelf()
+		if next.IsOutboundOnly {
+			next.Relays = self.Reachability.Relays
+		}
+		if address != self.Address || next != self.Reachability {
+			m.Gossip.UpdateSelf(func(record *protocol.PeerRecord) { record.Address, record.Reachability = address, next })
+			m.Logger.Info("reachability changed", "address", address, "is_dialable", !next.IsOutboundOnly, "second_address", next.SecondAddress)
+		}
+	})
+	sendSignal(m.relayRequests)
+}
+
+// createMapping reports whether there is a new mapping. It prefers the port that the peer announced before a restart.
+func (m *Monitor) createMapping(ctx context.Context, announced string) bool {
+	if !m.AllowsPortMapping || m.HasFixedAddress || m.mapping != nil || time.Now().Before(m.nextMappingAt) {
+		return false
+	}
+	m.nextMappingAt = time.Now().Add(fullCheckInterval / 2)
+	port := getPort(announced)
+	if port == m.ListenPort {
+		port = firstMappedPort + rand.N[uint16](mappedPortCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
+	defer cancel()
+	var err error
+	if m.mapping, err = portmap.Create(ctx, m.ListenPort, port); err != nil {
+		m.Logger.Debug("the router maps no port", "error", err)
+	}
+	return err == nil
+}
+
+func (m *Monitor) renewMapping(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
+	defer cancel()
+	if m.mapping != nil && m.mapping.Renew(ctx) != nil && m.failureCount > 0 {
+		// A router that has restarted may serve UPnP on another port.
+		m.mapping, m.nextMappingAt = nil, time.Time{}
+	}
+}
+
+func (m *Monitor) removeMapping(ctx context.Context) {
+	if m.mapping == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
+	defer cancel()
+	if err := m.mapping.Remove(ctx); err != nil {
+		m.Logger.Warn("removing the port mapping failed", "port", m.mapping.ExternalPort, "error", err)
+	}
+	m.mapping = nil
+}
+
+func getPort(address string) uint16 {
+	_, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.ParseUint(text, 10, 16)
+	return uint16(port)
+}
+
+// ResolveAddress returns the IP addresses and the port of a host:port, or none if the lookup fails.
+func ResolveAddress(ctx context.Context, address string) (resolved []netip.AddrPort) {
+	const lookupTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	host, _, _ := net.SplitHostPort(address)
+	hosts, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, host := range hosts {
+		resolved = append(resolved, netip.AddrPortFrom(host.Unmap(), getPort(address)))
+	}
+	return resolved
+}

@@ -1,0 +1,133 @@
+package reachability
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/network/transport"
+	"custody/internal/protocol"
+)
+
+const (
+	observerCount = 3
+	// DialBackTimeout is how long an observer tries to connect.
+	DialBackTimeout    = 4 * time.Second
+	observationTimeout = 2 * DialBackTimeout
+	// scanLength bounds the records that one choice of peers examines.
+	scanLength = 1024
+)
+
+// Observation is what one other peer reports about this one.
+type Observation struct {
+	Local, Source netip.AddrPort // The two ends' views of where the request came from.
+	DialPort      uint16
+	DialError     string        // Empty if the other could connect to this peer.
+	ClockOffset   time.Duration // This peer's clock minus the other's.
+}
+
+// CollectObservations asks a few peers to connect to the announced port, at the IP address from which they see this peer.
+func (m *Monitor) CollectObservations(ctx context.Context) []Observation {
+	announced, family := m.getSelf().Address, transport.FamilyIPv6
+	if hasFamily(announced, transport.FamilyIPv4) {
+		family = transport.FamilyIPv4
+	}
+	return m.observeFamily(ctx, family, getPort(announced))
+}
+
+func (m *Monitor) observeFamily(ctx context.Context, family transport.Family, port uint16) []Observation {
+	return m.askObservers(ctx, family, &protocol.DialBack{DialPort: port})
+}
+
+// askObservers returns the answers of those that replied.
+func (m *Monitor) askObservers(ctx context.Context, family transport.Family, query *protocol.DialBack) (observations []Observation) {
+	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, observer := range m.chooseObservers(observerCount, family) {
+		calls.Go(func() {
+			reply, local, err := m.Host.Endpoint.RequestDialBack(ctx, observer, family, query)
+			if err != nil {
+				return
+			}
+			host, _ := netip.ParseAddr(reply.Host) // An invalid one gets no vote.
+			mutex.Lock()
+			defer mutex.Unlock()
+			observations = append(observations, Observation{
+				Local: local, Source: netip.AddrPortFrom(host, reply.Port), DialPort: query.DialPort, DialError: reply.DialError,
+				ClockOffset: protocol.NewTimestamp(time.Now()).Sub(reply.Time),
+			})
+		})
+	}
+	calls.Wait()
+	return observations
+}
+
+// hasFamily is true for a host name, whose families are unknown.
+func hasFamily(address string, family transport.Family) bool {
+	literal, err := netip.ParseAddrPort(address)
+	return address != "" && (err != nil || family == transport.FamilyAny || literal.Addr().Is4() == (family == transport.FamilyIPv4))
+}
+
+// chooseObservers falls back to outbound-only peers, so that an archive recovers if all have failed their checks at once.
+func (m *Monitor) chooseObservers(count int, family transport.Family) []protocol.PeerRecord {
+	observers := m.choosePeers(count, func(record protocol.PeerRecord) bool {
+		return !record.Reachability.IsOutboundOnly && hasFamily(record.Address, family) || hasFamily(record.Reachability.SecondAddress, family)
+	})
+	if len(observers) > 0 {
+		return observers
+	}
+	return m.choosePeers(count, func(record protocol.PeerRecord) bool { return hasFamily(record.Address, family) })
+}
+
+// choosePeers returns up to count random other peers that isAllowed accepts, which runs inside an event.
+// It prefers eligible ones that have not failed recently. After a change of address all may have.
+func (m *Monitor) choosePeers(count int, isAllowed func(protocol.PeerRecord) bool) []protocol.PeerRecord {
+	var preferred, others []protocol.PeerRecord
+	m.Host.Run(func() {
+		r, peerCount, isVisited := m.Host.Reactor, m.Table.GetPeerCount(), map[int]bool{}
+		for len(isVisited) < min(peerCount, scanLength) && len(preferred) < count {
+			index := r.Random.IntN(peerCount)
+			record := m.Table.GetPeerAt(index)
+			switch {
+			case isVisited[index] || record.ID == r.Self || m.Table.IsRetired(record.ID) || !isAllowed(record):
+			case m.Table.IsEligible(record.ID) && !r.IsSuspect(record.ID):
+				preferred = append(preferred, record)
+			default:
+				others = append(others, record)
+			}
+			isVisited[index] = true
+		}
+	})
+	chosen := slices.Concat(preferred, others)
+	return chosen[:min(len(chosen), count)]
+}
+
+// isPortClosed is the cheap check. It keeps its observer for as long as that answers.
+func (m *Monitor) isPortClosed(ctx context.Context, address string) bool {
+	if m.portObserver == 0 {
+		observers := m.chooseObservers(1, transport.FamilyAny)
+		if len(observers) == 0 {
+			return false
+		}
+		m.portObserver = observers[0].ID
+	}
+	replies := make(chan *protocol.DialBackResult, 1)
+	m.Host.Run(func() {
+		query := &protocol.DialBack{DialAddress: address, SkipsHandshake: true}
+		reactor.Call(m.Host.Reactor, m.portObserver, query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
+	})
+	select {
+	case reply := <-replies:
+		if reply == nil || reply.DialError != "" {
+			m.portObserver = 0
+		}
+		return reply != nil && reply.DialError != ""
+	case <-ctx.Done():
+		return false
+	}
+}
