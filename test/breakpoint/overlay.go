@@ -41,8 +41,8 @@ type insertion struct {
 
 var insertions = []insertion{
 	{"internal/core/routing", "Call", `breakpoint.ReachMessage("call", body)`},
-	{"internal/core/witness", "proposeCommand", `breakpoint.ReachMessage("propose", command)`},
-	{"internal/core/witness", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
+	{"internal/core/multiraft", "ProposeCommand", `breakpoint.ReachMessage("propose", command)`},
+	{"internal/core/multiraft", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
 	{"internal/core/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
 	{"internal/core/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
 	{"internal/core/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},

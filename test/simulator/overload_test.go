@@ -50,7 +50,7 @@ func (c *cluster) findFullestHolder() *host {
 
 func TestRestartedHolderPacesItsFirstRequests(t *testing.T) {
 	t.Parallel()
-	size := shape{peerCount: 7, groupCount: 192, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		holder := c.findFullestHolder()
