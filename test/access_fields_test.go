@@ -89,7 +89,7 @@ func TestPeersAnswerEmptyAndOutOfRangeFields(t *testing.T) {
 		}
 		sendMessage()
 		// Every port number is in range, and the peer would dial it.
-		if _, requestsDial := message.(*protocol.ObserveAddress); !requestsDial {
+		if _, requestsDial := message.(*protocol.DialBack); !requestsDial {
 			fields := reflect.ValueOf(message).Elem()
 			fillValue(fields, c.StatDocument("bucket/target").ObjectID)
 			sendMessage()

@@ -55,7 +55,6 @@ var accessRules = map[string]accessRule{
 	"SnapshotChunk":     {roles: peerRole, path: controlPath},
 	"ProbeMembership":   {roles: peerRole, path: controlPath},
 	"CreateReplica":     {roles: peerRole, path: controlPath},
-	"ObserveAddress":    {roles: peerRole, path: controlPath},
 	"DialBack":          {roles: peerRole, path: controlPath},
 	"Introduce":         {roles: peerRole, path: dataPath},
 	"AttachRelay":       {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
@@ -101,7 +100,7 @@ var accessRules = map[string]accessRule{
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
-	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "ObservedAddress": {}, "RejectedObjects": {}, "RecoveryProgress": {},
+	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"net"
-	"net/netip"
 	"strconv"
 	"time"
 
@@ -67,12 +66,4 @@ func (p *Peer) monitorReachability(bound *net.TCPAddr) {
 	if !bound.IP.IsLoopback() {
 		p.tasks.Go(func() { p.reachability.Run(p.lifetime) })
 	}
-}
-
-// ResolveHost returns the IP addresses of a host name or literal, or none if the lookup fails.
-func ResolveHost(ctx context.Context, host string) (addresses []netip.Addr) {
-	for _, address := range reachability.ResolveAddress(ctx, net.JoinHostPort(host, "0")) {
-		addresses = append(addresses, address.Addr())
-	}
-	return addresses
 }

@@ -31,7 +31,7 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 				deliver(report, nil)
 				return
 			}
-			p.collectObservations(observerCount, true, func(observations []control.Observation) {
+			p.collectObservations(func(observations []control.Observation) {
 				report.Observations = observations
 				deliver(report, nil)
 			})

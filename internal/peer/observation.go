@@ -43,10 +43,8 @@ func (p *Peer) dialBack(caller protocol.PeerID, address string, skipsHandshake b
 	return p.host.Endpoint.Probe(ctx, caller, address)
 }
 
-const observerCount = 3
-
 // collectObservations passes the answers of the peers that replied to done. It must be called inside an event.
-func (p *Peer) collectObservations(_ int, _ bool, done func([]control.Observation)) {
+func (p *Peer) collectObservations(done func([]control.Observation)) {
 	var observations []control.Observation
 	p.runInBackground(func() error {
 		for _, observed := range p.reachability.CollectObservations(p.lifetime) {

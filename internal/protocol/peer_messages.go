@@ -15,8 +15,6 @@ var peerRegistrations = []registration{
 	register[RenewCertificate](136, RoleAdministrator),
 	register[GetCertificate](137, RoleAdministrator),
 	register[PeerCertificate](138, noRoles),
-	register[ObserveAddress](139, RolePeer),
-	register[ObservedAddress](140, noRoles),
 	register[RejectedObjects](141, noRoles),
 }
 
@@ -144,19 +142,6 @@ type PeerCertificate struct {
 // The reply is Done once the certificate is durable and in use.
 type RenewCertificate struct {
 	Certificate []byte // PEM text.
-}
-
-// ObserveAddress asks a peer for the caller's ObservedAddress.
-type ObserveAddress struct {
-	// DialPort, if not zero, makes the peer connect to this port at the caller's observed IP address.
-	DialPort uint16
-}
-
-// ObservedAddress is the reply to ObserveAddress.
-type ObservedAddress struct {
-	Host      string    // The IP address from which the request came.
-	DialError string    // Empty if the caller itself accepted the connection, or if none was requested.
-	Time      Timestamp // The answering peer's clock.
 }
 
 // RejectedObjects precedes the final reply to a StreamHeader if objects failed their digest check.

@@ -102,6 +102,7 @@ func TestDialablePeerGetsReversedConnections(t *testing.T) {
 		t.Errorf("the relay forwarded %d bytes, expected none", count)
 	}
 	relay.Close()
+	testassert.RequireCode(t, receiveValue(t, peer.disconnects), protocol.CodeUnreachable)
 	testassert.RequireNoError(t, errors.Join(caller.exchangeConcurrently(peer.id, 1), peer.callEcho(caller.id)))
 }
 

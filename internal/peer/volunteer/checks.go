@@ -12,8 +12,8 @@ import (
 
 	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
-	"custody/internal/peer"
 	"custody/internal/peer/control"
+	"custody/internal/peer/reachability"
 	"custody/internal/protocol"
 	"custody/internal/storage/blobstore"
 	"custody/internal/storage/datadir"
@@ -58,10 +58,9 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	report, reportErr := control.GetReport(ctx, directory.Path, control.Request{CheckReachability: true})
 	if reportErr == nil {
 		record := report.Status.Record
-		host, _, _ := net.SplitHostPort(record.Address)
 		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{
 			checkState(report),
-			checkNetwork(record.Address, peer.ResolveHost(ctx, host), report.Observations),
+			checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations),
 			checkClock(report.Observations),
 		}}
 	} else {
@@ -99,27 +98,38 @@ func checkState(report *control.Report) Check {
 	return newCheck("peer", VerdictOK, "running version %s", report.Status.Record.SoftwareVersion)
 }
 
-// checkNetwork is given the announced address, and the IP addresses of its host.
-func checkNetwork(address string, announced []netip.Addr, observations []control.Observation) Check {
+// checkNetwork is given the peer's record, and what its address resolves to.
+func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observations []control.Observation) Check {
 	if len(observations) == 0 {
 		return newCheck("network", VerdictFailed,
 			"no other peer answers: check the internet connection and the clock, and ask the administrator whether this peer was revoked")
 	}
 	reached := slices.DeleteFunc(slices.Clone(observations), func(o control.Observation) bool { return o.DialError != "" })
+	address := record.Address
 	_, port, _ := net.SplitHostPort(address)
+	if record.Reachability.IsOutboundOnly {
+		return checkRelays(record.Reachability, port)
+	}
 	if len(reached) == 0 {
 		return newCheck("network", VerdictFailed, "other peers cannot connect to %s: forward TCP port %s on the router, and allow it in the firewall (%s)",
 			net.JoinHostPort(observations[0].Host, port), port, observations[0].DialError)
 	}
 	isAnnounced := func(o control.Observation) bool {
-		host, _ := netip.ParseAddr(o.Host)
-		return slices.Contains(announced, host)
+		return slices.ContainsFunc(announced, func(resolved netip.AddrPort) bool { return resolved.Addr().String() == o.Host })
 	}
 	if !slices.ContainsFunc(reached, isAnnounced) {
 		return newCheck("network", VerdictWarning, "other peers can connect to %s, but this peer announces %s: if that lasts, correct 'advertise' in peer.toml",
 			net.JoinHostPort(reached[0].Host, port), address)
 	}
 	return newCheck("network", VerdictOK, "%d of %d other peers that answered connected to %s", len(reached), len(observations), address)
+}
+
+func checkRelays(paths protocol.Reachability, port string) Check {
+	relayCount := len(slices.DeleteFunc(paths.Relays[:], func(relay protocol.PeerID) bool { return relay == 0 }))
+	if relayCount == 0 {
+		return newCheck("network", VerdictFailed, "other peers cannot connect, and none relays for this one yet: if that lasts, forward TCP port %s on the router", port)
+	}
+	return newCheck("network", VerdictOK, "outbound-only, and reachable through %d relays; forwarding TCP port %s on the router is optional", relayCount, port)
 }
 
 func checkClock(observations []control.Observation) Check {
