@@ -248,7 +248,7 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 	revoked := []*rawCaller{c.loadPeerCaller(c.nonWitnesses[0]), c.inviteClient(protocol.RoleWriter, time.Hour)}
 	for _, caller := range revoked {
 		caller.expectCode(target, controlPath, &protocol.Ping{}, protocol.CodeOK)
-		_, err := c.Admin.RevokeID(t.Context(), caller.ID, admin.RevokeForced)
+		_, err := c.Admin.RevokeIDs(t.Context(), admin.RevokeOptions{Mode: admin.RevokeForced}, caller.ID)
 		testassert.RequireNoError(t, err)
 		c.WaitUntil("the revocation closes the open connection", func(context.Context) error {
 			if _, err := caller.callPeer(target, &protocol.Ping{}); err == nil {

@@ -27,6 +27,6 @@ func TestRevokeRefusesHolderThatItsDirectoryLacks(t *testing.T) {
 		}
 		return nil
 	})
-	_, err = outdated.RevokeID(t.Context(), joiner.ID, admin.RevokeIfUnused)
+	_, err = outdated.RevokeIDs(t.Context(), admin.RevokeOptions{}, joiner.ID)
 	testassert.RequireErrorIs(t, err, admin.ErrPeerInUse)
 }

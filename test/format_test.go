@@ -176,7 +176,7 @@ func TestVersion1ArchiveOpens(t *testing.T) {
 func TestVersion1OperatorFilesOpen(t *testing.T) {
 	t.Parallel()
 	layout, restored := extractArchiveFixture(t), admin.Layout(t.TempDir())
-	testassert.RequireNoError(t, admin.RestoreKeyBackup(filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored))
+	testassert.RequireValue(admin.RestoreKeyBackup(t.Context(), filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored, admin.RestoreOptions{}))
 	testassert.RequireNoError(t, loadIssuer(t, restored).RenewPath(layout.GetClientProfilePath()))
 	invitation, _, err := datadir.ReadInvitation(filepath.Join(string(layout), invitationName))
 	testassert.RequireNoError(t, err)

@@ -17,7 +17,7 @@ const connectTimeout = 30 * time.Second
 func newAdministratorCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newDevCommand(app), newInitCommand(app), newHostCommand(app), newKeysCommand(app), newInviteCommand(app),
-		newRevokeCommand(app), newRenewCommand(app), newAlertCommand(app), newSettingsCommand(app),
+		newCredentialsCommand(app), newRevokeCommand(app), newRenewCommand(app), newAlertCommand(app), newSettingsCommand(app),
 		newStatusCommand(app), newPeersCommand(app), newGroupsCommand(app), newTransfersCommand(app),
 		newAuditCommand(app), newEventsCommand(app), newRecoverGroupCommand(app),
 	}
@@ -37,13 +37,13 @@ func (a *application) setAdminAction(command *cobra.Command, defaultTimeout time
 		if a.timeout > 0 && !command.Flags().Changed("reply-timeout") {
 			*replyTimeout = min(*replyTimeout, a.timeout/2) // Unresponsive peers then become part of the result, not a timeout.
 		}
-		operator, _, err := a.loadProfile()
+		operator, profilePath, err := a.loadProfile()
 		if err != nil {
 			return err
 		}
 		ctx, cancel := a.applyTimeout(command.Context(), defaultTimeout)
 		defer cancel()
-		archive, err := openAdmin(ctx, operator, admin.Options{ReplyTimeout: *replyTimeout})
+		archive, err := openAdmin(ctx, operator, admin.Options{ReplyTimeout: *replyTimeout, Register: getProfileLayout(profilePath).GetRegister(operator)})
 		if err != nil {
 			return err
 		}

@@ -165,9 +165,8 @@ func (o *devOptions) waitUntilUsable(ctx context.Context, app *application, layo
 			app.printNotice("warning: group %d has no majority after %s", group.ID, devReadyPeriod)
 		}
 	}
-	if settings := archive.GetSettings(); o.changesEpoch && settings.GetEpoch() != o.spec.Epoch {
-		settings.Epoch = profile.Duration(o.spec.Epoch)
-		return archive.SetSettings(ctx, settings)
+	if o.changesEpoch && archive.GetSettings().GetEpoch() != o.spec.Epoch {
+		return archive.SetSettings(ctx, admin.Settings{Epoch: profile.Duration(o.spec.Epoch)})
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,12 @@ type operatorFiles struct {
 	AuthorityKey  string `json:"ca_key"`
 }
 
-func newOperatorFiles(layout admin.Layout) operatorFiles {
-	return operatorFiles{layout.GetAdminProfilePath(), layout.GetClientProfilePath(), layout.GetAuthorityPath()}
+func newOperatorFiles(layout admin.Layout, authorityPath string) operatorFiles {
+	return operatorFiles{layout.GetAdminProfilePath(), layout.GetClientProfilePath(), cmp.Or(authorityPath, layout.GetAuthorityPath())}
+}
+
+func addAuthorityOutputFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "ca-key", "", "`file` to create for the CA key, preferably on a removable disk (default: ca.key in DIR)")
 }
 
 type initReport struct {
@@ -39,8 +44,8 @@ func newInitCommand(app *application) *cobra.Command {
 FILE has one founding peer a line: "host:port [failure_domain]". The default domain is the host. Blank
 lines and comments, which start with #, are ignored. An archive needs at least --witnesses + 2 peers.
 
-DIR receives admin.toml, client.toml (a writer), ca.key, and the data directory peers/N of the Nth peer,
-from 0. With --no-peer-directories it receives founders.bundle instead of peers, for 'custody host'.`,
+DIR receives admin.toml, client.toml (a writer), ca.key, credentials.jsonl, and the data directory peers/N
+of the Nth peer, from 0. With --no-peer-directories it receives founders.bundle instead of peers, for 'custody host'.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if spec.BootstrapMembers, err = parseListFile(app, peerListPath, roster.ParseBootstrapMembers); err != nil {
@@ -51,7 +56,7 @@ from 0. With --no-peer-directories it receives founders.bundle instead of peers,
 			if err != nil {
 				return err
 			}
-			report := initReport{operatorFiles: newOperatorFiles(layout), PeerCount: len(ids), GroupCount: spec.GroupCount, Peers: ids}
+			report := initReport{operatorFiles: newOperatorFiles(layout, spec.AuthorityPath), PeerCount: len(ids), GroupCount: spec.GroupCount, Peers: ids}
 			if spec.WritesBundle {
 				report.Bundle = layout.GetBundlePath()
 			}
@@ -62,6 +67,7 @@ from 0. With --no-peer-directories it receives founders.bundle instead of peers,
 	flags.StringVar(&archiveDirectory, "dir", "", "`directory` of the new archive")
 	flags.StringVar(&peerListPath, "peers", "", "`file` with the bootstrap peers")
 	flags.BoolVar(&spec.WritesBundle, "no-peer-directories", false, "write one bundle from which each machine creates its data directories")
+	addAuthorityOutputFlag(command, &spec.AuthorityPath)
 	addArchiveFlags(command, &spec, admin.DefaultEpoch, admin.DefaultGroupCount)
 	requireFlags(command, "dir", "peers")
 	return command

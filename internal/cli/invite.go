@@ -3,57 +3,52 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"path/filepath"
+	"io"
 	"strings"
-	"unicode"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/base/fsutil"
 	"custody/internal/operator/admin"
 	"custody/internal/operator/roster"
 	"custody/internal/protocol"
 )
 
-// maxFileStemLength bounds the characters of a volunteer's name in the name of an invitation file.
-const maxFileStemLength = 48
-
 type inviteOptions struct {
 	issuerFlags
-	role, domain                string
+	role, name, domain          string
+	lifetime                    time.Duration
 	outputPath                  string
 	rosterPath, outputDirectory string
-}
-
-type invitationReport struct {
-	ID     protocol.PeerID `json:"id"`
-	Role   string          `json:"role" table:"-"`
-	Name   string          `json:"name,omitempty"`
-	Domain string          `json:"domain,omitempty"`
-	Path   string          `json:"path"`
+	ignoredColumns              []string
 }
 
 func newInviteCommand(app *application) *cobra.Command {
 	var options inviteOptions
 	command := &cobra.Command{
-		Use:   "invite --role peer|reader|writer (--out FILE | --roster CSV --out-dir DIR)",
+		Use:   "invite --role peer|reader|depositor|writer|admin (--out FILE | --roster CSV --out-dir DIR)",
 		Short: "Issue a peer's invitation or a client's profile, and print its ID",
-		Long: `Issue a peer's invitation or a client's profile, and print its ID. Keep the ID: 'custody revoke' needs it.
+		Long: `Issue a peer's invitation or a client's profile, and print its ID. 'custody credentials' lists it later.
+A depositor can read and add documents, but can neither overwrite nor delete any.
 
-A roster is a CSV file with a header row, a column "name" and optionally a column "domain". It yields
-one invitation per row, in a file that is named after the volunteer. No file is ever replaced.`,
+A roster is a CSV file with a header row, a column "name" and optionally a column "domain". It yields one
+invitation per row, in a file that is named after the volunteer. A name that was invited before keeps its
+ID, so the command can be repeated after rows were added. No file is ever replaced.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runInvite(command.Context(), app, &options) },
 	}
 	options.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.role, "role", "", "peer, reader or writer")
+	flags.StringVar(&options.role, "role", "", "peer, reader, depositor, writer or admin")
+	flags.StringVar(&options.name, "name", "", "the owner, for 'custody credentials' (default: the name of the file)")
 	flags.StringVar(&options.outputPath, "out", "", "`file` to create")
 	flags.StringVar(&options.domain, "domain", "", "failure domain of a peer, or of the roster rows without one (default: the peer's host)")
 	flags.StringVar(&options.rosterPath, "roster", "", "CSV `file` of volunteers")
 	flags.StringVar(&options.outputDirectory, "out-dir", "", "`directory` for the roster's invitations")
+	flags.StringArrayVar(&options.ignoredColumns, "ignore-column", nil, "`title` of a further column of the roster; may be repeated")
+	addLifetimeFlag(command, &options.lifetime)
 	requireFlags(command, "role")
+	command.MarkFlagsMutuallyExclusive("name", "roster")
 	command.MarkFlagsOneRequired("out", "roster")
 	command.MarkFlagsMutuallyExclusive("out", "roster")
 	command.MarkFlagsRequiredTogether("roster", "out-dir")
@@ -62,8 +57,10 @@ one invitation per row, in a file that is named after the volunteer. No file is 
 
 func runInvite(ctx context.Context, app *application, options *inviteOptions) error {
 	role, err := protocol.ParseRole(strings.ToLower(options.role))
-	if err != nil || role == protocol.RoleAdministrator {
-		return newUsageError("--role is %q, expected peer, reader or writer", options.role)
+	if strings.EqualFold(options.role, "admin") {
+		role = protocol.RoleAdministrator
+	} else if err != nil {
+		return newUsageError("--role is %q, expected peer, reader, depositor, writer or admin", options.role)
 	}
 	if options.domain, err = roster.ParseDomain(options.domain); err != nil {
 		return newUsageError("--domain: %w", err)
@@ -71,17 +68,38 @@ func runInvite(ctx context.Context, app *application, options *inviteOptions) er
 	if role != protocol.RolePeer && (options.rosterPath != "" || options.domain != "") {
 		return newUsageError("--roster and --domain need --role peer")
 	}
-	issuer, err := options.loadIssuerWithContacts(ctx, app)
+	if options.name != "" {
+		if options.name, err = roster.ParseName(options.name); err != nil {
+			return newUsageError("--name: %w", err)
+		}
+	}
+	volunteers, err := options.readRoster(app)
 	if err != nil {
 		return err
 	}
-	report := invitationReport{Role: role.String(), Domain: options.domain, Path: options.outputPath}
-	switch {
-	case options.rosterPath != "":
-		return inviteRoster(ctx, app, options, issuer)
-	case role == protocol.RolePeer:
+	return options.runWithIssuer(ctx, app, func(issuer *admin.Issuer) error {
+		issuer.Lifetime = options.lifetime
+		if options.rosterPath != "" {
+			return inviteRoster(ctx, app, issuer, volunteers, options)
+		}
+		return inviteIndividual(app, issuer.CopyWithName(options.name), role, options)
+	})
+}
+
+func (o *inviteOptions) readRoster(app *application) ([]roster.Volunteer, error) {
+	if o.rosterPath == "" {
+		return nil, nil
+	}
+	return parseListFile(app, o.rosterPath, func(reader io.Reader) ([]roster.Volunteer, error) {
+		return roster.ParseVolunteers(reader, o.ignoredColumns)
+	})
+}
+
+func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role, options *inviteOptions) (err error) {
+	report := admin.Invitation{Role: role.String(), Name: options.name, Domain: options.domain, Path: options.outputPath, IsNew: true}
+	if role == protocol.RolePeer {
 		report.ID, err = issuer.InvitePeer(report.Path, report.Domain)
-	default:
+	} else {
 		report.ID, err = issuer.InviteClient(report.Path, role)
 	}
 	if err != nil {
@@ -91,50 +109,18 @@ func runInvite(ctx context.Context, app *application, options *inviteOptions) er
 }
 
 // inviteRoster lists the invitations that it wrote, even after an error.
-func inviteRoster(ctx context.Context, app *application, options *inviteOptions, issuer *admin.Issuer) error {
-	reports, err := planInvitations(app, options)
-	if err != nil {
-		return err
-	}
-	if err := fsutil.CreateDirectory(options.outputDirectory, 0o700); err != nil {
-		return err
-	}
-	printer := newListPrinter[invitationReport](app)
-	for _, report := range reports {
-		if report.ID, err = issuer.InvitePeer(report.Path, report.Domain); err == nil {
+func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, volunteers []roster.Volunteer, options *inviteOptions) error {
+	inviter, err := issuer.NewRosterInviter(options.outputDirectory)
+	printer := newListPrinter[admin.Invitation](app)
+	for index := 0; err == nil && index < len(volunteers); index++ {
+		volunteer := roster.Volunteer{Name: volunteers[index].Name, Domain: cmp.Or(volunteers[index].Domain, options.domain)}
+		var report admin.Invitation
+		if report, err = inviter.InviteVolunteer(index+1, volunteer); err == nil {
 			err = cmp.Or(printer.printRow(report), ctx.Err())
 		}
-		if err != nil {
-			break
+		if report.Path != "" && report.Domain != volunteer.Domain {
+			app.printNotice("warning: %s keeps the failure domain %q of the earlier invitation, not %q", report.Name, report.Domain, volunteer.Domain)
 		}
 	}
 	return cmp.Or(err, printer.flushRows())
-}
-
-// planInvitations chooses an unused path for each row of the roster.
-func planInvitations(app *application, options *inviteOptions) ([]invitationReport, error) {
-	volunteers, err := parseListFile(app, options.rosterPath, roster.ParseVolunteers)
-	if err != nil {
-		return nil, err
-	}
-	reports := make([]invitationReport, len(volunteers))
-	for index, volunteer := range volunteers {
-		// The number keeps names apart that differ only in punctuation, and avoids the reserved file names of Windows.
-		path := filepath.Join(options.outputDirectory, fmt.Sprintf("%04d-%s.toml", index+1, convertToFileStem(volunteer.Name)))
-		if err := admin.CheckPathIsUnused(path); err != nil {
-			return nil, err
-		}
-		reports[index] = invitationReport{
-			Role: protocol.RolePeer.String(), Name: volunteer.Name, Domain: cmp.Or(volunteer.Domain, options.domain), Path: path,
-		}
-	}
-	return reports, nil
-}
-
-// convertToFileStem keeps only the letters and digits of name, with hyphens between their runs.
-func convertToFileStem(name string) string {
-	words := strings.FieldsFunc(strings.ToLower(name), func(character rune) bool {
-		return !unicode.In(character, unicode.Letter, unicode.Digit, unicode.Mark)
-	})
-	return fmt.Sprintf("%.*s", maxFileStemLength, strings.Join(words, "-"))
 }

@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"custody/internal/access/identity"
 	"custody/internal/access/profile"
 	"custody/internal/operator/admin"
 )
@@ -25,26 +27,57 @@ func (f *issuerFlags) loadIssuer(app *application) (*admin.Issuer, *profile.Prof
 		return nil, nil, err
 	}
 	if f.authorityPath == "" {
-		f.authorityPath = admin.Layout(filepath.Dir(profilePath)).GetAuthorityPath()
+		f.authorityPath = getProfileLayout(profilePath).GetAuthorityPath()
 	}
 	issuer, err := admin.LoadIssuer(operator, f.authorityPath)
-	return issuer, operator, err
+	if err != nil {
+		return nil, nil, err
+	}
+	issuer.Register = getProfileLayout(profilePath).GetRegister(operator)
+	return issuer, operator, nil
 }
 
-// loadIssuerWithContacts gives the issuer the current contacts and epoch if the archive is reachable.
-func (f *issuerFlags) loadIssuerWithContacts(ctx context.Context, app *application) (*admin.Issuer, error) {
+// getProfileLayout returns the directory of a profile, which also has the register and, by default, the CA key.
+func getProfileLayout(profilePath string) admin.Layout {
+	return admin.Layout(filepath.Dir(profilePath))
+}
+
+// runWithIssuer also works offline. If the archive is reachable, the issuer has
+// the current contacts and epoch, and the register's clients are published after run.
+func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run func(*admin.Issuer) error) error {
 	issuer, operator, err := f.loadIssuer(app)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	connectContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()
-	archive, err := admin.Open(connectContext, operator, admin.Options{})
-	if err != nil {
+	archive, err := admin.Open(connectContext, operator, admin.Options{Register: issuer.Register})
+	if ctx.Err() == nil && err != nil {
 		app.printNotice("The archive is not reachable, so the profile's contacts are used: %v", err)
-		return issuer, ctx.Err()
+		return run(issuer)
+	} else if err != nil {
+		return ctx.Err()
 	}
 	defer archive.Close()
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
-	return issuer, nil
+	if err := run(issuer); err != nil {
+		return err
+	}
+	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
+	defer cancel()
+	if err := archive.PublishCredentials(publishContext); err != nil {
+		app.printNotice("warning: other administrators may not see the newest credentials until the next invite or renew: %v", err)
+	}
+	return nil
+}
+
+// addLifetimeFlag defines and validates --lifetime.
+func addLifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
+	command.Flags().DurationVar(lifetime, "lifetime", identity.DefaultLifetime, "validity of the new certificates, such as 720h")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *lifetime < time.Minute {
+			return newUsageError("--lifetime is %s, expected at least 1m", *lifetime)
+		}
+		return nil
+	}
 }

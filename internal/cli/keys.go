@@ -28,19 +28,18 @@ func newKeysBackupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup --out FILE",
 		Short: "Write the CA, sealing and order keys to one passphrase-protected file",
-		Long: "Write the CA key and the administrator's profile, which has the sealing and order keys, to one file in the age format.\n" +
+		Long: "Write the CA key, the administrator's profile with the sealing and order keys, and the list of credentials to one file in the age format.\n" +
 			"Without the sealing key no document can be read again." + passphraseHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			issuer, err := issuerOptions.loadIssuerWithContacts(command.Context(), app)
-			if err != nil {
-				return err
-			}
 			passphrase, err := app.readPassphrase(passphrasePath, "Passphrase: ", "Repeat the passphrase: ")
 			if err != nil {
 				return err
 			}
-			if err := issuer.WriteKeyBackup(outputPath, passphrase); err != nil {
+			err = issuerOptions.runWithIssuer(command.Context(), app, func(issuer *admin.Issuer) error {
+				return issuer.WriteKeyBackup(outputPath, passphrase)
+			})
+			if err != nil {
 				return err
 			}
 			return app.printResult(map[string]string{"path": outputPath}, "Wrote %s. Keep it apart from this machine and from its passphrase.", outputPath)
@@ -50,32 +49,6 @@ func newKeysBackupCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&outputPath, "out", "", "backup `file` to create")
 	command.Flags().StringVar(&passphrasePath, "passphrase-file", "", "`file` whose first line is the passphrase")
 	requireFlags(command, "out")
-	return command
-}
-
-func newKeysRestoreCommand(app *application) *cobra.Command {
-	var inputPath, archiveDirectory, passphrasePath string
-	command := &cobra.Command{
-		Use:   "restore --in FILE --dir DIR",
-		Short: "Recreate admin.toml, client.toml and ca.key from a backup",
-		Long:  "Write admin.toml, a new writer's client.toml and ca.key to DIR. It replaces no file." + passphraseHelp,
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			passphrase, err := app.readPassphrase(passphrasePath, "Passphrase: ")
-			if err != nil {
-				return err
-			}
-			layout := admin.Layout(archiveDirectory)
-			if err := admin.RestoreKeyBackup(inputPath, passphrase, layout); err != nil {
-				return err
-			}
-			return app.printObject(newOperatorFiles(layout))
-		},
-	}
-	command.Flags().StringVar(&inputPath, "in", "", "`file` that 'custody keys backup' wrote")
-	command.Flags().StringVar(&archiveDirectory, "dir", "", "`directory` for the restored files")
-	command.Flags().StringVar(&passphrasePath, "passphrase-file", "", "`file` whose first line is the passphrase")
-	requireFlags(command, "in", "dir")
 	return command
 }
 

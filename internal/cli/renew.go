@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"custody/internal/access/identity"
 	"custody/internal/operator/admin"
 )
 
@@ -29,21 +27,16 @@ func newRenewCommand(app *application) *cobra.Command {
 The exit code is 4 if a peer was not reachable; repeat the command when it is back.
 
 With arguments, renew only those client profiles, or data directories of stopped peers, in place.
-That also works after a certificate has expired. IDs and keys never change.`,
+Both also work after a certificate has expired. IDs and keys never change.`,
 		RunE: func(command *cobra.Command, paths []string) error {
-			if lifetime < time.Minute {
-				return newUsageError("--lifetime is %s, expected at least 1m", lifetime)
-			}
-			issuer, err := issuerOptions.loadIssuerWithContacts(command.Context(), app)
-			if err != nil {
-				return err
-			}
-			issuer.Lifetime = lifetime
-			return runRenew(command.Context(), app, issuer, paths)
+			return issuerOptions.runWithIssuer(command.Context(), app, func(issuer *admin.Issuer) error {
+				issuer.Lifetime = lifetime
+				return runRenew(command.Context(), app, issuer, paths)
+			})
 		},
 	}
 	issuerOptions.addFlags(command)
-	command.Flags().DurationVar(&lifetime, "lifetime", identity.DefaultLifetime, "validity of the new certificates")
+	addLifetimeFlag(command, &lifetime)
 	return command
 }
 
@@ -77,7 +70,7 @@ func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths
 // listOperatorProfiles returns the selected profile, and the writer's profile that init wrote beside it.
 func (a *application) listOperatorProfiles() ([]string, error) {
 	path, err := a.getProfilePath()
-	if clientPath := admin.Layout(filepath.Dir(path)).GetClientProfilePath(); admin.IsPathUsed(clientPath) {
+	if clientPath := getProfileLayout(path).GetClientProfilePath(); admin.IsPathUsed(clientPath) {
 		return []string{path, clientPath}, err
 	}
 	return []string{path}, err
@@ -91,7 +84,7 @@ func renewPeers(ctx context.Context, app *application, issuer *admin.Issuer) (in
 	}
 	ctx, cancel := app.applyTimeout(ctx, 0)
 	defer cancel()
-	archive, err := openAdmin(ctx, operator, admin.Options{})
+	archive, err := openAdmin(ctx, operator, admin.Options{IgnoresExpiry: true})
 	if err != nil {
 		return 0, nil, err
 	}

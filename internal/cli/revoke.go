@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 	"custody/internal/protocol"
 )
 
@@ -16,37 +17,99 @@ const (
 	errorPeerInUse           errorCode = "peer_in_use"
 )
 
+type revokeOptions struct {
+	issuerFlags
+	listPath             string
+	isDraining, isForced bool
+}
+
 func newRevokeCommand(app *application) *cobra.Command {
+	var options revokeOptions
 	command := &cobra.Command{
-		Use:   "revoke ID",
-		Short: "Permanently revoke a peer or client, and close its connections",
-		Long: `Permanently revoke a peer or client, and close its connections. A peer that holds objects is refused,
-unless --drain or --force is given.`,
-		Args: cobra.ExactArgs(1),
+		Use:   "revoke (ID... | --peers FILE)",
+		Short: "Permanently revoke peers or clients, and close their connections",
+		Long: `Permanently revoke peers or clients, and close their connections. If one ID is refused, none is revoked.
+
+A peer is revoked once it reports an empty disk. One that holds objects or is unreachable is refused, unless
+--drain or --force is given. An ID that neither 'custody credentials' nor 'custody peers' lists needs --force.
+An administrator needs the CA key. Its earlier orders stand, and its later ones are refused.
+
+Each line of FILE starts with an ID, or with a peer's host:port.`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 && options.listPath == "" {
+				return errors.New("expected an ID or --peers FILE")
+			}
+			return nil
+		},
 	}
-	isDraining := command.Flags().Bool("drain", false, "first wait until the peer has handed off its objects and witness replicas")
-	isForced := command.Flags().Bool("force", false, "revoke at once; the peer's objects are lost unless they are stored again")
+	options.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.listPath, "peers", "", "`file` with one ID or host:port a line")
+	flags.BoolVar(&options.isDraining, "drain", false, "first wait until the peers have handed off their objects and witness replicas")
+	flags.BoolVar(&options.isForced, "force", false, "revoke at once, also an unknown ID; a peer's objects become unreadable")
 	command.MarkFlagsMutuallyExclusive("drain", "force")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
-		id, err := protocol.ParsePeerID(arguments[0])
+		ids, err := options.resolveIDs(app, archive, arguments)
 		if err != nil {
-			return newUsageError("%w", err)
+			return err
 		}
-		mode := admin.RevokeIfUnused
-		if *isDraining {
-			mode = admin.RevokeDrained
-		} else if *isForced {
-			mode = admin.RevokeForced
-		}
-		revocation, err := archive.RevokeID(ctx, id, mode)
-		switch {
-		case errors.Is(err, admin.ErrPeerInUse):
-			return newExitError(exitRefused, errorPeerInUse, "%w", err)
-		case err != nil:
-			return explainOrderError(err)
-		case revocation.IsPeer:
-			return app.printResult(revocation, "Revoked peer %s.", id)
-		}
-		return app.printResult(revocation, "Revoked %s. No peer has that ID, so it is a client, an unused invitation, or mistyped.", id)
+		return runRevoke(ctx, app, archive, &options, ids)
 	})
+}
+
+func (o *revokeOptions) resolveIDs(app *application, archive *admin.Admin, arguments []string) (ids []protocol.PeerID, err error) {
+	for _, argument := range arguments {
+		id, err := protocol.ParsePeerID(argument)
+		if err != nil {
+			return nil, newUsageError("%w", err)
+		}
+		ids = append(ids, id)
+	}
+	if o.listPath == "" {
+		return ids, nil
+	}
+	references, err := parseListFile(app, o.listPath, roster.ParsePeerReferences)
+	if err != nil {
+		return nil, err
+	}
+	var addresses []roster.PeerReference
+	for _, reference := range references {
+		if reference.Address == "" {
+			ids = append(ids, reference.ID)
+		} else {
+			addresses = append(addresses, reference)
+		}
+	}
+	resolved, err := archive.ResolvePeers(addresses)
+	return append(ids, resolved...), err
+}
+
+func runRevoke(ctx context.Context, app *application, archive *admin.Admin, options *revokeOptions, ids []protocol.PeerID) error {
+	parameters := admin.RevokeOptions{LoadIssuer: func() (*admin.Issuer, error) {
+		issuer, _, err := options.loadIssuer(app)
+		if err != nil {
+			app.printNotice("warning: without the CA key a revocation has no effect on an administrator")
+		}
+		return issuer, err
+	}}
+	if options.isDraining {
+		parameters.Mode = admin.RevokeDrained
+	} else if options.isForced {
+		parameters.Mode = admin.RevokeForced
+	}
+	revocations, err := archive.RevokeIDs(ctx, parameters, ids...)
+	if errors.Is(err, admin.ErrPeerInUse) {
+		return newExitError(exitRefused, errorPeerInUse, "%w", err)
+	}
+	for index := 0; err == nil && index < len(revocations); index++ {
+		revocation := revocations[index]
+		format := "Revoked %[1]s %[2]s (%[3]s)."
+		if revocation.Role == "" {
+			format = "Revoked %[2]s, which is neither an issued credential nor a known peer."
+		} else if revocation.Name == "" {
+			format = "Revoked %[1]s %[2]s."
+		}
+		err = app.printResult(revocation, format, revocation.Role, revocation.ID, revocation.Name)
+	}
+	return explainOrderError(err)
 }

@@ -3,10 +3,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,7 +31,8 @@ type application struct {
 	timeout     time.Duration // Zero if --timeout was not given.
 	isJSON      bool
 
-	hasStarted bool // Whether the command line was valid, so that the command's RunE began.
+	hasStarted    bool // Whether the command line was valid, so that the command's RunE began.
+	expiryWarning sync.Once
 }
 
 // Run executes one command line, reports its error, and returns the exit code.
@@ -70,7 +73,7 @@ func newRootCommand(app *application) *cobra.Command {
 	addCommandGroup(root, "Volunteer", newVolunteerCommands(app)...)
 	addCommandGroup(root, "Administrator", newAdministratorCommands(app)...)
 	addCommandGroup(root, "Measurement", newBenchCommand(app))
-	root.AddCommand(newVersionCommand(app))
+	root.AddCommand(newWhoamiCommand(app), newVersionCommand(app))
 	app.prepareCommands(root)
 	return root
 }
@@ -98,18 +101,17 @@ func (a *application) prepareCommands(parent *cobra.Command) {
 			if a.timeout < 0 {
 				return newUsageError("--timeout is %s, expected a positive duration", a.timeout)
 			}
+			a.warnAboutPeerExpiry(command)
 			return run(command, arguments)
 		}
 		a.prepareCommands(command)
 	}
 }
 
-// getProfilePath returns the value of --profile or CUSTODY_PROFILE, or a usage error.
+// getProfilePath returns the value of --profile or CUSTODY_PROFILE, or a usage error. It warns if the profile expires soon.
 func (a *application) getProfilePath() (string, error) {
-	if a.profilePath != "" {
-		return a.profilePath, nil
-	}
-	if path := os.Getenv(profileVariable); path != "" {
+	if path := cmp.Or(a.profilePath, os.Getenv(profileVariable)); path != "" {
+		a.warnAboutProfileExpiry(path)
 		return path, nil
 	}
 	return "", newUsageError("no profile: pass --profile FILE or set %s", profileVariable)

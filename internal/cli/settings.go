@@ -22,16 +22,16 @@ func newSettingsCommand(app *application) *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	app.setAdminAction(setCommand, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, assignments []string) error {
-		settings := archive.GetSettings()
+		var changes admin.Settings
 		for _, assignment := range assignments {
-			if err := settings.ApplyAssignment(assignment); err != nil {
+			if err := changes.ApplyAssignment(assignment); err != nil {
 				return err
 			}
 		}
-		if err := archive.SetSettings(ctx, settings); err != nil {
+		if err := archive.SetSettings(ctx, changes); err != nil {
 			return explainOrderError(err)
 		}
-		return app.printObject(settings)
+		return app.printObject(archive.GetSettings())
 	})
 	command := &cobra.Command{Use: "settings", Short: "Show or change the epoch, and pause rotation"}
 	command.AddCommand(getCommand, setCommand)

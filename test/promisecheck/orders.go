@@ -62,7 +62,7 @@ func (e *experiment) setRotation(ctx context.Context, value string) error {
 // revokeUnusedID revokes an ID that no peer has, as for a lost invitation.
 func (e *experiment) revokeUnusedID(ctx context.Context) error {
 	const id client.PeerID = 1
-	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.IsRevoked(id) }, "revoke", id.String())
+	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.IsRevoked(id) }, "revoke", id.String(), "--force")
 }
 
 // raiseAlert records nothing if other faults make the command fail.

@@ -31,6 +31,10 @@ type Options struct {
 	ReplyTimeout time.Duration
 	// CacheDirectory is passed to the session.
 	CacheDirectory string
+	// Register supplies the credentials that this machine has issued.
+	Register Register
+	// IgnoresExpiry accepts peers whose certificates have expired, in order to renew them.
+	IgnoresExpiry bool
 }
 
 // Admin is a connection to an archive. Surveys and events need only a reader's profile. It is safe for concurrent use.
@@ -39,6 +43,7 @@ type Admin struct {
 	session      *session.Session
 	keys         *sealing.Keys
 	replyTimeout time.Duration
+	register     Register
 	// The retriers are nil, except in the copy of the Admin that an audit uses.
 	peerRetrier  *retrier[protocol.PeerID]
 	groupRetrier *retrier[protocol.GroupID]
@@ -51,13 +56,16 @@ func Open(ctx context.Context, operator *profile.Profile, options Options) (*Adm
 		return nil, err
 	}
 	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
-		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount)},
+		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount), IgnoresExpiry: options.IgnoresExpiry},
 		CacheDirectory: options.CacheDirectory,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{profile: operator, session: opened, keys: keys, replyTimeout: cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)}, nil
+	return &Admin{
+		profile: operator, session: opened, keys: keys, register: options.Register,
+		replyTimeout: cmp.Or(options.ReplyTimeout, DefaultReplyTimeout),
+	}, nil
 }
 
 // Close closes every connection.

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"runtime"
 	"slices"
@@ -39,6 +40,8 @@ type ArchiveSpec struct {
 	WitnessCount     int
 	// WritesBundle replaces the data directories by one Bundle, from which each machine creates its own.
 	WritesBundle bool
+	// AuthorityPath, if not empty, receives the CA key instead of Layout.GetAuthorityPath.
+	AuthorityPath string
 }
 
 func (s ArchiveSpec) validateFields() error {
@@ -80,15 +83,15 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 	}
 	issuer.Contacts = bundle.contents.Contacts
 	issuer.operator.Contacts = issuer.Contacts
-	if err := writeArchive(ctx, layout, issuer, bundle, spec.WritesBundle); err != nil {
+	if err := writeArchive(ctx, layout, issuer, bundle, spec); err != nil {
 		return nil, errors.Join(err, layout.removeArchive())
 	}
 	return bundle.listIDs(), nil
 }
 
-func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bundle, writesBundle bool) error {
+func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bundle, spec ArchiveSpec) error {
 	var err error
-	if writesBundle {
+	if spec.WritesBundle {
 		err = bundle.writeFile(layout.GetBundlePath())
 	} else {
 		err = bundle.createDataDirectories(ctx, layout, bundle.ListIndexes(), true)
@@ -96,7 +99,11 @@ func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bu
 	if err != nil {
 		return err
 	}
-	return issuer.writeOperatorFiles(layout)
+	var issued []Credential
+	for index, member := range bundle.contents.BootstrapMembers {
+		issued = append(issued, DescribeCredential(member.Certificate, fmt.Sprintf("peers/%d", index)))
+	}
+	return issuer.writeOperatorFiles(layout, spec.AuthorityPath, issued)
 }
 
 // createIssuer generates every key of an archive.

@@ -76,7 +76,7 @@ func TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly(t *testing.T) {
 		existing, _ := createTestBundle(t)
 		t.Chdir(string(existing))
 		_, err := CreateArchive(t.Context(), path, newTestSpec())
-		requireArchiveFiles(t, existing, "admin.toml", "ca.key", "client.toml", "founders.bundle")
+		requireArchiveFiles(t, existing, "admin.toml", "ca.key", "client.toml", "credentials.jsonl", "founders.bundle")
 		testassert.RequireErrorText(t, err, expected)
 	}
 }
@@ -95,7 +95,7 @@ func TestConcurrentCreateArchiveCallsLeaveOneArchive(t *testing.T) {
 	if count := successCount.Load(); count != 1 {
 		t.Errorf("%d calls succeeded, expected 1", count)
 	}
-	requireArchiveFiles(t, layout, "admin.toml", "ca.key", "client.toml", "peers")
+	requireArchiveFiles(t, layout, "admin.toml", "ca.key", "client.toml", "credentials.jsonl", "peers")
 }
 
 func requireArchiveFiles(t *testing.T, layout Layout, expected ...string) {

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -26,7 +28,10 @@ type Issuer struct {
 	Lifetime time.Duration
 	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
 	CurrentEpoch profile.Duration
+	// Register records each certificate that the Issuer creates or renews.
+	Register Register
 
+	name      string // Empty selects the name of the file.
 	authority *identity.Authority
 	operator  *profile.Profile
 }
@@ -85,8 +90,29 @@ func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID,
 		return 0, err
 	}
 	invited := profile.Profile{SealingKey: i.operator.SealingKey, Membership: i.createMembership(credentials)}
+	if role == protocol.RoleAdministrator {
+		invited.OrderSigningKey = i.operator.OrderSigningKey
+	}
 	addS3Keys(&invited)
-	return id, invited.Save(path)
+	if err := invited.Save(path); err != nil {
+		return 0, err
+	}
+	return id, i.recordFile(path, credentials)
+}
+
+// CopyWithName returns an Issuer that records its invitations under name, instead of the name of their file.
+func (i *Issuer) CopyWithName(name string) *Issuer {
+	named := new(*i)
+	named.name = name
+	return named
+}
+
+// recordFile removes the new file at path unless it can be recorded, so that every credential in use can be found.
+func (i *Issuer) recordFile(path string, credentials identity.Credentials) error {
+	if err := i.Register.RecordCredentials(DescribeCredential(credentials.Certificate, cmp.Or(i.name, filepath.Base(path)))); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func addS3Keys(target *profile.Profile) {
@@ -104,7 +130,11 @@ func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return id, datadir.WriteInvitation(path, datadir.Invitation{Domain: domain, CurrentEpoch: i.CurrentEpoch, Membership: i.createMembership(credentials)})
+	invitation := datadir.Invitation{Domain: domain, CurrentEpoch: i.CurrentEpoch, Membership: i.createMembership(credentials)}
+	if err := datadir.WriteInvitation(path, invitation); err != nil {
+		return 0, err
+	}
+	return id, i.recordFile(path, credentials)
 }
 
 func (i *Issuer) createMembership(credentials identity.Credentials) profile.Membership {

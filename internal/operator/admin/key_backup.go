@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"unicode/utf8"
 
@@ -14,24 +16,26 @@ import (
 	"custody/internal/access/profile"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/textfile"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
 const (
 	keyBackupVersion = 1
-	maxKeyBackupSize = 1 << 20
+	maxKeyBackupSize = 1 << 30
 	// MinPassphraseLength is the smallest number of characters in the passphrase of a new backup.
 	MinPassphraseLength = 12
 )
 
 // keyBackup is the plaintext of a backup file: JSON inside an ASCII-armored age file with a scrypt recipient.
 type keyBackup struct {
-	Version   int    `json:"version"`
-	Authority string `json:"authority"`             // PEM certificate and key.
-	Profile   string `json:"administrator_profile"` // TOML, with the sealing key and the order signing key.
+	Version     int          `json:"version"`
+	Authority   string       `json:"authority"`             // PEM certificate and key.
+	Profile     string       `json:"administrator_profile"` // TOML, with the sealing key and the order signing key.
+	Credentials []Credential `json:"credentials,omitempty"`
 }
 
-// WriteKeyBackup writes the CA key and the administrator's profile, encrypted under a passphrase, to a path that does not exist.
+// WriteKeyBackup writes the CA key, the administrator's profile and the register, encrypted under a passphrase, to a path that does not exist.
 func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 	if length := utf8.RuneCountInString(passphrase); length < MinPassphraseLength {
 		return protocol.NewError(protocol.CodeInvalid, "the passphrase has %d characters, expected at least %d", length, MinPassphraseLength)
@@ -45,6 +49,10 @@ func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 	if err != nil {
 		return err
 	}
+	credentials, err := i.Register.ListCredentials()
+	if err != nil {
+		return err
+	}
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {
 		return err
@@ -55,26 +63,56 @@ func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 		if err != nil {
 			return err
 		}
-		backup := keyBackup{Version: keyBackupVersion, Authority: i.authority.Encode(), Profile: string(profileText)}
+		backup := keyBackup{Version: keyBackupVersion, Authority: i.authority.Encode(), Profile: string(profileText), Credentials: credentials}
 		return errors.Join(json.NewEncoder(encrypted).Encode(backup), encrypted.Close(), armored.Close())
 	})
 }
 
-// RestoreKeyBackup writes the CA key, the administrator's profile with a renewed certificate, and a new writer's profile.
-// The layout's directory may exist, but none of these files may.
-func RestoreKeyBackup(path, passphrase string, layout Layout) error {
-	issuer, err := readKeyBackup(path, passphrase)
-	if err != nil {
-		return fmt.Errorf("key backup %s: %w", path, err)
-	}
-	credentials := &issuer.operator.Credentials
-	if credentials.Certificate, err = issuer.authority.Renew(credentials.Certificate, issuer.getExpiry()); err != nil {
-		return err
-	}
-	return issuer.writeOperatorFiles(layout)
+// RestoreOptions holds the optional parameters of RestoreKeyBackup.
+type RestoreOptions struct {
+	AuthorityPath    string   // If not empty, it receives the CA key instead of Layout.GetAuthorityPath.
+	ContactAddresses []string // Running peers, as host:port, that precede the contacts of the backup.
 }
 
-func readKeyBackup(path, passphrase string) (*Issuer, error) {
+// RestoreKeyBackup writes the CA key, the register, and the profiles of a new administrator and a new writer.
+// The layout's directory may exist, but the key and the profiles may not. It returns the ID of the backup's administrator.
+func RestoreKeyBackup(ctx context.Context, path, passphrase string, layout Layout, options RestoreOptions) (protocol.PeerID, error) {
+	backup, err := readKeyBackup(path, passphrase)
+	if err != nil {
+		return 0, fmt.Errorf("key backup %s: %w", path, err)
+	}
+	issuer, err := backup.parseIssuer()
+	if err != nil {
+		return 0, fmt.Errorf("key backup %s: %w", path, err)
+	}
+	previous := DescribeCredential(issuer.operator.Credentials.Certificate, filepath.Base(path))
+	if _, issuer.operator.Credentials, err = issuer.issueCredentials(protocol.RoleAdministrator); err != nil {
+		return 0, err
+	}
+	addS3Keys(issuer.operator)
+	if err := issuer.addContacts(ctx, options.ContactAddresses); err != nil {
+		return 0, err
+	}
+	return previous.ID, issuer.writeOperatorFiles(layout, options.AuthorityPath, append(backup.Credentials, previous))
+}
+
+func (i *Issuer) addContacts(ctx context.Context, addresses []string) error {
+	subject, err := i.operator.LoadIdentity()
+	if err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		id, err := transport.DiscoverPeer(ctx, subject, i.authority, address)
+		if err != nil {
+			return fmt.Errorf("contact %s: %w", address, err)
+		}
+		i.Contacts = append([]profile.Contact{{ID: id, Address: address}}, i.Contacts...)
+	}
+	i.operator.Contacts = i.Contacts
+	return nil
+}
+
+func readKeyBackup(path, passphrase string) (*keyBackup, error) {
 	armored, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -96,9 +134,13 @@ func readKeyBackup(path, passphrase string) (*Issuer, error) {
 	if backup.Version != keyBackupVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d: use a newer release", backup.Version, keyBackupVersion)
 	}
-	operator, err := profile.Parse([]byte(backup.Profile))
+	return &backup, nil
+}
+
+func (b *keyBackup) parseIssuer() (*Issuer, error) {
+	operator, err := profile.Parse([]byte(b.Profile))
 	if err != nil {
 		return nil, err
 	}
-	return parseIssuer(operator, backup.Authority)
+	return parseIssuer(operator, b.Authority)
 }

@@ -67,16 +67,23 @@ func CheckPathIsUnused(path string) error {
 func IsPathUsed(path string) bool { return CheckPathIsUnused(path) != nil }
 
 // writeOperatorFiles writes the administrator's profile last, so that its presence implies the other files.
-func (i *Issuer) writeOperatorFiles(layout Layout) error {
+// An empty authorityPath selects that of the layout. issued starts the register.
+func (i *Issuer) writeOperatorFiles(layout Layout, authorityPath string, issued []Credential) error {
+	authorityPath = cmp.Or(authorityPath, layout.GetAuthorityPath())
 	err := errors.Join(
-		CheckPathIsUnused(layout.GetAuthorityPath()),
+		CheckPathIsUnused(authorityPath),
 		CheckPathIsUnused(layout.GetClientProfilePath()),
 		CheckPathIsUnused(layout.GetAdminProfilePath()),
 		fsutil.CreateDirectory(string(layout), secretDirectoryMode))
 	if err != nil {
 		return err
 	}
-	if err := fsutil.WriteFile(layout.GetAuthorityPath(), []byte(i.authority.Encode()), secretFileMode); err != nil {
+	if err := fsutil.WriteFile(authorityPath, []byte(i.authority.Encode()), secretFileMode); err != nil {
+		return err
+	}
+	i.Register = layout.GetRegister(i.operator)
+	self := DescribeCredential(i.operator.Credentials.Certificate, filepath.Base(layout.GetAdminProfilePath()))
+	if err := i.Register.RecordCredentials(append(issued, self)...); err != nil {
 		return err
 	}
 	if _, err := i.InviteClient(layout.GetClientProfilePath(), protocol.RoleWriter); err != nil {
@@ -115,7 +122,7 @@ func (l Layout) reserveEmptyDirectory() (release func(), err error) {
 func (l Layout) removeArchive() error {
 	return errors.Join(
 		os.RemoveAll(filepath.Dir(l.GetPeerDirectory(0))), os.RemoveAll(l.GetBundlePath()),
-		os.RemoveAll(l.GetAuthorityPath()), os.RemoveAll(l.GetClientProfilePath()))
+		os.RemoveAll(l.GetAuthorityPath()), os.RemoveAll(l.GetClientProfilePath()), os.RemoveAll(l.getRegisterPath()))
 }
 
 // ListPeerIndexes returns the indexes of the data directories that exist, in ascending order.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -29,14 +30,19 @@ func (a *Admin) publishOrder(ctx context.Context, order protocol.Order) error {
 }
 
 func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
-	key, err := a.profile.GetOrderSigningKey()
-	if err != nil {
+	certificate, key, err := a.profile.Credentials.ParseKeyPair()
+	if err := cmp.Or(err, a.checkAdministrator()); err != nil {
 		return protocol.SignedOrder{}, err
 	}
-	order.Serial = readTable(a, func(table *directory.Table) uint64 {
+	signer := directory.Signer{Kind: protocol.SignerAdministrator, Key: key, Administrator: a.session.GetSelf().ID, Certificate: certificate}
+	order.Serial = a.getNextOrderSerial()
+	return signer.SignOrder(order), nil
+}
+
+func (a *Admin) getNextOrderSerial() uint64 {
+	return readTable(a, func(table *directory.Table) uint64 {
 		return table.GetNextOrderSerial(protocol.NewTimestamp(time.Now()))
 	})
-	return directory.SignOrder(key, order), nil
 }
 
 // spreadOrder pushes an order to random peers until enough have confirmed it. The order enters the local directory

@@ -21,33 +21,48 @@ type RenewalFailure struct {
 }
 
 // RenewPeers gives every peer that is not retired a new certificate for its existing key.
+// It reaches an expired peer only with Options.IgnoresExpiry.
 func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount int, failures []RenewalFailure, err error) {
 	var mutex sync.Mutex
+	var renewed []Credential
 	err = concurrency.VisitItems(ctx, a.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		cause := a.renewPeer(ctx, issuer, peer.ID)
+		credential, cause := a.renewPeer(ctx, issuer, peer.ID)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if cause != nil {
 			failures = append(failures, RenewalFailure{Peer: peer.ID, Cause: cause.Error()})
 		} else {
-			renewedCount++
+			renewed = append(renewed, credential)
 		}
 		return nil
 	})
-	return renewedCount, failures, err
+	return len(renewed), failures, errors.Join(err, issuer.Register.RecordCredentials(renewed...))
 }
 
-func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.PeerID) error {
+func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.PeerID) (Credential, error) {
 	current, err := callPeer[*protocol.PeerCertificate](ctx, a, peer, &protocol.GetCertificate{})
 	if err != nil {
-		return err
+		return Credential{}, err
 	}
-	renewed, err := issuer.authority.Renew(string(current.Certificate), issuer.getExpiry())
+	certificate, err := issuer.authority.Renew(string(current.Certificate), issuer.getExpiry())
 	if err != nil {
-		return err
+		return Credential{}, err
 	}
-	_, err = callPeer[*protocol.Done](ctx, a, peer, &protocol.RenewCertificate{Certificate: []byte(renewed)})
-	return err
+	renewed := DescribeCredential(certificate, "")
+	if renewed.ID != peer || !renewed.HasRole(protocol.RolePeer) {
+		return Credential{}, protocol.NewError(protocol.CodeDenied, "peer %s sent the certificate of %s %s", peer, renewed.Role, renewed.ID)
+	}
+	_, err = callPeer[*protocol.Done](ctx, a, peer, &protocol.RenewCertificate{Certificate: []byte(certificate)})
+	return renewed, err
+}
+
+// renewCertificate also records the new expiry.
+func (i *Issuer) renewCertificate(certificate string) (string, error) {
+	renewed, err := i.authority.Renew(certificate, i.getExpiry())
+	if err != nil {
+		return "", err
+	}
+	return renewed, i.Register.RecordCredentials(DescribeCredential(renewed, ""))
 }
 
 // RenewPath renews, in place, a client's profile or the data directory of a stopped peer. The certificate may have expired.
@@ -77,7 +92,7 @@ func (i *Issuer) renewProfile(path string) error {
 	if err != nil {
 		return err
 	}
-	if renewed.Credentials.Certificate, err = i.authority.Renew(renewed.Credentials.Certificate, i.getExpiry()); err != nil {
+	if renewed.Credentials.Certificate, err = i.renewCertificate(renewed.Credentials.Certificate); err != nil {
 		return err
 	}
 	renewed.Contacts = i.Contacts
@@ -89,7 +104,7 @@ func (i *Issuer) renewDataDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := i.authority.Renew(opened.Invitation.Credentials.Certificate, i.getExpiry())
+	certificate, err := i.renewCertificate(opened.Invitation.Credentials.Certificate)
 	if err != nil {
 		return err
 	}

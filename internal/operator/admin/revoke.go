@@ -1,111 +1,159 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
-// RevokeMode selects what RevokeID does about a peer's objects.
-type RevokeMode uint8
-
-// The modes of RevokeID.
+// The limits that keep one revocation order below directory.MaxOrderSize.
 const (
-	RevokeIfUnused RevokeMode = iota // Refuse a peer that holds objects.
-	RevokeDrained                    // First wait until the peer has handed off its objects and replicas.
-	RevokeForced                     // Revoke at once. The peer's objects stay stranded until they are stored again.
+	maxRevokedIDCount   = 1 << 15
+	maxUpheldOrderCount = 1 << 15
 )
 
-// ErrPeerInUse is matched by the error of RevokeID if the revocation could lose objects or a group's majority.
-var ErrPeerInUse = errors.New("the peer is not revoked")
+// RevokeMode selects what RevokeIDs does about a peer's objects.
+type RevokeMode uint8
 
-// Revocation reports a completed RevokeID.
+// The modes of RevokeIDs.
+const (
+	RevokeIfUnused RevokeMode = iota // Refuse a peer that holds objects or is unreachable. Otherwise like RevokeDrained.
+	RevokeDrained                    // First wait until the peer reports an empty disk.
+	RevokeForced                     // Revoke at once, also an unknown ID. A peer's objects stay stranded.
+)
+
+// RevokeOptions holds the parameters of RevokeIDs.
+type RevokeOptions struct {
+	Mode RevokeMode
+	// LoadIssuer supplies the CA key. It runs only for an administrator or an unknown ID, and may be nil.
+	LoadIssuer func() (*Issuer, error)
+}
+
+// Revocation reports one ID of a completed RevokeIDs.
 type Revocation struct {
 	ID     protocol.PeerID `json:"id"`
-	IsPeer bool            `json:"is_peer"` // False for a client, and for an invitation that was never used.
+	IsPeer bool            `json:"is_peer"`        // False for a client, and for an invitation that was never used.
+	Role   string          `json:"role,omitempty"` // Empty if the ID is neither issued nor known.
+	Name   string          `json:"name,omitempty"`
 }
 
-// RevokeID permanently revokes the certificate of a peer or client, which closes its connections.
-func (a *Admin) RevokeID(ctx context.Context, id protocol.PeerID, mode RevokeMode) (Revocation, error) {
-	result := Revocation{ID: id}
+// RevokeIDs permanently revokes the certificates of peers and clients, which closes their connections.
+// It checks all IDs before it revokes the first.
+func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...protocol.PeerID) ([]Revocation, error) {
 	if err := a.checkAdministrator(); err != nil {
-		return result, err
+		return nil, err
 	}
-	if id == a.session.GetSelf().ID {
-		return result, protocol.NewError(protocol.CodeInvalid, "%s is the ID of this profile, which cannot revoke itself", id)
+	if self := a.session.GetSelf().ID; slices.Contains(ids, self) {
+		return nil, protocol.NewError(protocol.CodeInvalid,
+			"%s is the ID of this profile, which cannot revoke itself: use a new one from 'custody invite --role admin' or 'custody keys restore'", self)
 	}
-	isRevoked := readTable(a, func(table *directory.Table) bool {
-		_, result.IsPeer = table.GetPeer(id)
-		return table.IsRevoked(id)
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	revocations, err := a.describeRevocations(ids)
+	if err != nil {
+		return nil, err
+	}
+	issuer, administrators, err := options.selectAdministrators(revocations)
+	if err == nil && options.Mode != RevokeForced {
+		err = a.emptyPeers(ctx, revocations, options.Mode)
+	}
+	if err == nil && len(administrators) > 0 {
+		err = a.revokeAdministrators(ctx, issuer, administrators)
+	}
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(ids, func(id protocol.PeerID) bool {
+		_, isRevoked := slices.BinarySearch(administrators, id)
+		return isRevoked
 	})
-	needsDrain := !isRevoked && mode != RevokeForced
-	if needsDrain && !result.IsPeer {
-		// The directory comes from one peer, which may not have heard of a recent joiner.
-		sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true})
-		if err != nil {
-			return result, err
-		}
-		result.IsPeer = sweep.loads[id].ObjectCount > 0
-	}
-	if needsDrain && result.IsPeer {
-		if err := a.drainPeer(ctx, id, mode); err != nil {
-			return result, err
+	for batch := range slices.Chunk(others, maxRevokedIDCount) {
+		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: batch}); err != nil {
+			return nil, err
 		}
 	}
-	return result, a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{id}})
+	return revocations, nil
 }
 
-// drainPeer also drains a peer that holds nothing, so that no transfer reaches it between the check and the revocation.
-func (a *Admin) drainPeer(ctx context.Context, id protocol.PeerID, mode RevokeMode) error {
-	if mode == RevokeIfUnused {
-		if use, err := a.describePeerUse(ctx, id, false); err != nil {
-			return err
-		} else if use != "" {
-			return fmt.Errorf("%w, because %s: pass --drain to empty it first, or --force if it was seized or lost", ErrPeerInUse, use)
+func (a *Admin) describeRevocations(ids []protocol.PeerID) ([]Revocation, error) {
+	statuses, err := a.ListCredentials()
+	issued := map[protocol.PeerID]Credential{}
+	for _, status := range statuses {
+		issued[status.ID] = status.Credential
+	}
+	return readTable(a, func(table *directory.Table) (revocations []Revocation) {
+		for _, id := range ids {
+			revocation := Revocation{ID: id, Role: issued[id].Role, Name: issued[id].Name}
+			if _, revocation.IsPeer = table.GetPeer(id); revocation.IsPeer {
+				revocation.Role = cmp.Or(revocation.Role, protocol.RolePeer.String())
+			}
+			revocations = append(revocations, revocation)
+		}
+		return revocations
+	}), err
+}
+
+// selectAdministrators returns the IDs that the authority revokes. If its key is available, they include the unknown IDs.
+func (o RevokeOptions) selectAdministrators(revocations []Revocation) (issuer *Issuer, ids []protocol.PeerID, err error) {
+	var administrator protocol.PeerID
+	for _, revocation := range revocations {
+		if revocation.Role == protocol.RoleAdministrator.String() {
+			administrator, ids = revocation.ID, append(ids, revocation.ID)
+		} else if revocation.Role == "" && o.Mode == RevokeForced {
+			ids = append(ids, revocation.ID)
 		}
 	}
-	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderDrain, Peers: []protocol.PeerID{id}}); err != nil {
+	if err = protocol.NewError(protocol.CodeDenied, "it was not given"); len(ids) > 0 && o.LoadIssuer != nil {
+		issuer, err = o.LoadIssuer()
+	}
+	switch {
+	case err == nil:
+		return issuer, ids, nil
+	case administrator != 0:
+		return nil, nil, fmt.Errorf("revoking administrator %s needs the CA key: %w", administrator, err)
+	}
+	return nil, nil, nil
+}
+
+// revokeAdministrators publishes the upheld orders before the IDs if one order cannot hold both.
+func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []protocol.PeerID) error {
+	if err := a.collectOrders(ctx); err != nil {
 		return err
 	}
-	lastUse := "its state is unknown"
-	err := pollUntil(ctx, func() (bool, error) {
-		use, err := a.describePeerUse(ctx, id, mode == RevokeDrained)
-		if err == nil {
-			lastUse = use
+	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: issuer.authority.GetKey()}
+	upheld := readTable(a, func(table *directory.Table) []byte { return table.ListUpheldOrders(ids) })
+	for len(ids) > 0 {
+		order := protocol.Order{Kind: protocol.OrderRevoke, UpheldOrders: upheld[:min(len(upheld), maxUpheldOrderCount*directory.OrderHashSize)]}
+		if upheld = upheld[len(order.UpheldOrders):]; len(upheld) == 0 {
+			order.Peers = ids[:min(len(ids), maxRevokedIDCount)]
+			ids = ids[len(order.Peers):]
 		}
-		return use == "", err
-	})
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w, because %s: it keeps draining, so repeat the command later, or pass --force", ErrPeerInUse, lastUse)
+		order.Serial = a.getNextOrderSerial()
+		if err := a.spreadOrder(ctx, order, signer.SignOrder(order)); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// describePeerUse returns what the archive still needs a peer for, or the empty string.
-func (a *Admin) describePeerUse(ctx context.Context, id protocol.PeerID, requiresEmptyDisk bool) (string, error) {
-	status, _ := a.GetPeerStatus(ctx, id, protocol.GetPeerStatus{}) // Nil if the peer is unreachable.
-	if status != nil && requiresEmptyDisk && !status.IsEvacuated() {
-		return fmt.Sprintf("it has %d copies and %d witness replicas", status.Holder.CopyCount, status.Witness.ReplicaCount), nil
-	}
-	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
-	switch {
-	case err != nil:
-		return "", err
-	case sweep.loads[id].ObjectCount > 0:
-		return fmt.Sprintf("it holds %d objects", sweep.loads[id].ObjectCount), nil
-	case sweep.totals.GroupsWithoutMajority > 0:
-		return fmt.Sprintf("%d groups have no majority and may record objects on it", sweep.totals.GroupsWithoutMajority), nil
-	case slices.ContainsFunc(sweep.transfers, func(pending Transfer) bool { return pending.Receiver == id }):
-		return "it is the receiver of a pending transfer", nil
-	}
-	for _, group := range sweep.groups {
-		if status != nil && slices.Contains(group.Witnesses, id) && group.ReachableVoterCount-1 <= len(group.Witnesses)/2 {
-			return fmt.Sprintf("group %d has no majority without it", group.ID), nil
+// collectOrders synchronizes with a sample of the peers, because a revoked administrator's order that the local directory lacks becomes void.
+func (a *Admin) collectOrders(ctx context.Context) error {
+	var replyCount atomic.Int64
+	for sample := range slices.Chunk(a.listShuffledPeers(), orderFanout) {
+		err := concurrency.VisitItems(ctx, sample, orderFanout, func(ctx context.Context, _ int, peer Peer) error {
+			ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
+			defer cancel()
+			replyCount.Add(int64(countIf(a.session.Synchronize(ctx, peer.ID) == nil)))
+			return nil
+		})
+		if err != nil || replyCount.Load() >= orderConfirmationCount {
+			return err
 		}
 	}
-	return "", nil
+	return protocol.NewError(protocol.CodeUnreachable, "%d peers reported their orders, expected %d: nothing was revoked", replyCount.Load(), orderConfirmationCount)
 }

@@ -73,12 +73,16 @@ func (a *Admin) GetSettings() Settings {
 	return Settings{profile.Duration(current.Epoch), RotationOn}
 }
 
-// SetSettings replaces all settings, and returns once several peers have confirmed the order.
-func (a *Admin) SetSettings(ctx context.Context, settings Settings) error {
-	if err := validateEpoch(settings.GetEpoch()); err != nil {
+// SetSettings changes the settings that are not zero in changes, and returns once several peers have confirmed the order.
+func (a *Admin) SetSettings(ctx context.Context, changes Settings) error {
+	order := protocol.Order{Kind: protocol.OrderSettings, Epoch: changes.GetEpoch(), RotationPaused: changes.Rotation == RotationPaused}
+	if changes.Epoch == 0 {
+		order.KeptSettings |= protocol.SettingEpoch
+	} else if err := validateEpoch(order.Epoch); err != nil {
 		return err
 	}
-	return a.publishOrder(ctx, protocol.Order{
-		Kind: protocol.OrderSettings, Epoch: settings.GetEpoch(), RotationPaused: settings.Rotation == RotationPaused,
-	})
+	if changes.Rotation == "" {
+		order.KeptSettings |= protocol.SettingRotation
+	}
+	return a.publishOrder(ctx, order)
 }

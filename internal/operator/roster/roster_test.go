@@ -59,13 +59,20 @@ func TestParsePeerReferences(t *testing.T) {
 	})
 }
 
+func parseVolunteersWithPhones(reader io.Reader) ([]Volunteer, error) {
+	return ParseVolunteers(reader, []string{"phone"})
+}
+
 func TestParseVolunteers(t *testing.T) {
-	checkParsedForms(t, ParseVolunteers, []Volunteer{{"Roe, Zoë", "north"}, {"Sam", ""}},
+	checkParsedForms(t, parseVolunteersWithPhones, []Volunteer{{"Roe, Zoë", "north"}, {"Sam", ""}},
 		"name,domain\n\"Roe, Zoë\",north\nSam,\n",
 		"Volunteers 2027;;\n;;\nPhone;Failure_Domain;Name\n1; North ;Roe, Zoë\n;;\n2;;Sam\n",
 		"domain\tNAME\nnorth\tRoe, Zoë\n\tSam",
 		"name, domain\n \"Roe, Zoë\", north,\nSam\n")
-	checkRejectedForms(t, ParseVolunteers, map[string]string{
+	checkRejectedForms(t, parseVolunteersWithPhones, map[string]string{
+		"Name,Region\nSam,north\n":      `line 2: unknown column "Region"`,
+		"name,domain,Domain\n":          `line 1: column 3`,
+		"name\nZoë\nZoe\u0308\n":        "also on line 2",
 		"Sam,north\n":                   `no header row`,
 		"name,domain\nRoe, Zoë,north\n": "line 2: row has 3 fields",
 		"title\nname,domain\n,north\n":  `line 3: name is ""`,
@@ -79,7 +86,7 @@ func FuzzParseLists(f *testing.F) {
 	f.Add("name;domain\nSam;north\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = ParsePeerReferences(strings.NewReader(text))
-		_, _ = ParseVolunteers(strings.NewReader(text))
+		_, _ = parseVolunteersWithPhones(strings.NewReader(text))
 		bootstrapMembers, err := ParseBootstrapMembers(strings.NewReader(text))
 		if err != nil {
 			return

@@ -41,9 +41,12 @@ func readText(reader io.Reader) (string, error) {
 // collapseSpaces trims text and replaces each run of white space by one space.
 func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
+// GetNameKey returns the form in which names are compared: letter case, spacing and Unicode composition do not matter.
+func GetNameKey(name string) string { return norm.NFC.String(strings.ToLower(collapseSpaces(name))) }
+
 // ParseDomain returns the canonical form of a failure domain, in which letter case and spacing do not matter.
 func ParseDomain(text string) (string, error) {
-	domain := norm.NFC.String(strings.ToLower(collapseSpaces(text)))
+	domain := GetNameKey(text)
 	if len(domain) > maxDomainSize {
 		return "", fmt.Errorf("failure domain has %d bytes, expected at most %d", len(domain), maxDomainSize)
 	}

@@ -8,10 +8,19 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxTitleLineCount is the number of lines that may precede the header of a roster.
 const maxTitleLineCount = 10
+
+const maxNameSize = 255
+
+var (
+	nameTitles   = []string{"name", "volunteer"}
+	domainTitles = []string{"domain", "failure domain"}
+)
 
 // Volunteer is one row of a roster.
 type Volunteer struct {
@@ -23,14 +32,16 @@ type Volunteer struct {
 type rosterLayout struct {
 	delimiter       rune
 	headerLineIndex int
-	columnCount     int
+	header          []string
+	unknownIndexes  []int // The columns that must be empty.
 	nameIndex       int
 	domainIndex     int // -1 if there is no such column.
 }
 
 // ParseVolunteers parses a CSV file whose header has a column "name" and optionally one named "domain" or
-// "failure domain". Commas, semicolons or tabs separate the fields. Other columns and empty rows are ignored.
-func ParseVolunteers(reader io.Reader) ([]Volunteer, error) {
+// "failure domain". Commas, semicolons or tabs separate the fields. Empty rows are ignored.
+// ignoredColumns must list the title of every other column that has a value, since it may be a misnamed domain.
+func ParseVolunteers(reader io.Reader, ignoredColumns []string) ([]Volunteer, error) {
 	text, err := readText(reader)
 	if err != nil {
 		return nil, err
@@ -39,6 +50,9 @@ func ParseVolunteers(reader io.Reader) ([]Volunteer, error) {
 	layout, found := findLayout(lines)
 	if !found {
 		return nil, errors.New(`no header row has a column "name": start the file with the line "name,domain"`)
+	}
+	if err := layout.classifyColumns(ignoredColumns); err != nil {
+		return nil, fmt.Errorf("line %d: %w", layout.headerLineIndex+1, err)
 	}
 	clear(lines[:layout.headerLineIndex+1]) // Blank lines keep the line numbers in errors correct.
 	rows := newRowReader(strings.Join(lines, "\n"), layout.delimiter)
@@ -59,7 +73,7 @@ func ParseVolunteers(reader io.Reader) ([]Volunteer, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		key := strings.ToLower(volunteer.Name)
+		key := GetNameKey(volunteer.Name)
 		if earlier, isDuplicate := lineNumbers[key]; isDuplicate {
 			return nil, fmt.Errorf("line %d: name %q is also on line %d: give each peer its own name", lineNumber, volunteer.Name, earlier)
 		}
@@ -85,10 +99,10 @@ func findLayout(lines []string) (rosterLayout, bool) {
 	for lineIndex, line := range lines[:min(len(lines), maxTitleLineCount+1)] {
 		for _, delimiter := range ",;\t" {
 			header, _ := newRowReader(line, delimiter).Read() // A malformed line is not the header.
-			if nameIndex := findColumn(header, "name", "volunteer"); nameIndex >= 0 {
+			if nameIndex := findColumn(header, nameTitles...); nameIndex >= 0 {
 				return rosterLayout{
-					delimiter: delimiter, headerLineIndex: lineIndex, columnCount: len(header),
-					nameIndex: nameIndex, domainIndex: findColumn(header, "domain", "failure domain"),
+					delimiter: delimiter, headerLineIndex: lineIndex, header: header,
+					nameIndex: nameIndex, domainIndex: findColumn(header, domainTitles...),
 				}, true
 			}
 		}
@@ -97,18 +111,52 @@ func findLayout(lines []string) (rosterLayout, bool) {
 }
 
 func findColumn(header []string, titles ...string) int {
-	return slices.IndexFunc(header, func(title string) bool {
-		return slices.Contains(titles, strings.ToLower(collapseSpaces(strings.NewReplacer("_", " ", "-", " ").Replace(title))))
-	})
+	return slices.IndexFunc(header, func(title string) bool { return hasTitle(titles, title) })
 }
 
-func (l rosterLayout) parseRow(row []string) (volunteer Volunteer, err error) {
-	if len(row) > l.columnCount && !isBlank(row[l.columnCount:]) {
-		return volunteer, fmt.Errorf("row has %d fields and the header has %d: quote a field that contains %q", len(row), l.columnCount, l.delimiter)
+func hasTitle(titles []string, title string) bool {
+	separators := strings.NewReplacer("_", " ", "-", " ")
+	key := GetNameKey(separators.Replace(title))
+	return slices.ContainsFunc(titles, func(other string) bool { return GetNameKey(separators.Replace(other)) == key })
+}
+
+func (l *rosterLayout) classifyColumns(ignoredColumns []string) error {
+	for index, title := range l.header {
+		switch {
+		case index == l.nameIndex || index == l.domainIndex || hasTitle(ignoredColumns, title):
+		case hasTitle(nameTitles, title) || hasTitle(domainTitles, title):
+			return fmt.Errorf("column %d, %q, has the meaning of an earlier one: remove one of the two", index+1, title)
+		default:
+			l.unknownIndexes = append(l.unknownIndexes, index)
+		}
 	}
-	row = append(row, make([]string, max(l.columnCount-len(row), 0))...)
-	if volunteer.Name = collapseSpaces(row[l.nameIndex]); !strings.ContainsFunc(volunteer.Name, isLetterOrDigit) {
-		return volunteer, fmt.Errorf("name is %q, expected a letter or digit in it", volunteer.Name)
+	return nil
+}
+
+// ParseName returns a person's name without redundant white space.
+func ParseName(text string) (string, error) {
+	name := norm.NFC.String(collapseSpaces(text))
+	if len(name) > maxNameSize {
+		return "", fmt.Errorf("name has %d bytes, expected at most %d", len(name), maxNameSize)
+	}
+	if !strings.ContainsFunc(name, isLetterOrDigit) {
+		return "", fmt.Errorf("name is %q, expected a letter or digit in it", name)
+	}
+	return name, nil
+}
+
+func (l *rosterLayout) parseRow(row []string) (volunteer Volunteer, err error) {
+	if len(row) > len(l.header) && !isBlank(row[len(l.header):]) {
+		return volunteer, fmt.Errorf("row has %d fields and the header has %d: quote a field that contains %q", len(row), len(l.header), l.delimiter)
+	}
+	row = append(row, make([]string, max(len(l.header)-len(row), 0))...)
+	for _, index := range l.unknownIndexes {
+		if title := collapseSpaces(l.header[index]); !isBlank(row[index : index+1]) {
+			return volunteer, fmt.Errorf(`unknown column %q: rename it to "domain" if it is the failure domain, or pass --ignore-column %[1]q`, title)
+		}
+	}
+	if volunteer.Name, err = ParseName(row[l.nameIndex]); err != nil {
+		return volunteer, err
 	}
 	if l.domainIndex >= 0 {
 		volunteer.Domain, err = ParseDomain(row[l.domainIndex])

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+)
+
+type identityReport struct {
+	ID     protocol.PeerID `json:"id"`
+	Role   string          `json:"role"`
+	Expiry time.Time       `json:"expiry"`
+}
+
+func newWhoamiCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "whoami",
+		Short: "Print the ID, role and expiry of the profile, without connecting",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			loaded, _, err := app.loadProfile()
+			if err != nil {
+				return err
+			}
+			credential := admin.DescribeCredential(loaded.Credentials.Certificate, "")
+			return app.printObject(identityReport{ID: credential.ID, Role: credential.Role, Expiry: credential.Expiry})
+		},
+	}
+}
