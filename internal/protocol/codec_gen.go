@@ -3024,8 +3024,8 @@ func (z GroupID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -3037,6 +3037,7 @@ func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Body")
 		return
 	}
+	o = msgp.AppendDuration(o, z.Timeout)
 	return
 }
 
@@ -3077,6 +3078,14 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3091,7 +3100,7 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize()
+	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize
 	return
 }
 

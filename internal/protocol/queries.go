@@ -1,6 +1,9 @@
 package protocol
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // GroupRequest asks a witness group to execute a Command or a query.
 // A follower forwards it to the leader once. The reply is GroupResponse.
@@ -9,6 +12,8 @@ type GroupRequest struct {
 	// Origin is the original caller. Only a witness of the group may set it, when it forwards.
 	Origin Caller
 	Body   Operation
+	// Timeout is how long the caller will wait for the reply, or zero if it does not say.
+	Timeout time.Duration
 }
 
 // GroupResponse is the reply to GroupRequest. Body may be an Error.

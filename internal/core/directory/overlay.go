@@ -16,19 +16,19 @@ const (
 	// subscriptionPeriod exceeds the longest time between two exchanges with one neighbor.
 	subscriptionPeriod = time.Minute
 
-	// The interval between anti-entropy rounds doubles from firstRoundInterval to roundInterval.
-	firstRoundInterval = time.Second
-	roundInterval      = 10 * time.Second
-	// minRefillDelay and maxRefillDelay bound the backoff between attempts to find a neighbor.
-	minRefillDelay = 50 * time.Millisecond
-	maxRefillDelay = 2 * time.Second
-
 	// A round also probes a random peer with probability minProbeProbability, or more often if the archive
 	// would otherwise make fewer than minProbesPerRound probes. Probes are what reconnects a split overlay.
 	minProbeProbability = 1.0 / 6
 	minProbesPerRound   = 32
 	// candidateScanLength bounds the records that one choice of a neighbor examines.
 	candidateScanLength = 64
+)
+
+var (
+	// roundBackoff is the interval between anti-entropy rounds.
+	roundBackoff = reactor.Backoff{Min: time.Second, Max: 10 * time.Second}
+	// refillBackoff is the pause between attempts to find a neighbor.
+	refillBackoff = reactor.Backoff{Min: 50 * time.Millisecond, Max: 2 * time.Second}
 )
 
 // overlay maintains a peer's gossip links: the neighbors that it chose, and the subscribers that chose it.
@@ -41,10 +41,10 @@ type overlay struct {
 	exchanging  []protocol.PeerID // Peers with an exchange in progress.
 	subscribers []subscriber      // Oldest first.
 
-	roundTimer  *reactor.Timer
-	roundDelay  time.Duration
-	refillTimer *reactor.Timer
-	refillDelay time.Duration
+	roundTimer         *reactor.Timer
+	roundCount         int
+	refillTimer        *reactor.Timer
+	refillFailureCount int
 }
 
 type subscriber struct {
@@ -53,16 +53,16 @@ type subscriber struct {
 }
 
 func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
-	o := &overlay{reactor: r, table: t, runExchange: runExchange, roundDelay: firstRoundInterval, refillDelay: minRefillDelay}
-	o.roundTimer = r.RunAfter(r.AddJitter(firstRoundInterval), o.runRound)
+	o := &overlay{reactor: r, table: t, runExchange: runExchange}
+	o.roundTimer = r.RunAfter(r.AddJitter(roundBackoff.Min), o.runRound)
 	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
 	r.ObserveDisconnects(o.dropLinks)
 	return o
 }
 
 func (o *overlay) runRound() {
-	o.roundDelay = min(2*o.roundDelay, roundInterval)
-	o.roundTimer.Reset(o.reactor.AddJitter(o.roundDelay))
+	o.roundCount++
+	o.roundTimer.Reset(o.reactor.AddJitter(roundBackoff.GetDelay(o.roundCount)))
 	if len(o.neighbors) > 0 {
 		o.synchronizePeer(o.neighbors[0])
 	}
@@ -122,7 +122,7 @@ func (o *overlay) synchronizePeer(peer protocol.PeerID) {
 		if err == nil {
 			o.neighbors = append(o.neighbors, peer)
 			o.neighbors = slices.Delete(o.neighbors, 0, max(0, len(o.neighbors)-neighborCount))
-			o.refillDelay = minRefillDelay
+			o.refillFailureCount = 0
 		}
 		o.scheduleRefill()
 	})
@@ -130,8 +130,8 @@ func (o *overlay) synchronizePeer(peer protocol.PeerID) {
 
 func (o *overlay) scheduleRefill() {
 	if len(o.neighbors) < neighborCount && !o.refillTimer.IsRunning() {
-		o.refillTimer.Reset(o.reactor.AddJitter(o.refillDelay))
-		o.refillDelay = min(2*o.refillDelay, maxRefillDelay)
+		o.refillTimer.Reset(o.reactor.AddJitter(refillBackoff.GetDelay(o.refillFailureCount)))
+		o.refillFailureCount++
 	}
 }
 

@@ -61,7 +61,7 @@ func (h *Holder) prepareHandoff(outgoing *handoff) {
 		Attempt: protocol.Attempt{Boot: self.Revision, Number: h.lastAttempt}, Receiver: outgoing.receiver, Copies: getRefs(outgoing.copies),
 		IsRescue: outgoing.isRescue,
 	}
-	routing.Call(h.router, outgoing.group.id, command, h.reactor.ScaleTimeout(commandTimeout), func(prepared *protocol.Prepared, err error) {
+	routing.Call(h.router, outgoing.group.id, command, h.router.ScaleTimeout(outgoing.group.id, commandTimeout), func(prepared *protocol.Prepared, err error) {
 		h.recordGroupResult(outgoing.group, err)
 		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
 			h.finishHandoff(outgoing, stateUnconfirmed, false)

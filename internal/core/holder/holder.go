@@ -53,7 +53,7 @@ type Holder struct {
 	inventory inventory
 	admission admission
 	scheduler scheduler
-	contacts  contactQueue
+	dialQueue *reactor.CallQueue
 	uplink    uplinkEstimate
 	damage    damageState
 
@@ -71,6 +71,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 		admission: admission{streams: map[transferKey]bool{}},
 		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
 	}
+	h.dialQueue = h.reactor.NewCallQueue(maxContactSlotCount, contactSlotTimeout)
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
 	h.startDamageTracking()
 	for _, found := range stored {
@@ -128,5 +129,5 @@ func (h *Holder) handleDirectoryChange(change directory.Change) {
 
 // abortTransfer asks the group to close a transfer, and then runs done. Only a later copy status tells the outcome.
 func (h *Holder) abortTransfer(id protocol.GroupID, transfer protocol.TransferID, done func()) {
-	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, h.reactor.ScaleTimeout(queryTimeout), func(*protocol.Done, error) { done() })
+	routing.Call(h.router, id, &protocol.Abort{Transfer: transfer}, h.router.ScaleTimeout(id, queryTimeout), func(*protocol.Done, error) { done() })
 }

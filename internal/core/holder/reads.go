@@ -18,7 +18,7 @@ func (h *Holder) ConfirmRead(object protocol.ObjectID, done func(location protoc
 // absent is the transfer whose copy the previous round did not find.
 func (h *Holder) runConfirmationRound(object protocol.ObjectID, absent protocol.TransferID, done func(protocol.Location, protocol.Label, error)) {
 	id := object.GetGroup(h.table.GetArchive().GroupCount)
-	routing.Call(h.router, id, &protocol.ConfirmRead{Object: object}, h.reactor.ScaleTimeout(queryTimeout), func(location *protocol.Location, err error) {
+	routing.Call(h.router, id, &protocol.ConfirmRead{Object: object}, h.router.ScaleTimeout(id, queryTimeout), func(location *protocol.Location, err error) {
 		if err != nil {
 			done(protocol.Location{}, protocol.Label{}, err)
 			return

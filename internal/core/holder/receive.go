@@ -109,7 +109,7 @@ func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []proto
 		for index, label := range verified {
 			commit.Objects[index] = protocol.VerifiedObject{Object: label.Object, Digest: label.Digest}
 		}
-		routing.Call(h.router, incoming.group, commit, h.reactor.ScaleTimeout(commandTimeout), func(outcome *protocol.Outcome, err error) {
+		routing.Call(h.router, incoming.group, commit, h.router.ScaleTimeout(incoming.group, commandTimeout), func(outcome *protocol.Outcome, err error) {
 			h.finishCommit(incoming, b, outcome, err)
 		})
 	})

@@ -85,7 +85,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 
 // requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
 func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
-	routing.Call(h.router, g.id, request, h.reactor.ScaleTimeout(queryTimeout), func(reply *protocol.CopyStatuses, err error) {
+	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) {
 			done(reply.CopyStatuses)
 			return

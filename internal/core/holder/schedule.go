@@ -23,9 +23,10 @@ const (
 	evacuationRate     = 50e6
 	// hintsLifetime is how recently a group must have answered for its batches to start.
 	hintsLifetime = 3 * time.Second
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
 )
+
+// handoffBackoff is the pause after a failed handoff of a batch.
+var handoffBackoff = reactor.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 
 // scheduler starts handoffs, earliest deadline first.
 type scheduler struct {
@@ -93,7 +94,7 @@ func (h *Holder) startDueHandoffs() {
 	hintsBudget := h.getHintsBudget()
 	for _, b := range h.inventory.batches[:dueCount] {
 		g := b.group
-		for b.currentCount > 0 && b.retryAt <= now && g.hints != nil && now-g.hintsReceivedAt < h.reactor.ScaleTimeout(hintsLifetime) && h.hasFreeSlot() {
+		for b.currentCount > 0 && b.retryAt <= now && g.hints != nil && now-g.hintsReceivedAt < h.router.ScaleTimeout(g.id, hintsLifetime) && h.hasFreeSlot() {
 			h.startHandoff(b)
 		}
 		switch {
@@ -165,7 +166,7 @@ func (h *Holder) getHintsBudget() int {
 func (h *Holder) requestHints(g *group) {
 	g.isRequestingHints, g.askedAt = true, h.reactor.GetNow()
 	h.contactGroup(g, func(done func()) {
-		routing.Call(h.router, g.id, &protocol.GetPlacementHints{}, h.reactor.ScaleTimeout(queryTimeout), func(hints *protocol.PlacementHints, err error) {
+		routing.Call(h.router, g.id, &protocol.GetPlacementHints{}, h.router.ScaleTimeout(g.id, queryTimeout), func(hints *protocol.PlacementHints, err error) {
 			done()
 			h.recordGroupResult(g, err)
 			g.hints, g.hintsReceivedAt, g.isRequestingHints = hints, h.reactor.GetNow(), false
@@ -229,6 +230,6 @@ func selectCopies(head *batch, limit int, now reactor.Instant) (copies []*heldCo
 
 // delayRetry backs off a batch whose handoff failed.
 func (h *Holder) delayRetry(b *batch) {
-	b.retryAt = h.reactor.GetNow() + h.reactor.AddJitter(h.reactor.ScaleTimeout(min(minRetryDelay<<min(b.failureCount, 8), maxRetryDelay)))
+	b.retryAt = h.reactor.GetNow() + h.reactor.AddJitter(h.reactor.ScaleTimeout(handoffBackoff.GetDelay(b.failureCount)))
 	b.failureCount++
 }

@@ -36,6 +36,7 @@ type pendingCall struct {
 	peer      protocol.PeerID
 	timer     *Timer
 	startedAt Instant
+	isPing    bool                          // A ping costs its receiver nothing, so its reply time would hide congestion.
 	callback  func(protocol.Message, error) // Nil after the timeout.
 }
 
@@ -46,9 +47,11 @@ func Call[Reply protocol.Message](
 ) {
 	r.lastCallID++
 	id := r.lastCallID
+	_, isPing := request.(*protocol.Ping)
 	r.calls[id] = &pendingCall{
 		peer:      peer,
 		startedAt: r.GetNow(),
+		isPing:    isPing,
 		callback:  func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
 		timer:     r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
@@ -108,8 +111,9 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 	}
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
-			if isLatencySample(message) {
-				r.recordLatency(r.GetNow() - call.startedAt)
+			if !call.isPing && isLatencySample(message) {
+				_, isGroup := message.(*protocol.GroupResponse)
+				r.recordLatency(latencySource{caller.ID, isGroup}, r.GetNow()-call.startedAt)
 			}
 			r.finishCall(envelope.Call, message, nil)
 		}

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -14,7 +15,25 @@ const (
 	maxScaledTimeout = protocol.GracePeriod / 2
 	// lateReplyPeriod is how long after its timeout a call's reply still counts as a latency sample.
 	lateReplyPeriod = 30 * time.Second
+	// A Reactor remembers the latencies of the last maxLatencyCount peers that replied, each for latencyLifetime.
+	maxLatencyCount = 64
+	latencyLifetime = 2 * time.Minute
+	// The typical latency is the mean over the last recentPeerCount peers that replied, without the slowest.
+	recentPeerCount = 8
 )
+
+// latencySource separates a peer's own replies from those for a group, which also wait for a leader and a majority.
+type latencySource struct {
+	peer    protocol.PeerID
+	isGroup bool
+}
+
+// peerLatency is the moving average of the reply times of one source.
+type peerLatency struct {
+	latencySource
+	average   time.Duration
+	expiresAt Instant
+}
 
 // isLatencySample excludes a witness's reply that its group has no leader or no majority. Such a reply
 // waits for an election timeout, so it would delay the caller's retries just as a new leader takes over.
@@ -27,25 +46,59 @@ func isLatencySample(reply protocol.Message) bool {
 	return !isError || failure.Code != protocol.CodeNoMajority
 }
 
-// recordLatency updates the moving average. Only replies count, so dead peers do not look like congestion.
-func (r *Reactor) recordLatency(sample time.Duration) {
-	r.latency += (min(sample, 2*maxSlowdown*nominalLatency) - r.latency) / 4
+// recordLatency adds the time of a reply. Only replies count, so dead peers do not look like congestion.
+func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
+	now, average := r.GetNow(), r.typicalLatency
+	others := slices.DeleteFunc(r.peerLatencies, func(known peerLatency) bool {
+		if known.latencySource == source && now < known.expiresAt {
+			average = known.average
+		}
+		return known.latencySource == source || now >= known.expiresAt
+	})
+	average += (min(sample, 2*maxSlowdown*nominalLatency) - average) / 2
+	r.peerLatencies = slices.Insert(others[:min(len(others), maxLatencyCount-1)], 0, peerLatency{source, average, now + latencyLifetime})
+
+	recent := r.peerLatencies[:min(len(r.peerLatencies), recentPeerCount)]
+	var sum, slowest time.Duration
+	for _, known := range recent {
+		sum, slowest = sum+known.average, max(slowest, known.average)
+	}
+	r.typicalLatency = sum
+	if len(recent) > 1 {
+		r.typicalLatency = (sum - slowest) / time.Duration(len(recent)-1)
+	}
 }
 
-// GetLatency returns the moving average of the reply times.
-func (r *Reactor) GetLatency() time.Duration { return r.latency }
+// GetLatency returns the typical reply time. Congestion of the local link or of the archive raises it; one slow peer among several does not.
+func (r *Reactor) GetLatency() time.Duration { return r.typicalLatency }
 
-// GetSlowdown returns how many times slower than nominal recent replies were, and at least 1.
-// Callers stretch their timeouts and reduce their concurrency by it. Otherwise an overloaded
-// archive would time out, retry and dial more, and so keep itself overloaded.
-func (r *Reactor) GetSlowdown() float64 {
-	return min(max(float64(r.latency)/float64(nominalLatency), 1), maxSlowdown)
+// computeSlowdown returns latency as a multiple of nominalLatency, and at least 1. Timeouts grow and concurrency
+// shrinks by it. Otherwise an overloaded archive would time out, retry and dial more, and so keep itself overloaded.
+func computeSlowdown(latency time.Duration) float64 {
+	return min(max(float64(latency)/float64(nominalLatency), 1), maxSlowdown)
 }
 
-// ScaleTimeout multiplies a base timeout or retry delay by GetSlowdown, up to maxScaledTimeout.
+func scaleTimeout(base, latency time.Duration) time.Duration {
+	return max(base, min(time.Duration(float64(base)*computeSlowdown(latency)), maxScaledTimeout))
+}
+
+// ScaleTimeout multiplies a base timeout or retry delay by the typical slowdown, up to maxScaledTimeout.
 func (r *Reactor) ScaleTimeout(base time.Duration) time.Duration {
-	return max(base, min(time.Duration(float64(base)*r.GetSlowdown()), maxScaledTimeout))
+	return scaleTimeout(base, r.typicalLatency)
 }
 
-// ScaleConcurrency divides a base limit by GetSlowdown, down to 1.
-func (r *Reactor) ScaleConcurrency(base int) int { return max(int(float64(base)/r.GetSlowdown()), 1) }
+// ScalePeerTimeout is ScaleTimeout for a call to one peer, which may be slower than is typical.
+func (r *Reactor) ScalePeerTimeout(peer protocol.PeerID, base time.Duration) time.Duration {
+	latency := r.typicalLatency
+	for _, known := range r.peerLatencies {
+		if known.peer == peer && r.GetNow() < known.expiresAt {
+			latency = max(latency, known.average)
+		}
+	}
+	return scaleTimeout(base, latency)
+}
+
+// ScaleConcurrency divides a base limit by the typical slowdown, down to 1.
+func (r *Reactor) ScaleConcurrency(base int) int {
+	return max(int(float64(base)/computeSlowdown(r.typicalLatency)), 1)
+}

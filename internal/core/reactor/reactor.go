@@ -51,7 +51,9 @@ type Reactor struct {
 	calls       map[uint64]*pendingCall
 	lastCallID  uint64
 	lastFailure map[protocol.PeerID]Instant
-	latency     time.Duration // Moving average of reply times.
+
+	peerLatencies  []peerLatency // The latest reply first.
+	typicalLatency time.Duration
 
 	disconnectObservers []func(protocol.PeerID)
 }

@@ -11,13 +11,11 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// hedgeDelay is the wait for one witness before the request also goes to the next.
-	hedgeDelay = 1500 * time.Millisecond
-	// minRoundDelay and maxRoundDelay bound the pause after every witness has failed once.
-	minRoundDelay = 100 * time.Millisecond
-	maxRoundDelay = time.Second
-)
+// hedgeDelay is the wait for one witness before the request also goes to the next.
+const hedgeDelay = 1500 * time.Millisecond
+
+// roundBackoff is the pause after every witness has failed once, or the leader is overloaded.
+var roundBackoff = reactor.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 
 // Router finds the leader of each group, and retries requests until a timeout.
 type Router struct {
@@ -48,6 +46,11 @@ func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
 // It is updated before the callback of Call runs.
 func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }
 
+// ScaleTimeout multiplies a base timeout by the slowdown of a group's last known leader.
+func (r *Router) ScaleTimeout(group protocol.GroupID, base time.Duration) time.Duration {
+	return r.reactor.ScalePeerTimeout(r.GetLeader(group), base)
+}
+
 // Call sends a command or query to a group, possibly several times, and later runs
 // callback exactly once. If no witness produced an answer within timeout the
 // error has CodeNoMajority, and a command may still take effect.
@@ -55,11 +58,10 @@ func Call[Reply protocol.Message](
 	r *Router, group protocol.GroupID, body protocol.Message, timeout time.Duration, callback func(Reply, error),
 ) {
 	call := &groupCall{
-		router:     r,
-		request:    &protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: body}},
-		deadline:   r.reactor.GetNow() + timeout,
-		roundDelay: minRoundDelay,
-		callback:   func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+		router:   r,
+		request:  protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: body}},
+		deadline: r.reactor.GetNow() + timeout,
+		callback: func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
 	}
 	call.timer = r.reactor.NewTimer(call.sendNext)
 	call.sendNext()
@@ -67,9 +69,9 @@ func Call[Reply protocol.Message](
 
 type groupCall struct {
 	router     *Router
-	request    *protocol.GroupRequest
+	request    protocol.GroupRequest
 	deadline   reactor.Instant
-	roundDelay time.Duration
+	roundCount int
 	timer      *reactor.Timer
 	callback   func(protocol.Message, error) // Nil once the call has finished.
 	tried      []protocol.PeerID             // Witnesses asked in this round.
@@ -93,15 +95,17 @@ func (c *groupCall) sendNext() {
 	target := c.chooseTarget()
 	if target == 0 {
 		c.tried = c.tried[:0]
-		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), remaining))
-		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))), remaining))
+		c.roundCount++
 		return
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	// However slow earlier replies were, one unresponsive witness must not use up the caller's deadline.
 	inFlightCount := time.Duration(len(c.inFlight))
-	c.timer.Reset(min(r.ScaleTimeout(hedgeDelay)*inFlightCount, max(hedgeDelay*inFlightCount, remaining/2), remaining))
-	reactor.Call(r, target, c.request, max(remaining, hedgeDelay), func(response *protocol.GroupResponse, err error) {
+	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*inFlightCount, max(hedgeDelay*inFlightCount, remaining/2), remaining))
+	request := c.request
+	request.Timeout = max(remaining, hedgeDelay)
+	reactor.Call(r, target, &request, request.Timeout, func(response *protocol.GroupResponse, err error) {
 		c.handleResponse(target, response, err)
 	})
 }
@@ -155,12 +159,12 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	case protocol.CodeOverloaded:
 		// Every witness would forward to the same leader, so wait instead of asking the next.
 		c.lastError, c.tried = err, c.tried[:0]
-		c.roundDelay = min(2*c.roundDelay, maxRoundDelay)
-		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(c.roundDelay)), c.deadline-r.GetNow()))
+		c.roundCount++
+		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))), c.deadline-r.GetNow()))
 	case protocol.CodeUnreachable, protocol.CodeNoMajority, protocol.CodeNotWitness:
 		// Each further witness may cost a handshake, so a slow archive gets a pause first.
 		c.lastError = err
-		c.timer.Reset(min(r.ScaleTimeout(maxRoundDelay)-maxRoundDelay, (c.deadline-r.GetNow())/2))
+		c.timer.Reset(min(r.ScaleTimeout(roundBackoff.Max)-roundBackoff.Max, (c.deadline-r.GetNow())/2))
 	default:
 		c.finishCall(nil, err)
 	}

@@ -3,17 +3,13 @@ package witness
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
-const (
-	forwardTimeout  = 5 * time.Second
-	maxForwardCount = 4096
-)
+const maxForwardCount = 4096
 
 // forwarder passes the requests that followers receive on to their leaders.
 type forwarder struct {
@@ -42,7 +38,7 @@ func (f *forwarder) forwardRequest(
 		f.waiting[follower] = map[uint64]replyFunc{}
 	}
 	f.waiting[follower][id] = fail
-	reactor.Call(f.reactor, leader, forwarded, f.reactor.ScaleTimeout(forwardTimeout), func(response *protocol.GroupResponse, err error) {
+	reactor.Call(f.reactor, leader, forwarded, forwarded.Timeout, func(response *protocol.GroupResponse, err error) {
 		f.callCount--
 		_, isWaiting := f.waiting[follower][id]
 		delete(f.waiting[follower], id)

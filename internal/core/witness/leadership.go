@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
@@ -80,15 +81,15 @@ func (l *leadership) HandleStepDown(err *protocol.Error) {
 	l.events.stopRecording()
 }
 
-// executeRequest runs an authorized request.
-func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Message, reply replyFunc) {
+// executeRequest runs an authorized request, whose caller waits for timeout.
+func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Message, timeout time.Duration, reply replyFunc) {
 	if voterCount := l.leader.GetRoute().CountVoters(); voterCount < protocol.MinVoterCount {
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}
 	switch request := body.(type) {
 	case protocol.Command:
-		l.executeCommand(caller, request, reply)
+		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
 		l.checker.checkCopies(request, reply)
 	case *protocol.GetPlacementHints:
@@ -100,7 +101,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	}
 }
 
-func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Command, reply replyFunc) {
+func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Command, timeout time.Duration, reply replyFunc) {
 	groupCount := l.table.GetArchive().GroupCount
 	isLocal := func(id protocol.ObjectID) bool { return id.GetGroup(groupCount) == l.group }
 	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.leader.GetLedger().CheckGeneration(command)); err != nil {
@@ -113,7 +114,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		limit = maxPrepareProposalCount
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
 	case *protocol.PrepareStore:
-		l.placer.prepareStore(caller, request, reply)
+		l.placer.prepareStore(caller, request, timeout, reply)
 		return
 	case *protocol.Commit:
 		if l.reader.deferCommit(caller, request, reply) {

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -22,11 +21,6 @@ const (
 	maxNotificationCallCount = 16
 )
 
-type notification struct {
-	holder  protocol.PeerID
-	message *protocol.CopyNotification
-}
-
 // peerChanges records when each peer last restarted or changed state.
 type peerChanges map[protocol.PeerID]reactor.Instant
 
@@ -36,16 +30,16 @@ type notifier struct {
 	peerChanges peerChanges // Maintained by the Service.
 
 	changedHolders map[protocol.PeerID]bool // Peers that restarted or changed state since the last scan.
-	// Each queue has the result of at most one scan.
-	changedQueue, overdueQueue []notification
-	callCount                  int
-	nextOverdueScanAt          reactor.Instant
-	epoch                      time.Duration // The setting at the last tick.
+	// Each priority has the result of at most one scan. Overdue copies have the low one.
+	queue             *reactor.CallQueue
+	nextOverdueScanAt reactor.Instant
+	epoch             time.Duration // The setting at the last tick.
 }
 
 func newNotifier(shared leaderContext, changes peerChanges) *notifier {
 	n := &notifier{leaderContext: shared, peerChanges: changes, epoch: shared.table.GetSettings().Epoch, changedHolders: map[protocol.PeerID]bool{}}
 	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
+	n.queue = n.reactor.NewCallQueue(maxNotificationCallCount, notificationRetryDelay)
 	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
 	return n
 }
@@ -62,10 +56,11 @@ func (n *notifier) notifyHolders() {
 	settings, now := n.table.GetSettings(), n.reactor.GetNow()
 	if settings.Epoch != n.epoch {
 		// Holders spread their copies over the new epoch, and notifications would turn that into one wave.
-		n.epoch, n.nextOverdueScanAt, n.overdueQueue = settings.Epoch, now+min(settings.Epoch, n.epoch), nil
+		n.epoch, n.nextOverdueScanAt = settings.Epoch, now+min(settings.Epoch, n.epoch)
+		n.queue.DiscardWaiting(reactor.PriorityLow)
 	}
-	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && len(n.overdueQueue) == 0
-	if len(n.changedQueue) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
+	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && n.queue.GetWaitingCount(reactor.PriorityLow) == 0
+	if n.queue.GetWaitingCount(reactor.PriorityHigh) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
 		return
 	}
 	if scansOverdue {
@@ -79,9 +74,8 @@ func (n *notifier) notifyHolders() {
 		}
 	}
 	clear(n.changedHolders)
-	n.changedQueue = n.listNotifications(changed, false)
-	n.overdueQueue = append(n.overdueQueue, n.listNotifications(overdue, true)...)
-	n.sendNotifications()
+	n.enqueueNotifications(changed, reactor.PriorityHigh, false)
+	n.enqueueNotifications(overdue, reactor.PriorityLow, true)
 }
 
 func (n *notifier) findCopiesToNotify(scansOverdue bool) (changed, overdue copiesByHolder) {
@@ -101,39 +95,29 @@ func (n *notifier) findCopiesToNotify(scansOverdue bool) (changed, overdue copie
 	return changed, overdue
 }
 
-// listNotifications puts suspect holders last, because each occupies a call until its timeout.
-func (n *notifier) listNotifications(copies copiesByHolder, isOverdue bool) []notification {
-	var preferred, suspect []notification
-	copies.forEachChunk(func(holder protocol.PeerID, chunk []protocol.CopyRef) {
-		listed := notification{holder, &protocol.CopyNotification{Group: n.group, Copies: chunk, IsOverdue: isOverdue}}
-		if n.reactor.IsSuspect(holder) {
-			suspect = append(suspect, listed)
-		} else {
-			preferred = append(preferred, listed)
-		}
-	})
-	return append(preferred, suspect...)
-}
-
-func (n *notifier) sendNotifications() {
-	for n.leader.IsCurrent() && n.callCount < n.reactor.ScaleConcurrency(maxNotificationCallCount) {
-		queue := &n.changedQueue
-		if len(*queue) == 0 {
-			queue = &n.overdueQueue
-		}
-		if len(*queue) == 0 {
-			return
-		}
-		next := (*queue)[0]
-		*queue = slices.Delete(*queue, 0, 1)
-		n.callCount++
-		reactor.Call(n.reactor, next.holder, next.message, n.reactor.ScaleTimeout(notificationRetryDelay), func(_ *protocol.Done, err error) {
-			if n.callCount--; err != nil && !next.message.IsOverdue {
-				n.repeatNotification(next.holder)
+// enqueueNotifications puts suspect holders last, because each occupies a slot until its timeout.
+func (n *notifier) enqueueNotifications(copies copiesByHolder, priority reactor.Priority, isOverdue bool) {
+	for _, isSuspect := range []bool{false, true} {
+		copies.forEachChunk(func(holder protocol.PeerID, chunk []protocol.CopyRef) {
+			if n.reactor.IsSuspect(holder) == isSuspect {
+				message := &protocol.CopyNotification{Group: n.group, Copies: chunk, IsOverdue: isOverdue}
+				n.queue.EnqueueCall(priority, func(done func()) { n.sendNotification(holder, message, done) })
 			}
-			n.sendNotifications()
 		})
 	}
+}
+
+func (n *notifier) sendNotification(holder protocol.PeerID, message *protocol.CopyNotification, done func()) {
+	if !n.leader.IsCurrent() {
+		done()
+		return
+	}
+	reactor.Call(n.reactor, holder, message, n.reactor.ScalePeerTimeout(holder, notificationRetryDelay), func(_ *protocol.Done, err error) {
+		if err != nil && !message.IsOverdue {
+			n.repeatNotification(holder)
+		}
+		done()
+	})
 }
 
 // inheritNotifications covers the restarts whose notification the previous leader may not have delivered.

@@ -1,7 +1,10 @@
 package witness
 
 import (
+	"time"
+
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -37,12 +40,22 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	case s.table.IsRevoked(caller.ID):
 		reply(protocol.NewError(protocol.CodeDenied, "certificate %s is revoked", caller.ID))
 	case s.leaderships[message.Group] != nil:
-		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, reply)
+		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:
 		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s knows no leader", s.reactor.Self))
 	default:
-		s.forwarder.forwardRequest(replica, leader, &protocol.GroupRequest{Group: message.Group, Origin: caller, Body: message.Body}, request, reply)
+		forwarded := *message
+		forwarded.Origin, forwarded.Timeout = caller, limitTimeout(message, s.reactor.ScalePeerTimeout(leader, timing.GroupRequestTimeout))
+		s.forwarder.forwardRequest(replica, leader, &forwarded, request, reply)
 	}
+}
+
+// limitTimeout returns the time for which the caller of request still waits, but at most limit.
+func limitTimeout(request *protocol.GroupRequest, limit time.Duration) time.Duration {
+	if request.Timeout <= 0 {
+		return limit
+	}
+	return min(request.Timeout, limit)
 }
 
 func selectReply(result protocol.Message, err *protocol.Error) protocol.Message {

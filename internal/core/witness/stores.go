@@ -18,9 +18,10 @@ const (
 	// its report, as when concurrent searches all find the same lowest load. The last search has no such limit.
 	maxLoadGrowth  = 64
 	maxSearchCount = 4
-	// searchTimeLimit and assignmentTimeout together leave time for the entry within forwardTimeout.
-	searchTimeLimit   = 3500 * time.Millisecond
-	assignmentTimeout = time.Second
+	// The searches of a store end at searchTimeShare of its timeout, and an assignment takes at
+	// most assignmentTimeShare. The rest is left for the entry and the reply.
+	searchTimeShare     = 0.7
+	assignmentTimeShare = 0.2
 	// acceptanceLifetime is short, because a store to a collector that a split has cut off waits for the timeout of its Commit.
 	acceptanceLifetime = 250 * time.Millisecond
 )
@@ -32,15 +33,27 @@ type placer struct {
 	searchCount int // Stores that wait for a receiver.
 }
 
+// searchBudget is what all the searches for the receiver of one store may spend together.
+type searchBudget struct {
+	deadline          reactor.Instant
+	assignmentTimeout time.Duration
+	retryCount        int
+}
+
 // prepareStore proposes a store once a candidate has accepted an offer. That shows that the receiver can reach
 // this leader with its Commit, which a client that reaches both sides of a split could not tell.
-func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, reply replyFunc) {
+func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, timeout time.Duration, reply replyFunc) {
 	if p.searchCount == maxPrepareProposalCount {
 		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", p.group, p.searchCount))
 		return
 	}
 	p.searchCount++
-	p.findReceiver(request, 1, func(receiver protocol.PeerID) {
+	budget := searchBudget{
+		deadline:          p.reactor.GetNow() + time.Duration(searchTimeShare*float64(timeout)),
+		assignmentTimeout: time.Duration(assignmentTimeShare * float64(timeout)),
+		retryCount:        maxSearchCount - 1,
+	}
+	p.findReceiver(request, budget, func(receiver protocol.PeerID) {
 		p.searchCount--
 		if receiver == 0 {
 			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", p.group))
@@ -53,8 +66,9 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 }
 
 // findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
-func (p *placer) findReceiver(request *protocol.PrepareStore, searchNumber int, done func(protocol.PeerID)) {
+func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudget, done func(protocol.PeerID)) {
 	search, collector := p.planSearch(request)
+	search.TimeLimit = budget.deadline - p.reactor.GetNow()
 	if len(search.Candidates) == 0 {
 		done(0)
 		return
@@ -88,13 +102,14 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, searchNumber int, 
 		}
 		assignment := search.Offer
 		assignment.IsAssigned = true
-		if searchNumber < maxSearchCount {
+		if budget.retryCount > 0 {
 			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.StoreCount
 		}
-		reactor.Call(p.reactor, receiver.ID, &assignment, assignmentTimeout, func(_ protocol.Message, err error) {
+		reactor.Call(p.reactor, receiver.ID, &assignment, budget.assignmentTimeout, func(_ protocol.Message, err error) {
 			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
-			if isRefused && searchNumber < maxSearchCount && p.leader.IsCurrent() {
-				p.findReceiver(request, searchNumber+1, done)
+			if isRefused && budget.retryCount > 0 && p.reactor.GetNow() < budget.deadline && p.leader.IsCurrent() {
+				budget.retryCount--
+				p.findReceiver(request, budget, done)
 			} else {
 				selectReceiver(receiver.ID)
 			}
@@ -134,7 +149,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 		// Even a suspect peer gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
 		slices.SortStableFunc(search.Candidates, func(left, right protocol.PeerID) int { return getPenalty(left) - getPenalty(right) })
 	}
-	search.ChoiceCount, search.TimeLimit = 1, searchTimeLimit
+	search.ChoiceCount = 1
 	if collector != 0 {
 		search.Candidates = slices.Insert(search.Candidates, 0, collector)
 		return search, collector

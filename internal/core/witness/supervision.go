@@ -91,7 +91,7 @@ func (s *supervisor) probeTransfers() {
 		isDue := found && now-last >= s.reactor.ScaleTimeout(transferProbeInterval)
 		if isDue {
 			probe := &protocol.ProbeTransfer{Group: s.group, Transfer: id}
-			reactor.Call(s.reactor, pending.Receiver, probe, s.reactor.ScaleTimeout(transferProbeTimeout), func(_ *protocol.Done, err error) {
+			reactor.Call(s.reactor, pending.Receiver, probe, s.reactor.ScalePeerTimeout(pending.Receiver, transferProbeTimeout), func(_ *protocol.Done, err error) {
 				if err != nil {
 					s.proposeOwnCommand(&protocol.Abort{Transfer: id})
 				}
