@@ -54,7 +54,7 @@ func (a *Admin) selectUnretiredPeers(ctx context.Context, revocations []Revocati
 		if readTable(a, func(table *directory.Table) bool { return table.IsRetired(revocation.ID) }) {
 			continue
 		}
-		if !revocation.IsPeer && (revocation.Role == "" || revocation.Role == protocol.RolePeer.String()) {
+		if revocation.mayBeUnlistedPeer() {
 			if sweep == nil {
 				if sweep, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true}); err != nil {
 					return nil, err

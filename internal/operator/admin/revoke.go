@@ -43,6 +43,10 @@ type Revocation struct {
 	Name   string          `json:"name,omitempty"`
 }
 
+func (r Revocation) mayBeUnlistedPeer() bool {
+	return !r.IsPeer && (r.Role == "" || r.Role == protocol.RolePeer.String())
+}
+
 // RevokeIDs permanently revokes the certificates of peers and clients, which closes their connections.
 // It checks all IDs before it revokes the first.
 func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...protocol.PeerID) ([]Revocation, error) {
@@ -55,6 +59,12 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 	}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	revocations, err := a.describeRevocations(ids)
+	// The directory comes from few peers, which may not have heard of a recent joiner or invitation.
+	if err == nil && options.Mode != RevokeForced && slices.ContainsFunc(revocations, Revocation.mayBeUnlistedPeer) {
+		if err = a.synchronizeWithSample(ctx); err == nil {
+			revocations, err = a.describeRevocations(ids)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +132,8 @@ func (o RevokeOptions) selectAdministrators(revocations []Revocation) (issuer *I
 
 // revokeAdministrators publishes the upheld orders before the IDs if one order cannot hold both.
 func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []protocol.PeerID) error {
-	if err := a.collectOrders(ctx); err != nil {
+	// An order of these administrators that the local directory lacks becomes void.
+	if err := a.synchronizeWithSample(ctx); err != nil {
 		return err
 	}
 	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: issuer.authority.GetKey()}
@@ -141,8 +152,8 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 	return nil
 }
 
-// collectOrders synchronizes with a sample of the peers, because a revoked administrator's order that the local directory lacks becomes void.
-func (a *Admin) collectOrders(ctx context.Context) error {
+// synchronizeWithSample completes the local directory from orderFanout peers, or from more if too few reply.
+func (a *Admin) synchronizeWithSample(ctx context.Context) error {
 	var replyCount atomic.Int64
 	for sample := range slices.Chunk(a.listShuffledPeers(), orderFanout) {
 		err := concurrency.VisitItems(ctx, sample, orderFanout, func(ctx context.Context, _ int, peer Peer) error {
@@ -155,5 +166,5 @@ func (a *Admin) collectOrders(ctx context.Context) error {
 			return err
 		}
 	}
-	return protocol.NewError(protocol.CodeUnreachable, "%d peers reported their orders, expected %d: nothing was revoked", replyCount.Load(), orderConfirmationCount)
+	return protocol.NewError(protocol.CodeUnreachable, "%d peers sent their directory, expected %d: nothing was revoked", replyCount.Load(), orderConfirmationCount)
 }

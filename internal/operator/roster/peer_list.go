@@ -4,11 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"unicode"
 
 	"custody/internal/protocol"
 )
+
+// firstColumnTitles identify the header of a table, and the line with which Excel announces a delimiter.
+var firstColumnTitles = []string{"id", "address", "host:port", "sep="}
+
+// commentPattern does not match the # of a failure domain such as "rack#2".
+var commentPattern = regexp.MustCompile(`(^|\s)#.*`)
 
 // BootstrapMember is one line of the list of bootstrap peers.
 type BootstrapMember struct {
@@ -22,6 +29,9 @@ func ParseBootstrapMembers(reader io.Reader) ([]BootstrapMember, error) {
 	var bootstrapMembers []BootstrapMember
 	lineNumbers := map[string]int{}
 	err := parseLines(reader, func(lineNumber int, first, rest string) error {
+		if len(bootstrapMembers) == 0 && hasTitle(firstColumnTitles, first) {
+			return nil
+		}
 		address, host, err := ParseAddress(first)
 		if err != nil {
 			return err
@@ -30,7 +40,7 @@ func ParseBootstrapMembers(reader io.Reader) ([]BootstrapMember, error) {
 			return fmt.Errorf("address %s is also on line %d", address, earlier)
 		}
 		lineNumbers[address] = lineNumber
-		if strings.ContainsAny(rest, ":,;") {
+		if strings.ContainsAny(rest, ":,;\t") {
 			return fmt.Errorf("failure domain %q contains a separator: expected one host:port and at most one domain per line", rest)
 		}
 		domain, err := ParseDomain(cmp.Or(rest, host))
@@ -53,8 +63,8 @@ func (r PeerReference) String() string { return cmp.Or(r.Address, r.ID.String())
 func ParsePeerReferences(reader io.Reader) ([]PeerReference, error) {
 	var references []PeerReference
 	err := parseLines(reader, func(_ int, first, rest string) (err error) {
-		if len(references) == 0 && strings.EqualFold(first, "id") {
-			return nil // The header of a table.
+		if len(references) == 0 && hasTitle(firstColumnTitles, first) {
+			return nil
 		}
 		var reference PeerReference
 		second, _ := cutField(rest)
@@ -80,8 +90,7 @@ func parseLines(reader io.Reader, parseLine func(lineNumber int, first, rest str
 		return err
 	}
 	for index, line := range strings.Split(text, "\n") {
-		content, _, _ := strings.Cut(line, "#")
-		first, rest := cutField(content)
+		first, rest := cutField(commentPattern.ReplaceAllString(line, ""))
 		if first == "" {
 			continue
 		}

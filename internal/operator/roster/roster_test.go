@@ -36,13 +36,17 @@ func TestParseBootstrapMembers(t *testing.T) {
 		"a.example:7100 north côte\n[::1]:7101\n",
 		"# BootstrapMembers\n\n  A.Example:7100\tNorth  CÔTE # first\n[0:0::1]:07101",
 		"\"a.example:7100\",\"north côte\"\n[::1]:7101,\n,\n",
+		"sep=;\nAddress;Domain\na.example:7100;north côte\n[::1]:7101;\n",
 		"a.example:7100;north côte\r[::1]:7101")
+	checkParsedForms(t, ParseBootstrapMembers, []BootstrapMember{{"a:1", "rack#2"}}, "a:1 rack#2 # second\n")
 	checkRejectedForms(t, ParseBootstrapMembers, map[string]string{
 		"a:1\nb\n":          `line 2: invalid address "b"`,
 		"a:70000":           `invalid port "70000"`,
 		"a:1\n\nA:1\n":      "line 3: address a:1 is also on line 1",
 		"0.0.0.0:7100":      `invalid host "0.0.0.0"`,
 		"10.0.0.256:7100":   `invalid host "10.0.0.256"`,
+		"a:1\tnorth\tAda":   "expected one host:port",
+		"a:1 \x1b[32mnorth": "control character",
 		"a:1, b:2":          "expected one host:port",
 		"a:1 north c\xf4te": "not UTF-8",
 	})
@@ -73,6 +77,7 @@ func TestParseVolunteers(t *testing.T) {
 		"Name,Region\nSam,north\n":      `line 2: unknown column "Region"`,
 		"name,domain,Domain\n":          `line 1: column 3`,
 		"name\nZoë\nZoe\u0308\n":        "also on line 2",
+		"name\nO'Neil\nO’Neil\n":        "also on line 2",
 		"Sam,north\n":                   `no header row`,
 		"name,domain\nRoe, Zoë,north\n": "line 2: row has 3 fields",
 		"title\nname,domain\n,north\n":  `line 3: name is ""`,

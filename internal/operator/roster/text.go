@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/transform"
@@ -41,12 +42,20 @@ func readText(reader io.Reader) (string, error) {
 // collapseSpaces trims text and replaces each run of white space by one space.
 func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-// GetNameKey returns the form in which names are compared: letter case, spacing and Unicode composition do not matter.
-func GetNameKey(name string) string { return norm.NFC.String(strings.ToLower(collapseSpaces(name))) }
+func normalizeText(text string) string { return norm.NFC.String(strings.ToLower(collapseSpaces(text))) }
+
+// punctuationReplacer reverts the substitutions of a word processor.
+var punctuationReplacer = strings.NewReplacer("‘", "'", "’", "'", "–", "-", "—", "-")
+
+// GetNameKey returns the form in which names are compared, which ignores letter case, spacing, Unicode composition and typography.
+func GetNameKey(name string) string { return punctuationReplacer.Replace(normalizeText(name)) }
 
 // ParseDomain returns the canonical form of a failure domain, in which letter case and spacing do not matter.
 func ParseDomain(text string) (string, error) {
-	domain := GetNameKey(text)
+	domain := normalizeText(text)
+	if strings.ContainsFunc(domain, unicode.IsControl) {
+		return "", fmt.Errorf("failure domain %q contains a control character", domain)
+	}
 	if len(domain) > maxDomainSize {
 		return "", fmt.Errorf("failure domain has %d bytes, expected at most %d", len(domain), maxDomainSize)
 	}

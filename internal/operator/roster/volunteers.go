@@ -139,8 +139,8 @@ func ParseName(text string) (string, error) {
 	if len(name) > maxNameSize {
 		return "", fmt.Errorf("name has %d bytes, expected at most %d", len(name), maxNameSize)
 	}
-	if !strings.ContainsFunc(name, isLetterOrDigit) {
-		return "", fmt.Errorf("name is %q, expected a letter or digit in it", name)
+	if !strings.ContainsFunc(name, isLetterOrDigit) || strings.ContainsFunc(name, unicode.IsControl) {
+		return "", fmt.Errorf("name is %q, expected a letter or digit in it, and no control character", name)
 	}
 	return name, nil
 }
