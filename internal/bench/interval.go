@@ -118,6 +118,9 @@ type Levels struct {
 	MaxResidentByteCount int64 `json:"max_resident_byte_count,omitzero"`
 	ConnectionCount      int64 `json:"connection_count,omitzero"`
 	MaxConnectionCount   int64 `json:"max_connection_count,omitzero"`
+	// HeldByteCount covers active peers, and OutboundOnlyByteCount those of them that cannot be dialled.
+	HeldByteCount         int64 `json:"held_byte_count,omitzero"`
+	OutboundOnlyByteCount int64 `json:"outbound_only_byte_count,omitzero"`
 	// OldestRunningHoldDuration is OldestHoldDuration without the objects of peers that are down.
 	OldestRunningHoldDuration time.Duration `json:"oldest_running_tenure_ns,omitzero"`
 	// MaxHolderConnectionCount covers only peers without a witness replica.
@@ -135,6 +138,8 @@ func (l *Levels) addTotals(other *Levels) {
 	l.UnreachablePeerCount += other.UnreachablePeerCount
 	l.ActivePeerCount += other.ActivePeerCount
 	l.EvacuatingPeerCount += other.EvacuatingPeerCount
+	l.HeldByteCount += other.HeldByteCount
+	l.OutboundOnlyByteCount += other.OutboundOnlyByteCount
 	l.CopyCount += other.CopyCount
 	l.MaxCopyCount = max(l.MaxCopyCount, other.MaxCopyCount)
 	l.ResidentByteCount += other.ResidentByteCount

@@ -72,6 +72,9 @@ func (t textReport) printSummary(s *Summary) {
 		s.LongestHoldDuration, s.LongestRunningHoldDuration, s.SampledHoldDuration, s.MaxOverdueCount)
 	t.printRow("  two-copy window", "p99 %.1f ms", s.TwoCopyWindowP99)
 	t.printRow("  fullest peer", "%.2f x the mean", s.FullestOverMean)
+	if s.OutboundOnlyPercent > 0 {
+		t.printRow("  outbound-only peers", "hold %.1f%% of the bytes", s.OutboundOnlyPercent)
+	}
 	t.printOperations("reads", &s.Reads)
 	t.printOperations("writes", &s.Writes)
 	for _, name := range allSeries {

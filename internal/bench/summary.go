@@ -28,6 +28,7 @@ type Summary struct {
 	SampledHoldDuration float64 `json:"longest_sampled_tenure_seconds"`
 	TwoCopyWindowP99    float64 `json:"two_copy_window_p99_milliseconds"`
 	FullestOverMean     float64 `json:"fullest_peer_over_mean"`
+	OutboundOnlyPercent float64 `json:"outbound_only_percent_of_bytes"` // The mean of the samples.
 
 	Reads  OperationSummary                `json:"reads"`
 	Writes OperationSummary                `json:"writes"`
@@ -89,6 +90,7 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 	if result.Links != nil {
 		summary.Links = result.Links.summarizeFlows(&flows, &summary)
 	}
+	summary.OutboundOnlyPercent = 100 * computeRatio(levelSum.OutboundOnlyByteCount, levelSum.HeldByteCount)
 	summary.SampledHoldDuration = levelSum.OldestRunningHoldDuration.Seconds()
 	summary.LongestHoldDuration = max(levelSum.OldestHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.LongestRunningHoldDuration = max(levelSum.OldestRunningHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()

@@ -11,8 +11,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// handleObserveAddress dials only the IP address from which the request came, or the one that every peer dials anyway.
-func (p *Peer) handleObserveAddress(request reactor.Request, query *protocol.DialBack) {
+// handleDialBack dials only the IP address from which the request came, or the one that every peer dials anyway.
+func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack) {
 	origin, address := p.host.GetRemoteAddress(), query.DialAddress
 	reply := &protocol.DialBackResult{Host: origin.Addr().String(), Port: origin.Port(), Time: p.host.Reactor.Clock.GetWallTime()}
 	switch record, _ := p.table.GetPeer(request.Caller.ID); {

@@ -17,7 +17,7 @@ func (p *Peer) registerHandlers() {
 	r := p.host.Reactor
 	reactor.Handle(r, p.handleDirectoryPush)
 	reactor.Handle(r, p.handleGetPeerStatus)
-	reactor.Handle(r, p.handleObserveAddress)
+	reactor.Handle(r, p.handleDialBack)
 	reactor.Handle(r, p.handleListCopies)
 	reactor.Handle(r, p.handleFindRetiredPeers)
 	reactor.Handle(r, p.handleGenerationClaim)
