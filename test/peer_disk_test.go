@@ -76,7 +76,7 @@ func TestPeerStopsWhenItsDirectoryVanishes(t *testing.T) {
 	cluster.WaitForSingleCopies(len(documents))
 }
 
-func TestPeerDiscardsACorruptWitnessLog(t *testing.T) {
+func TestPeerWithACorruptWitnessLogIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	documents := testcluster.GenerateDocuments("b", 40, 100)
@@ -87,7 +87,7 @@ func TestPeerDiscardsACorruptWitnessLog(t *testing.T) {
 	cluster.StartPeer(peer)
 	log, err := os.ReadFile(peer.LogPath)
 	testassert.RequireNoError(t, err)
-	expectOutputText(t, string(log), "discarding the witness log")
+	expectOutputText(t, string(log), "the witness log is damaged")
 	cluster.WaitForFullStrength()
 	cluster.ExpectDocuments(documents)
 }

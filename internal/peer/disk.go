@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,12 +72,6 @@ func (d *disk) loadContents(config Config) (contents *diskContents, err error) {
 	}
 	if d.witnessLog, contents.witnessRecords, err = logstore.Open(d.GetWitnessPath()); err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(contents.witnessRecords, func(record []byte) bool { return record == nil }) {
-		config.Logger.Error("discarding the witness log; its groups will replace this peer's replicas")
-		if contents.witnessRecords, err = nil, d.witnessLog.Rewrite(nil); err != nil {
-			return nil, err
-		}
 	}
 	if d.savedDamage, err = d.ReadDamageRecord(); err != nil {
 		config.Logger.Error("the damage record is unreadable, which counts as damage", "error", err)

@@ -12,6 +12,7 @@ import (
 // Damaged copies and labels are read again after a delay that doubles from minVerificationDelay.
 const (
 	minVerificationDelay           = time.Second
+	maxVerificationDelay           = protocol.GracePeriod / 3
 	maxEvacuationVerificationDelay = 4 * time.Second
 )
 
@@ -27,6 +28,8 @@ type damageState struct {
 	timer       *reactor.Timer // Runs verifyDamagedCopies.
 	retryCount  int
 	isVerifying bool
+	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
+	trustsFreeSlots bool
 }
 
 func (h *Holder) startDamageTracking() {
@@ -34,12 +37,10 @@ func (h *Holder) startDamageTracking() {
 		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
 	}
-	if h.damage.labelCount > 0 {
-		h.damage.timer.Reset(minVerificationDelay)
-	}
+	h.damage.timer.Reset(minVerificationDelay)
 	// By then the groups have named the copies that they expect here, including any whose label was misread as free.
 	h.reactor.RunAfter(sweepInterval, func() {
-		if len(h.listDamagedCopies(func(held *heldCopy) bool { return held.isAbsent })) == 0 {
+		if h.damage.trustsFreeSlots = true; !h.hasAbsentCopies() {
 			h.store.ReleaseUnlabelledSpace()
 		}
 	})
@@ -101,6 +102,10 @@ func (h *Holder) listDamagedCopies(isIncluded func(*heldCopy) bool) (copies []*h
 	return copies
 }
 
+func (h *Holder) hasAbsentCopies() bool {
+	return len(h.listDamagedCopies(func(held *heldCopy) bool { return held.isAbsent })) > 0
+}
+
 // listUnreadableCopies returns the copies that have a label, but no intact bytes.
 func (h *Holder) listUnreadableCopies() []*heldCopy {
 	return h.listDamagedCopies(func(held *heldCopy) bool { return !held.isAbsent && !held.isOrphaned() })
@@ -122,7 +127,7 @@ func (h *Holder) verifyDamagedCopies() {
 			h.applyVerification(copies, readable)
 			if len(d.suspected) > 0 {
 				d.timer.RunWithin(0)
-			} else if len(copies) > len(readable) || d.labelCount > 0 {
+			} else if len(copies) > len(readable) || d.labelCount > 0 || !d.trustsFreeSlots || h.hasAbsentCopies() {
 				h.scheduleVerification()
 			}
 		})
@@ -130,7 +135,7 @@ func (h *Holder) verifyDamagedCopies() {
 }
 
 func (h *Holder) scheduleVerification() {
-	maxDelay := sweepInterval
+	maxDelay := maxVerificationDelay
 	if h.table.IsEvacuating(h.reactor.Self) {
 		maxDelay = maxEvacuationVerificationDelay
 	}
@@ -223,6 +228,7 @@ func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {
 	if len(b.copies) < protocol.MaxBatchCount {
 		label := protocol.Label{Object: ref.Object, Transfer: ref.Transfer, Version: ref.Version}
 		b.copies = append(b.copies, &heldCopy{label: label, batch: b, state: stateDamaged, damage: protocol.CodeMissing, isAbsent: true})
+		h.damage.timer.RunWithin(minVerificationDelay) // Its label may have been misread as free.
 		h.requestCheck(b, 0)
 	}
 }

@@ -77,6 +77,9 @@ func NewHost(config Config) (*Host, error) {
 		table.MergeRoute(restored.getRoute())
 		restored.beginRestartCheck()
 	}
+	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {
+		h.retireAllReplicas()
+	}
 	reactor.Handle(r, h.handleRaftBatch)
 	reactor.Handle(r, h.handleSnapshotChunk)
 	reactor.Handle(r, h.handleReplicaGone)

@@ -12,6 +12,8 @@ const (
 	// and checkpointRatio times the last checkpoint, which bounds write amplification.
 	minCheckpointInterval = 4 << 20
 	checkpointRatio       = 2
+	// minAppendSize is the least that an append counts as. Each occupies whole 4 KiB sectors, and this bounds the file's size.
+	minAppendSize = 1 << 10
 	// deletionDelay lets one checkpoint remove several deleted replicas.
 	deletionDelay   = 2 * time.Second
 	writeRetryDelay = time.Second
@@ -20,7 +22,7 @@ const (
 )
 
 // Log is the durable witness log of a peer. One operation runs at a time.
-// done runs as its own reactor event, after the fsync. A failed operation may be repeated.
+// done runs as its own reactor event, after the fsync. A failed operation may be repeated, or followed by Rewrite.
 type Log interface {
 	// Append adds one record.
 	Append(record []byte, done func(error))
@@ -97,7 +99,7 @@ func (w *logWriter) startWrite() {
 		operation = func(done func(error)) { w.log.Rewrite(records, done) }
 	} else {
 		record := encodeRecord(w.queued...)
-		w.size += len(record)
+		w.size += max(len(record), minAppendSize)
 		operation = func(done func(error)) { w.log.Append(record, done) }
 	}
 	callbacks := w.callbacks
@@ -113,7 +115,7 @@ func (w *logWriter) runOperation(operation func(done func(error)), callbacks []f
 				w.reactor.Logger.Error("witness log write failed; replicas are unresponsive until it succeeds", "error", err)
 			}
 			w.hasFailed = true
-			w.reactor.RunAfter(writeRetryDelay, func() { w.runOperation(operation, callbacks) })
+			w.reactor.RunAfter(writeRetryDelay, func() { w.retryOperation(operation, callbacks) })
 			return
 		}
 		w.isWriting, w.hasFailed = false, false
@@ -122,6 +124,17 @@ func (w *logWriter) runOperation(operation func(done func(error)), callbacks []f
 		}
 		w.reactor.Defer(w.startWrite)
 	})
+}
+
+// retryOperation repeats a failed operation, unless a checkpoint is due, which includes its writes.
+// That is how a full disk loses its log: the checkpoint that follows the deletion of the last replica needs no space.
+func (w *logWriter) retryOperation(operation func(done func(error)), callbacks []func()) {
+	if !w.needsCheckpoint {
+		w.runOperation(operation, callbacks)
+		return
+	}
+	w.callbacks, w.isWriting = append(callbacks, w.callbacks...), false
+	w.startWrite()
 }
 
 func sumLengths(records [][]byte) int {

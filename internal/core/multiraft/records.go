@@ -49,16 +49,26 @@ func (h *Host) encodeCheckpoint() [][]byte {
 }
 
 // restoreStates replays the records of a witness log, and applies the committed entries.
+// A nil record stands for lost ones. Each replica then keeps the writes before the first that it lost.
 func restoreStates(records [][]byte) ([]*replicaState, error) {
+	followsGap := false
 	byGroup := map[protocol.GroupID]*replicaState{}
 	for index, encoded := range records {
+		if encoded == nil {
+			followsGap = true
+			continue
+		}
 		var record protocol.WitnessRecord
 		if err := protocol.Decode(encoded, &record); err != nil {
 			return nil, fmt.Errorf("witness log record %d: %w", index, err)
 		}
 		for _, write := range record.Writes {
 			state := byGroup[write.Group]
-			if state == nil || state.id != write.Replica {
+			isNewReplica := state == nil || state.id != write.Replica
+			if followsGap && len(write.Snapshot) == 0 && (isNewReplica || write.Sequence != state.sequence+1) {
+				continue
+			}
+			if isNewReplica {
 				state = newReplicaState(write.Group, write.Replica)
 				byGroup[write.Group] = state
 			}

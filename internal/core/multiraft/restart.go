@@ -165,13 +165,23 @@ func (r *Replica) retireReplica(reason string) {
 	if r.isRetired {
 		return
 	}
-	r.host.reactor.Logger.Warn("retiring a replica that was rolled back", "group", r.group, "evidence", reason)
+	r.host.reactor.Logger.Warn("retiring a replica that may have lost writes", "group", r.group, "evidence", reason)
 	r.host.counters.RetiredCount++
 	r.stopRaft()
 	r.isRetired = true
 	if r.ledger != nil {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
+}
+
+// retireAllReplicas replaces a damaged log by what remains of it. Any of the replicas may have lost a vote or an acknowledged entry.
+func (h *Host) retireAllReplicas() {
+	h.reactor.Logger.Error("the witness log is damaged; its replicas no longer vote, and stay until their groups have replaced them")
+	for _, replica := range h.ordered {
+		replica.retireReplica("the witness log is damaged")
+	}
+	h.writer.needsCheckpoint = true
+	h.writer.startWrite()
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
