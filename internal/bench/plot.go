@@ -1,10 +1,10 @@
 package bench
 
 import (
-	_ "embed"
+	"bufio"
 	"errors"
 	"fmt"
-	"html/template"
+	"html"
 	"io"
 	"math"
 	"strings"
@@ -20,9 +20,6 @@ const (
 	panelSpacing = 116
 	plotMargin   = 50
 )
-
-//go:embed plot.svg.tmpl
-var plotTemplate string
 
 // series defines one panel of a plot.
 type series struct {
@@ -44,12 +41,11 @@ var plottedSeries = []series{
 	{"Connections per peer", func(s *Summary) float64 { return s.PeerConnectionCount }},
 }
 
-// plotView is the input of plotTemplate.
+// plotView is the layout of a plot.
 type plotView struct {
-	Width, Height           int
-	PanelWidth, PanelHeight int
-	Panels                  []panelView
-	Ticks, Ranges           []markView
+	Width, Height int
+	Panels        []panelView
+	Ticks, Ranges []markView
 }
 
 type panelView struct {
@@ -74,7 +70,6 @@ func WritePlot(output io.Writer, result *Result) error {
 	}
 	view := plotView{
 		Width: panelWidth + 2*plotMargin, Height: len(plottedSeries)*panelSpacing + plotMargin,
-		PanelWidth: panelWidth, PanelHeight: panelHeight,
 	}
 	tickStep := time.Duration(roundUpToStep(length.Seconds()/10) * float64(time.Second))
 	for offset := time.Duration(0); offset <= length && tickStep > 0; offset += tickStep {
@@ -91,7 +86,34 @@ func WritePlot(output io.Writer, result *Result) error {
 	for index, plotted := range plottedSeries {
 		view.Panels = append(view.Panels, newPanelView(plotMargin+index*panelSpacing, plotted, summaries, getLeft))
 	}
-	return template.Must(template.New("plot").Parse(plotTemplate)).Execute(output, view)
+	return view.writeSVG(output)
+}
+
+// writeSVG uses no template: those packages call methods by name, which makes the linker keep every exported method.
+func (v *plotView) writeSVG(output io.Writer) error {
+	buffered := bufio.NewWriter(output)
+	writeLine := func(format string, values ...any) { fmt.Fprintf(buffered, format+"\n", values...) }
+	writeLine(`<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="11" fill="#333">`, v.Width, v.Height)
+	writeLine(`<rect width="100%%" height="100%%" fill="white"/>`)
+	writeLine(`<g transform="translate(60 0)">`)
+	for _, mark := range v.Ranges {
+		writeLine(`<rect x="%d" width="%d" height="100%%" fill="#e69f00" fill-opacity="0.12" stroke="white" stroke-width="2"/>`, mark.Left, mark.Width)
+		writeLine(`<text x="%d" dx="4" y="16" font-weight="bold" fill="#8a5f00">%s</text>`, mark.Left, html.EscapeString(mark.Label))
+	}
+	for _, panel := range v.Panels {
+		writeLine(`<g transform="translate(0 %d)">`, panel.Top)
+		writeLine(`<text y="-6" font-weight="bold">%s</text>`, html.EscapeString(panel.Title))
+		writeLine(`<text x="-6" y="8" text-anchor="end">%s</text>`, panel.Maximum)
+		writeLine(`<text x="-6" y="%d" text-anchor="end">0</text>`, panelHeight)
+		writeLine(`<rect width="%d" height="%d" fill="none" stroke="#bbb"/>`, panelWidth, panelHeight)
+		for _, tick := range v.Ticks {
+			writeLine(`<text x="%d" y="%d" dy="12" text-anchor="middle" font-size="9" fill="#777">%s</text>`, tick.Left, panelHeight, tick.Label)
+		}
+		writeLine(`<polyline points="%s" fill="none" stroke="#0072b2" stroke-width="1.5"/>`, panel.Points)
+		writeLine(`</g>`)
+	}
+	writeLine("</g>\n</svg>")
+	return buffered.Flush()
 }
 
 func newPanelView(top int, plotted series, summaries []Summary, getLeft func(time.Time) int) panelView {

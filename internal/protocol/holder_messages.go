@@ -24,8 +24,6 @@ type Offer struct {
 	LoadLimit int
 	// IsAssigned tells the candidate that the leader has chosen it for a store, which it then counts in its load.
 	IsAssigned bool
-	// StoreCount replaces ObjectCount with PurposeStore. A release without it answers CodeInvalid, and so reserves nothing.
-	StoreCount int
 }
 
 // LoadReport accepts the Offer of a store.

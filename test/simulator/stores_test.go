@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -62,26 +63,31 @@ func TestStoreProceedsIfNoCandidateAnswersTheLeader(t *testing.T) {
 	})
 }
 
-// An earlier release reserves capacity for each valid Offer, and only a stream from the offering peer releases it.
-func TestStoreReservesNothingOnAPeerOfAnEarlierRelease(t *testing.T) {
+func TestLeaderAnswersAStoreWithinTheCallersTimeout(t *testing.T) {
 	t.Parallel()
+	const timeout = 2 * time.Second
 	runPausedScript(t, spareShape, func(c *cluster) {
-		offeredPeers := map[protocol.PeerID]bool{}
-		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {
-			offer, isOffer := envelope.Body.Message.(*protocol.Offer)
-			if !isOffer {
-				return false
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isOffer := message.(*protocol.Offer)
+			return isOffer
+		})
+		leader, followers := c.getRoles()
+		for index, witness := range []*host{leader, followers[0]} {
+			store := &protocol.PrepareStore{
+				Token: protocol.WriteToken{Request: protocol.RequestID{1, byte(index)}, Since: leader.node.Witness.GetLedger(0).GetApplied()},
+				Items: []protocol.StoreItem{{Object: c.objects[0], Name: []byte("name"), Size: smallObjectSize}},
 			}
-			c.assertTrue(offer.ObjectCount == 0, "peer %s would reserve capacity for %+v", to, offer)
-			offeredPeers[to] = true
-			known := protocol.Offer{Group: offer.Group, Purpose: offer.Purpose, ByteCount: offer.ByteCount, LoadLimit: offer.LoadLimit}
-			if isReplaced = known != *offer; isReplaced {
-				envelope.Body.Message = &known
-				c.hostsByID[from].process.Send(to, envelope)
-			}
-			return isReplaced
+			request, caller := &protocol.GroupRequest{Body: protocol.Operation{Message: store}, Timeout: timeout}, c.clients[0].process
+			var reply protocol.Message
+			caller.Run(func() {
+				reactor.Call(caller.Reactor, witness.record.ID, request, timeout, func(response *protocol.GroupResponse, err error) {
+					c.assertNoError(err)
+					reply = response.Body.Message
+				})
+			})
+			c.RunFor(2 * timeout)
+			_, isPrepared := reply.(*protocol.Prepared)
+			c.assertTrue(isPrepared, "the reply is %v, expected Prepared", reply)
 		}
-		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
-		c.assertTrue(len(offeredPeers) == 1, "%d peers got an offer, expected that the first answer ends the search", len(offeredPeers))
 	})
 }

@@ -47,9 +47,6 @@ type admission struct {
 }
 
 func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
-	if offer.Purpose == protocol.PurposeStore {
-		offer.ObjectCount = offer.StoreCount
-	}
 	if err := h.checkCapacity(offer); err != nil {
 		request.Reply(err)
 		return

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -11,8 +10,6 @@ import (
 const (
 	// CandidateCount is the number of candidates with which a Search should start.
 	CandidateCount = 12
-	// UnknownLoad is the load of a receiver that sent no LoadReport.
-	UnknownLoad = math.MaxInt
 	// offerHedgeDelay is the wait for an answer before the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
 	// searchTimeout is the wait for unresponsive candidates, from the start of the search. A late offer gets minOfferTimeout.
@@ -39,7 +36,7 @@ type Search struct {
 // Receiver is the result of a search. ID is zero if no candidate accepted.
 type Receiver struct {
 	ID   protocol.PeerID
-	Load int // From its LoadReport, or UnknownLoad.
+	Load int // From its LoadReport. Zero for a handoff, whose acceptance has none.
 }
 
 // runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
@@ -95,8 +92,7 @@ func (s *runningSearch) sendNextOffer() {
 		switch {
 		case s.done == nil:
 			return
-		// A peer that does not know Offer.StoreCount has still shown that it reaches the leader.
-		case err == nil, protocol.GetCode(err) == protocol.CodeInvalid && offer.Purpose == protocol.PurposeStore:
+		case err == nil:
 			s.recordAcceptance(candidate, reply)
 		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != s.MaxLoad:
 			// Balance is a preference, so a loaded candidate is asked again once the limit is lifted.
@@ -111,7 +107,7 @@ func (s *runningSearch) sendNextOffer() {
 }
 
 func (s *runningSearch) recordAcceptance(candidate protocol.PeerID, reply protocol.Message) {
-	load := UnknownLoad
+	load := 0
 	if report, isReport := reply.(*protocol.LoadReport); isReport {
 		load = report.ObjectCount
 	}

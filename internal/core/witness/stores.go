@@ -96,14 +96,14 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 			done(search.Candidates[0])
 			return
 		}
-		if search.ChoiceCount == 1 || receiver.Load == placement.UnknownLoad {
+		if search.ChoiceCount == 1 {
 			selectReceiver(receiver.ID)
 			return
 		}
 		assignment := search.Offer
 		assignment.IsAssigned = true
 		if budget.retryCount > 0 {
-			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.StoreCount
+			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.ObjectCount
 		}
 		reactor.Call(p.reactor, receiver.ID, &assignment, budget.assignmentTimeout, func(_ protocol.Message, err error) {
 			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
@@ -119,7 +119,7 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 
 // planSearch also returns the collector if it is the first candidate, and otherwise zero.
 func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
-	search.Offer = protocol.Offer{Group: p.group, Purpose: protocol.PurposeStore, StoreCount: len(request.Items)}
+	search.Offer = protocol.Offer{Group: p.group, Purpose: protocol.PurposeStore, ObjectCount: len(request.Items)}
 	var holders []protocol.PeerID
 	for index := range request.Items {
 		item := &request.Items[index]

@@ -4,15 +4,16 @@ import (
 	"time"
 
 	"custody/internal/access/identity"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
 const (
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = time.Second
 	// simultaneousDialPeriod is the age up to which a connection may result from the two sides dialling at once.
 	simultaneousDialPeriod = 2 * time.Second
 )
+
+var redialBackoff = reactor.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
 
 // link is the control path to one peer.
 type link struct {
@@ -27,12 +28,12 @@ type dialFailure struct {
 	cause        error
 	address      string
 	reachability protocol.Reachability
-	delay        time.Duration
+	count        int
 	retryAt      time.Time
 }
 
 func (l *link) isUnused(now time.Time) bool {
-	return l.current == nil && !l.isDialling && now.Sub(l.failure.retryAt) > maxRedialDelay
+	return l.current == nil && !l.isDialling && now.Sub(l.failure.retryAt) > redialBackoff.Max
 }
 
 // provesDirectPath reports whether an answer on the link would show that a handoff can connect too.
@@ -87,8 +88,8 @@ func (e *Endpoint) connectLink(peer protocol.PeerID, l *link, failure dialFailur
 			return
 		}
 		failure.cause = err
-		failure.delay = min(max(2*failure.delay, minRedialDelay), maxRedialDelay)
-		failure.retryAt = time.Now().Add(failure.delay)
+		failure.retryAt = time.Now().Add(redialBackoff.GetDelay(failure.count))
+		failure.count++
 	}
 	e.mutex.Lock()
 	// The peer may have connected in the meantime, and then has received the queue.

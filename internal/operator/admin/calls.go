@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/reactor"
 	"custody/internal/network/session"
 	"custody/internal/protocol"
 )
@@ -76,11 +77,12 @@ func (a *Admin) listRecords(ctx context.Context, group protocol.GroupID, query p
 
 // pollUntil calls check, with growing pauses, until it reports true or fails, or ctx ends.
 func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error {
-	for delay := minPollInterval; ; delay = min(2*delay, maxPollInterval) {
+	backoff := reactor.Backoff{Min: minPollInterval, Max: maxPollInterval}
+	for pollCount := 0; ; pollCount++ {
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		if err := concurrency.SleepFor(ctx, delay); err != nil {
+		if err := concurrency.SleepFor(ctx, backoff.GetDelay(pollCount)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/reactor"
 )
 
 const (
@@ -141,8 +142,9 @@ func (r *retrier[ID]) pingUntilAnswered(target ID) bool {
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	for remaining, pause := r.period, minPollInterval; remaining > 0; pause = min(2*pause, maxPingInterval) {
-		pause = min(pause, remaining/2)
+	backoff := reactor.Backoff{Min: minPollInterval, Max: maxPingInterval}
+	for remaining, pingCount := r.period, 0; remaining > 0; pingCount++ {
+		pause := min(backoff.GetDelay(pingCount), remaining/2)
 		if concurrency.SleepFor(ctx, pause) != nil || r.pingSlots.Acquire(ctx, 1) != nil {
 			return false
 		}
