@@ -133,7 +133,7 @@ func (h *host) serveRequest(request *protocol.ReadRequest, reply func(readReply)
 		default:
 			ref := answer.Header.Location.Copy
 			h.cluster.oracle.checkServedCopy(h, ref, arrivedAt)
-			if code := h.disk.checkCopy(ref); code != protocol.CodeOK {
+			if code := h.disk.readCopy(ref); code != protocol.CodeOK {
 				delivery = holder.ReadDelivery{CopyErr: protocol.NewError(code, "copy %+v is %s", ref, code), NeedsAnswer: true}
 			} else {
 				reply(readReply{header: answer.Header, label: h.disk.copies[getCopyKey(ref)].label})

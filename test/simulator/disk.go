@@ -51,7 +51,8 @@ type disk struct {
 	maxWriteTime time.Duration
 	isFailing    bool         // Writes fail after some of their effects.
 	isReadOnly   bool         // Writes fail without effect.
-	wasRestored  bool         // It was rolled back or emptied at some time.
+	isFull       bool         // Writes that need space fail without effect.
+	wasRestored  bool         // It was rolled back or emptied, or its witness log was damaged, at some time.
 	writes       []*diskWrite // In progress.
 	diskDamage
 }
@@ -73,6 +74,7 @@ func (d *disk) startWrite(effects []func(), done func(error)) {
 		case d.isReadOnly:
 			done(errWriteFailed)
 		case d.isFailing:
+			d.hasCausedDamage = true // A failed wipe can erase a copy that a recovery then needs.
 			d.applySomeEffects(write)
 			done(errWriteFailed)
 		default:
@@ -96,11 +98,23 @@ func (d *disk) interruptWrites() {
 	for _, write := range d.writes {
 		d.applySomeEffects(write)
 	}
+	for _, key := range d.listCopyKeys() {
+		if d.tearsSectors && len(d.writes) > 0 && d.drawFault(0.5) {
+			d.host.cluster.recordEvent("torn label", "peer", d.host)
+			d.damageLabel(key)
+		}
+	}
 	d.writes = nil
 }
 
 // Append implements witness.Log. A record has a checksum, so a torn one is absent.
 func (d *disk) Append(record []byte, done func(error)) {
+	if d.refuseIfFull(done) {
+		return
+	}
+	if slices.ContainsFunc(d.records, func(stored []byte) bool { return stored == nil }) {
+		d.host.cluster.failRun("peer %s appends to a damaged witness log", d.host)
+	}
 	previousCount := len(d.records)
 	d.writeLog(func() { d.records = append(d.records, record) }, func(err error) {
 		if err != nil {
@@ -112,7 +126,18 @@ func (d *disk) Append(record []byte, done func(error)) {
 
 // Rewrite implements witness.Log.
 func (d *disk) Rewrite(records [][]byte, done func(error)) {
+	if len(records) > 0 && d.refuseIfFull(done) {
+		return
+	}
 	d.writeLog(func() { d.records = slices.Clone(records) }, done)
+}
+
+// refuseIfFull reports whether it has failed a write that needs space.
+func (d *disk) refuseIfFull(done func(error)) bool {
+	if d.isFull {
+		d.host.process.Post(0, func() { done(errWriteFailed) })
+	}
+	return d.isFull
 }
 
 func (d *disk) writeLog(effect func(), done func(error)) {
@@ -121,12 +146,17 @@ func (d *disk) writeLog(effect func(), done func(error)) {
 }
 
 // GetAvailableBytes implements holder.Store.
-func (d *disk) GetAvailableBytes() int64 { return diskCapacity }
+func (d *disk) GetAvailableBytes() int64 {
+	if d.isFull {
+		return 0
+	}
+	return diskCapacity
+}
 
 // FindReadable implements holder.Store.
 func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
 	d.host.process.Post(0, func() {
-		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return d.checkCopy(ref) != protocol.CodeOK }))
+		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return d.readCopy(ref) != protocol.CodeOK }))
 	})
 }
 
@@ -134,6 +164,9 @@ func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.Copy
 func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	var effects []func()
 	for _, ref := range copies {
+		if d.isLabelHidden(getCopyKey(ref)) {
+			continue
+		}
 		d.host.cluster.oracle.checkWipe(d.host, ref)
 		effects = append(effects, func() { delete(d.copies, getCopyKey(ref)) })
 	}
@@ -143,6 +176,9 @@ func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(err
 
 // writeCopies makes the labelled copies durable and readable.
 func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
+	if d.refuseIfFull(done) {
+		return
+	}
 	var effects []func()
 	storedAt := d.host.process.GetWallTime()
 	for _, label := range labels {
@@ -153,6 +189,9 @@ func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
 		effects = append(effects, func() {
 			d.copies[key] = storedCopy{label: label, storedAt: storedAt}
 			d.host.cluster.oracle.recordDurableCopy(d.host, key)
+			if d.drawFault(d.corruptionProbability) {
+				d.corruptCopy(key)
+			}
 		})
 	}
 	d.host.cluster.observeStep(stepKeysWriting, d.host)
@@ -198,7 +237,7 @@ func (d *disk) restoreImage(image diskImage) {
 
 func (d *disk) corruptCopy(key copyKey) {
 	stored := d.copies[key]
-	stored.isCorrupt = true
+	stored.isCorrupt, d.hasCausedDamage = true, true
 	d.copies[key], d.host.cluster.oracle.lostCopies[key] = stored, true
 }
 

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"slices"
-	"time"
 
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
@@ -10,20 +9,80 @@ import (
 
 // diskDamage is the part of a disk that concerns wrong and failed reads.
 type diskDamage struct {
-	setAside     []copyKey // Copies whose label the running peer has not been able to read.
-	damageRecord holder.DamageRecord
+	readErrorProbability  float64 // Of each read of a copy or a label. The stored bytes stay intact.
+	corruptionProbability float64 // Of each written copy.
+	rejectionProbability  float64 // Of each received copy failing its digest check, as with bad memory.
+	tearsSectors          bool    // An interrupted write can destroy the labels that share its physical sector.
+	hasCausedDamage       bool    // By a fault that justifies refusing transfers.
+
+	// The running peer has not been able to read the labels of these copies. It knows only of those in setAside.
+	setAside, readAsFree []copyKey
+	damageRecord         holder.DamageRecord
 }
 
-// readLabels returns those of the copies whose labels are readable now, and sets the others aside.
+// drawFault draws no random number for a probability of 0.
+func (d *disk) drawFault(probability float64) bool {
+	return probability > 0 && d.host.cluster.DrawChance(probability)
+}
+
+// readCopy is checkCopy as the peer experiences it.
+func (d *disk) readCopy(ref protocol.CopyRef) protocol.Code {
+	code := d.checkCopy(ref)
+	if code == protocol.CodeOK && d.drawFault(d.readErrorProbability) {
+		d.hasCausedDamage = true
+		d.host.cluster.oracle.failedReadCounts[getCopyKey(ref)]++
+		return protocol.CodeCorrupt
+	}
+	return code
+}
+
+// readLabels returns those of the copies whose labels are readable now, and remembers the others.
 func (d *disk) readLabels(keys []copyKey) []holder.StoredBatch {
-	d.setAside = nil
+	d.setAside, d.readAsFree = nil, nil
 	return d.groupCopies(slices.DeleteFunc(keys, func(key copyKey) bool {
-		isUnreadable := d.copies[key].hasDamagedLabel
-		if isUnreadable {
+		isDamaged := d.copies[key].hasDamagedLabel
+		switch {
+		case !isDamaged && !d.drawFault(d.readErrorProbability):
+			return false
+		case isDamaged || d.drawFault(0.5):
 			d.setAside = append(d.setAside, key)
+		default:
+			d.readAsFree = append(d.readAsFree, key)
 		}
-		return isUnreadable
+		d.hasCausedDamage = true
+		d.host.cluster.oracle.failedReadCounts[key] += 2 // The store reads each label twice.
+		return true
 	}))
+}
+
+func (d *disk) isLabelHidden(key copyKey) bool {
+	return slices.Contains(d.setAside, key) || slices.Contains(d.readAsFree, key)
+}
+
+// damageLabel requires a stopped peer.
+func (d *disk) damageLabel(key copyKey) {
+	d.corruptCopy(key)
+	stored := d.copies[key]
+	stored.hasDamagedLabel = true
+	d.copies[key] = stored
+}
+
+// damageRecordAt destroys one record of a stopped peer's witness log, as a flipped bit or an unreadable sector does.
+func (d *disk) damageRecordAt(index int) {
+	d.records, d.wasRestored = slices.Clone(d.records), true
+	d.records[index] = nil
+}
+
+// discardDamagedLabels does what "danger --discard-damaged" does for labels.
+func (d *disk) discardDamagedLabels() {
+	d.setAside = slices.DeleteFunc(d.setAside, func(key copyKey) bool {
+		isDamaged := d.copies[key].hasDamagedLabel
+		if isDamaged {
+			delete(d.copies, key)
+		}
+		return isDamaged
+	})
+	d.host.node.Holder.DiscardDamaged(nil)
 }
 
 // GetDamagedLabelCount implements holder.Store.
@@ -31,7 +90,7 @@ func (d *disk) GetDamagedLabelCount() int { return len(d.setAside) }
 
 // ReloadLabels implements holder.Store.
 func (d *disk) ReloadLabels(done func([]holder.StoredBatch)) {
-	d.host.process.Post(0, func() { done(d.readLabels(d.setAside)) })
+	d.host.process.Post(0, func() { done(d.readLabels(slices.Concat(d.setAside, d.readAsFree))) })
 }
 
 // ReleaseUnlabelledSpace implements holder.Store. A simulated disk has no bytes without a label.
@@ -41,18 +100,9 @@ func (d *disk) ReleaseUnlabelledSpace() {}
 func (d *disk) LoadDamageRecord() holder.DamageRecord { return d.damageRecord }
 
 // SaveDamageRecord implements holder.Store.
-func (d *disk) SaveDamageRecord(record holder.DamageRecord) { d.damageRecord = record }
-
-// scheduleDamageClearing plays the volunteers who clear their disks' damage, without which a small archive runs out of receivers.
-func (i *injector) scheduleDamageClearing() {
-	const clearingInterval = 20 * time.Second
-	i.Schedule(clearingInterval, func() {
-		for _, h := range i.listRunningHosts() {
-			if h.node.Holder.GetRefusalReason() == protocol.RefusalDamagedDisk {
-				i.recordEvent("damage cleared", "peer", h)
-				h.process.Run(h.node.Holder.ClearDamage)
-			}
-		}
-		i.scheduleDamageClearing()
-	})
+func (d *disk) SaveDamageRecord(record holder.DamageRecord) {
+	if record.FaultCount > 0 && !d.hasCausedDamage {
+		d.host.cluster.failRun("peer %s blames its healthy disk for %d faults", d.host, record.FaultCount)
+	}
+	d.damageRecord = record
 }

@@ -32,6 +32,7 @@ func (c *cluster) startFaults(meanInterval time.Duration) *injector {
 	for _, fault := range []func(*host){
 		i.crashPeer, i.crashPeer, i.crashAllPeers, i.stopPeer, i.pausePeer, i.isolatePeer, i.splitNetwork, i.cutOneWay,
 		i.degradeNetwork, i.stepClock, i.degradeDisk, i.corruptCopy, i.loseDisk, i.loseDisk, i.reportDanger, i.alertDomain, i.addPeer,
+		i.failReads, i.corruptWrites, i.damageLabels, i.damageWitnessLog, i.fillDisk,
 	} {
 		if c.DrawChance(0.5) {
 			i.faults = append(i.faults, fault)

@@ -43,7 +43,14 @@ func (h *host) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)
 	var result holder.SendResult
 	readSource := func(index int) bool {
 		source := outgoing.Sources[index]
-		code := h.disk.checkCopy(source)
+		code := h.disk.readCopy(source)
+		if receiver := h.cluster.hostsByID[outgoing.Receiver].disk; code == protocol.CodeOK && receiver.drawFault(receiver.rejectionProbability) {
+			h.cluster.recordEvent("rejected copy", "peer", receiver.host)
+			code = protocol.CodeCorrupt
+			// The sender cannot tell this from a first failed read.
+			counts := h.cluster.oracle.failedReadCounts
+			counts[getCopyKey(source)] = max(counts[getCopyKey(source)], 1)
+		}
 		switch code {
 		case protocol.CodeMissing:
 			result.Missing = append(result.Missing, source)
@@ -161,6 +168,12 @@ func (s *stream) moveBytes(remainingBytes int64, lastProgressAt time.Duration, d
 			}
 			s.sender.Post(0, s.reportLastByte)
 			c.observeStep(stepBytesReceived, s.receiver)
+			if d := s.receiver.disk; d.drawFault(d.corruptionProbability) { // The damage that the read-back detects.
+				d.hasCausedDamage = true
+				s.receiver.node.Holder.ReportDamagedWrite()
+				done(nil, errWriteFailed)
+				return
+			}
 			done(s.verified, nil)
 		}
 	})
