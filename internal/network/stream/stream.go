@@ -8,7 +8,7 @@
 //	chunk: big-endian length u32 and the bytes; or 0x80000000 plus a protocol.Code, which ends the body early
 //
 // A sender does not wait for permission, and a receiver may refuse at any time.
-// The ALPN protocol of the connection carries the format version.
+// protocol.WireVersion is the format version.
 package stream
 
 import (
