@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/base/version"
 	"custody/internal/core/directory"
 	"custody/internal/core/node"
@@ -58,6 +59,7 @@ type Peer struct {
 	logger       *slog.Logger
 	startedAt    protocol.Timestamp
 	disk         *disk
+	control      *control.Server
 	host         *eventloop.Host
 	reachability *reachability.Monitor
 	limiter      *rate.Limiter
@@ -105,6 +107,7 @@ func (p *Peer) startServices() (err error) {
 	if p.disk, contents, err = openDisk(p.config); err != nil {
 		return err
 	}
+	p.control = control.NewServer(p.disk.Path, p.answerControlRequest)
 	listener, err := transport.Listen(p.config.Settings.Listen)
 	if err != nil {
 		return err
@@ -112,11 +115,11 @@ func (p *Peer) startServices() (err error) {
 	if err := p.startNode(contents, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	controlServer, err := control.Listen(p.disk.Path, p.answerControlRequest)
-	if err != nil {
+	p.closers = append(p.closers, p.control.Close)
+	// Without a socket the peer still serves, and applies the recorded state.
+	if err := p.control.EnsureSocket(); err != nil && !fsutil.IsNoSpace(err) {
 		return err
 	}
-	p.closers = append(p.closers, controlServer.Close)
 	// A command may have recorded a state while the control socket did not yet exist.
 	return errors.Join(p.applyRecordedState(), p.serveMetrics())
 }
@@ -187,7 +190,10 @@ func (p *Peer) scheduleMaintenance(heap *heapTuner) {
 	p.host.Reactor.RunAfter(maintenanceInterval, func() {
 		p.runInBackground(func() error {
 			heap.adjustGCPercent()
-			return p.applyRecordedState()
+			if err := p.applyRecordedState(); err != nil {
+				return err
+			}
+			return errors.Join(p.control.EnsureSocket(), p.disk.saveDamageRecord())
 		}, func(err error) {
 			if err != nil && p.lifetime.Err() == nil {
 				p.logger.Error("checking the data directory failed", "error", err)

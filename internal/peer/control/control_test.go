@@ -14,13 +14,13 @@ func TestReportCrossesASocketPathOfAnyLength(t *testing.T) {
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			t.Fatal(err)
 		}
-		server, err := Listen(directory, func(request Request) (Report, error) {
+		server := NewServer(directory, func(request Request) (Report, error) {
 			if request.CheckReachability {
 				return Report{}, errors.New("no other peer")
 			}
 			return Report{OtherPeerCount: 7}, nil
 		})
-		if err != nil {
+		if err := server.EnsureSocket(); err != nil {
 			t.Fatal(err)
 		}
 		if report, err := GetReport(t.Context(), directory, Request{}); err != nil || report.OtherPeerCount != 7 {

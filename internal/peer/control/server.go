@@ -39,12 +39,6 @@ func NewServer(directory string, handle Handler) *Server {
 	return &Server{directory: directory, handle: handle}
 }
 
-// Listen is NewServer followed by EnsureSocket.
-func Listen(directory string, handle Handler) (*Server, error) {
-	server := NewServer(directory, handle)
-	return server, server.EnsureSocket()
-}
-
 // EnsureSocket creates the socket unless it exists, and so restores one that was removed.
 func (s *Server) EnsureSocket() error {
 	s.mutex.Lock()
