@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} missing or corrupt objects. Store them again from their originals."
 
+      - alert: CustodyDamagedDisk
+        expr: custody_disk_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} accepts nothing. Its volunteer should test the disk, then run 'custody doctor --clear-damage'."
+
       - alert: CustodyGroupsUnreachable
         expr: custody_blocked_groups > 0
         for: 2m

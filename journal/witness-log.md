@@ -34,6 +34,7 @@ Our own file. It takes half of pebble's CPU per append, and pebble's idle sample
 
 - **Records start on 512-byte sectors and bypass the page cache.** An append never rewrites a sector of an earlier record, and writes 2,048 bytes
   where the page cache writes 4,096. Where direct I/O is unavailable, the same format goes through the cache.
+  This was wrong for drives with 4 KiB physical sectors: see [disk-faults.md](disk-faults.md).
 - **The file grows by 256 KiB of zeros**, so most appends change no block mapping. This writes each byte twice. It takes 15% less CPU than
   `fallocate`; the rates overlap. On a journaling file system it should gain more, which was not measured.
 - **Recycling the previous file** would remove the zeros (the "direct overwrite" row). It was rejected because the log of a group that the peer has

@@ -25,7 +25,7 @@ func GetFreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &statistics); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	return int64(statistics.Bavail) * getBlockSize(&statistics), nil //nolint:unconvert // The field types vary by platform.
+	return int64(statistics.Bavail) * getBlockSize(&statistics), nil
 }
 
 // GetAllocatedBytes returns the disk space of a file, which excludes its holes.
