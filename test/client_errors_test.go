@@ -36,14 +36,11 @@ func expectOnlyClass(t *testing.T, call string, err, expected error, causes ...e
 	}
 }
 
-// callEveryMethod concurrently calls each method of archive that takes a context, and passes its error to check.
+// callEveryMethod concurrently calls each method of archive that takes a context and can fail, and passes its error to check.
 func callEveryMethod(ctx context.Context, archive *client.Client, check func(method string, err error)) {
 	var calls sync.WaitGroup
 	for method, function := range reflect.ValueOf(archive).Methods() {
-		if method.Name == "NewCopyChecker" {
-			continue // Its result reports a failure as Record.Damage.
-		}
-		if signature := function.Type(); signature.NumIn() > 0 && signature.In(0) == reflect.TypeFor[context.Context]() {
+		if signature := function.Type(); signature.NumIn() > 0 && signature.In(0) == reflect.TypeFor[context.Context]() && canFail(signature) {
 			calls.Go(func() {
 				results := function.Call(createArguments(ctx, method.Name, signature))
 				check(method.Name, extractError(results[len(results)-1]))
@@ -51,6 +48,19 @@ func callEveryMethod(ctx context.Context, archive *client.Client, check func(met
 		}
 	}
 	calls.Wait()
+}
+
+// canFail reports whether the last result of a method is an error or yields errors.
+func canFail(signature reflect.Type) bool {
+	if signature.NumOut() == 0 {
+		return false
+	}
+	switch last := signature.Out(signature.NumOut() - 1); last {
+	case reflect.TypeFor[error](), reflect.TypeFor[*client.BulkWriter](), reflect.TypeFor[*client.BulkReader]():
+		return true
+	default:
+		return last.CanSeq2()
+	}
 }
 
 func createArguments(ctx context.Context, method string, signature reflect.Type) []reflect.Value {

@@ -95,11 +95,3 @@ func (p *Peer) getGroup(object protocol.ObjectID) protocol.GroupID {
 }
 
 type readService struct{ servedCount, refusedCount atomic.Uint64 }
-
-func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64) {
-	offset = min(max(request.Offset, 0), size)
-	if request.Length < 0 {
-		return offset, size - offset
-	}
-	return offset, min(request.Length, size-offset)
-}
