@@ -40,6 +40,9 @@ func expectOnlyClass(t *testing.T, call string, err, expected error, causes ...e
 func callEveryMethod(ctx context.Context, archive *client.Client, check func(method string, err error)) {
 	var calls sync.WaitGroup
 	for method, function := range reflect.ValueOf(archive).Methods() {
+		if method.Name == "FindLoss" {
+			continue // Its error is a finding, and nil if it has none.
+		}
 		if signature := function.Type(); signature.NumIn() > 0 && signature.In(0) == reflect.TypeFor[context.Context]() && canFail(signature) {
 			calls.Go(func() {
 				results := function.Call(createArguments(ctx, method.Name, signature))
