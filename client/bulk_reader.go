@@ -145,24 +145,27 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	if c.session.RunEvent(func() { finish = c.operations.AttemptExchange(holder, handle, c.options.Timeout) }); finish == nil {
 		return
 	}
-	var redirects []protocol.Location
+	locations, bodies := make([]protocol.Location, len(reads)), make([][]byte, len(reads))
 	exchange, err := c.openStream(handle.ctx, holder)
 	if err == nil {
 		err = stream.RequestReadBatch(exchange, request, func(index int, header *protocol.ReadHeader, body []byte) {
 			handle.byteCount.Add(header.Length)
-			if read := reads[index]; header.Location.Holder == holder {
-				read.version, read.prefix = header.Location.Copy.Version, body
-			} else {
-				redirects = append(redirects, header.Location)
-			}
+			locations[index], bodies[index] = header.Location, body
 		})
 	}
 	if b.ctx.Err() != nil {
 		err = nil // The holder is not at fault.
 	}
 	c.session.RunEvent(func() {
-		for _, location := range redirects {
-			c.operations.SuggestHolder(location.Copy.Object, location.Holder)
+		_, _, router := c.session.GetCore()
+		for index, location := range locations {
+			switch read := reads[index]; {
+			case location.Holder == 0 || router.AcceptLocation(read.object.group, location) != nil:
+			case location.Holder == holder:
+				read.version, read.prefix = location.Copy.Version, bodies[index]
+			default:
+				c.operations.SuggestHolder(location.Copy.Object, location.Holder)
+			}
 		}
 		finish(err)
 	})

@@ -2,15 +2,17 @@ package client
 
 import (
 	"custody/internal/core/directory"
+	"custody/internal/protocol"
 )
 
-// IsPeerKnown reports whether the client's directory has a peer with this ID, in any state.
+// IsPeerKnown reports whether the archive may have a peer with this ID, in any state.
+// Only an administrator has the directory, so the result is always true for another role.
 func (c *Client) IsPeerKnown(peer PeerID) (isKnown bool) {
 	c.session.AccessTable(func(table *directory.Table) { _, isKnown = table.GetPeer(peer) })
-	return isKnown
+	return isKnown || c.session.GetSelf().Role != protocol.RoleAdministrator
 }
 
-// IsPeerRetired reports whether the client's directory shows a peer as revoked or as having left.
+// IsPeerRetired reports whether the holder of a record that the client has read is revoked or has left.
 // Such a peer never serves again, so the documents that are recorded on it are lost until they are stored again.
 func (c *Client) IsPeerRetired(peer PeerID) (isRetired bool) {
 	c.session.AccessTable(func(table *directory.Table) { isRetired = table.IsRetired(peer) })

@@ -41,10 +41,11 @@ type accessRule struct {
 // accessRules repeats the registry's rules on purpose, so that a change of either needs a change of the other.
 var accessRules = map[string]accessRule{
 	"Ping":             {roles: allRoles, path: controlPath},
-	"GroupRequest":     {roles: allRoles, path: controlPath},
-	"PollReplica":      {roles: allRoles, path: controlPath},
-	"CompareDirectory": {roles: allRoles, path: controlPath},
-	"PullDirectory":    {roles: allRoles, path: controlPath},
+	"GroupRequest":     {roles: allRoles, path: controlPath, standings: protocol.StandingRevoked},
+	"GetView":          {roles: allRoles, path: controlPath, standings: protocol.StandingRevoked},
+	"PollReplica":      {roles: peerRole | administratorRole, path: controlPath},
+	"CompareDirectory": {roles: peerRole | administratorRole, path: controlPath},
+	"PullDirectory":    {roles: peerRole | administratorRole, path: controlPath},
 	"Splice":           {roles: allRoles, path: dataPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
@@ -69,13 +70,13 @@ var accessRules = map[string]accessRule{
 
 	"Abort":            {roles: peerRole | storeRoles, path: groupPath},
 	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath},
-	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath},
+	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath, standings: protocol.StandingRevoked},
 	"DirectoryEntries": {roles: peerRole | administratorRole, path: controlPath},
 
-	"GetPeerStatus":    {roles: readerRoles, path: controlPath},
+	"GetPeerStatus":    {roles: administratorRole, path: controlPath},
 	"VerifyCopies":     {roles: readerRoles, path: controlPath},
 	"FindRetiredPeers": {roles: readerRoles, path: controlPath},
-	"Locate":           {roles: readerRoles, path: groupPath},
+	"Locate":           {roles: allRoles, path: groupPath},
 	"GetRecord":        {roles: readerRoles, path: groupPath},
 	"ListRecords":      {roles: readerRoles, path: groupPath},
 	"GetGroupStatus":   {roles: readerRoles, path: groupPath},
@@ -97,6 +98,7 @@ var accessRules = map[string]accessRule{
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
+	"View": {}, "Revocation": {},
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},

@@ -2994,6 +2994,160 @@ func (z *GetRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GetView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0002 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0002]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GetView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
+		} else {
+			z.Groups = make([]GroupID, zb0002)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = GroupID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0004) {
+			z.Peers = (z.Peers)[:zb0004]
+		} else {
+			z.Peers = make([]PeerID, zb0004)
+		}
+		for za0002 := range z.Peers {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0002)
+					return
+				}
+				z.Peers[za0002] = PeerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GetView) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GroupGeneration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupGeneration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GroupGeneration) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GroupID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint32(o, uint32(z))
@@ -3024,8 +3178,8 @@ func (z GroupID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -3038,6 +3192,8 @@ func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.Timeout)
+	o = msgp.AppendUint64(o, uint64(z.KnownRoute))
+	o = msgp.AppendBool(o, z.MayProxy)
 	return
 }
 
@@ -3086,6 +3242,26 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRoute")
+				return
+			}
+			z.KnownRoute = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayProxy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayProxy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3100,15 +3276,15 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Leader))
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
@@ -3120,6 +3296,14 @@ func (z *GroupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Body")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0001 := range z.Contacts {
+		o, err = z.Contacts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0001)
+			return
+		}
 	}
 	return
 }
@@ -3173,6 +3357,27 @@ func (z *GroupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if cap(z.Contacts) >= int(zb0004) {
+			z.Contacts = (z.Contacts)[:zb0004]
+		} else {
+			z.Contacts = make([]PeerRecord, zb0004)
+		}
+		for za0001 := range z.Contacts {
+			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3187,7 +3392,10 @@ func (z *GroupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupResponse) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Route.Msgsize() + z.Body.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Route.Msgsize() + z.Body.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Contacts {
+		s += z.Contacts[za0001].Msgsize()
+	}
 	return
 }
 
@@ -4807,14 +5015,23 @@ func (z *Locate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBytes(o, (z.Copy.Object)[:])
-	o = msgp.AppendUint64(o, uint64(z.Copy.Transfer))
-	o = msgp.AppendUint64(o, uint64(z.Copy.Version))
+	o, err = z.Copy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Copy")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0001 := range z.Contacts {
+		o, err = z.Contacts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -4839,51 +5056,42 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Copy.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Copy")
 			return
 		}
-		for zb0003 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.Copy.Object)[:])
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Copy", "Object")
+				err = msgp.WrapError(err, "Generation")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Copy", "Transfer")
-					return
-				}
-				z.Copy.Transfer = TransferID(zb0004)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Copy", "Version")
-					return
-				}
-				z.Copy.Version = Version(zb0005)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
+			z.Generation = Generation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if cap(z.Contacts) >= int(zb0004) {
+			z.Contacts = (z.Contacts)[:zb0004]
+		} else {
+			z.Contacts = make([]PeerRecord, zb0004)
+		}
+		for za0001 := range z.Contacts {
+			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4903,7 +5111,10 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Location) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Copy.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Contacts {
+		s += z.Contacts[za0001].Msgsize()
+	}
 	return
 }
 
@@ -9366,6 +9577,150 @@ func (z *RetiredPeers) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0001 := range z.Orders {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Orders[za0001].Body)
+		o = msgp.AppendBytes(o, z.Orders[za0001].Signature)
+		o = msgp.AppendBytes(o, z.Orders[za0001].Certificate)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0002 := range z.Contacts {
+		o, err = z.Contacts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsProxy)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if cap(z.Orders) >= int(zb0002) {
+			z.Orders = (z.Orders)[:zb0002]
+		} else {
+			z.Orders = make([]SignedOrder, zb0002)
+		}
+		for za0001 := range z.Orders {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Orders[za0001].Body, bts, err = msgp.ReadBytesBytes(bts, z.Orders[za0001].Body)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Body")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Orders[za0001].Signature, bts, err = msgp.ReadBytesBytes(bts, z.Orders[za0001].Signature)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Signature")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Orders[za0001].Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Orders[za0001].Certificate)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Certificate")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if cap(z.Contacts) >= int(zb0004) {
+			z.Contacts = (z.Contacts)[:zb0004]
+		} else {
+			z.Contacts = make([]PeerRecord, zb0004)
+		}
+		for za0002 := range z.Contacts {
+			bts, err = z.Contacts[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProxy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProxy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Revocation) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Orders {
+		s += 1 + msgp.BytesPrefixSize + len(z.Orders[za0001].Body) + msgp.BytesPrefixSize + len(z.Orders[za0001].Signature) + msgp.BytesPrefixSize + len(z.Orders[za0001].Certificate)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Contacts {
+		s += z.Contacts[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Role) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -10536,6 +10891,228 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Version) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendBool(o, z.IsConnected)
+	o = msgp.AppendDuration(o, z.Epoch)
+	o = msgp.AppendBool(o, z.RotationPaused)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Generations)))
+	for za0001 := range z.Generations {
+		o, err = z.Generations[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Generations", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0002 := range z.Routes {
+		o, err = z.Routes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
+	for za0003 := range z.Witnesses {
+		o, err = z.Witnesses[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnesses", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
+	for za0004 := range z.Retired {
+		o = msgp.AppendUint64(o, uint64(z.Retired[za0004]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0005 := range z.Contacts {
+		o, err = z.Contacts[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0005)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsConnected, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConnected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RotationPaused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RotationPaused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generations")
+			return
+		}
+		if cap(z.Generations) >= int(zb0002) {
+			z.Generations = (z.Generations)[:zb0002]
+		} else {
+			z.Generations = make([]GroupGeneration, zb0002)
+		}
+		for za0001 := range z.Generations {
+			bts, err = z.Generations[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generations", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes")
+			return
+		}
+		if cap(z.Routes) >= int(zb0003) {
+			z.Routes = (z.Routes)[:zb0003]
+		} else {
+			z.Routes = make([]Route, zb0003)
+		}
+		for za0002 := range z.Routes {
+			bts, err = z.Routes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnesses")
+			return
+		}
+		if cap(z.Witnesses) >= int(zb0004) {
+			z.Witnesses = (z.Witnesses)[:zb0004]
+		} else {
+			z.Witnesses = make([]PeerRecord, zb0004)
+		}
+		for za0003 := range z.Witnesses {
+			bts, err = z.Witnesses[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnesses", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired")
+			return
+		}
+		if cap(z.Retired) >= int(zb0005) {
+			z.Retired = (z.Retired)[:zb0005]
+		} else {
+			z.Retired = make([]PeerID, zb0005)
+		}
+		for za0004 := range z.Retired {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retired", za0004)
+					return
+				}
+				z.Retired[za0004] = PeerID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if cap(z.Contacts) >= int(zb0007) {
+			z.Contacts = (z.Contacts)[:zb0007]
+		} else {
+			z.Contacts = make([]PeerRecord, zb0007)
+		}
+		for za0005 := range z.Contacts {
+			bts, err = z.Contacts[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *View) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Generations {
+		s += z.Generations[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Routes {
+		s += z.Routes[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Witnesses {
+		s += z.Witnesses[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Retired) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0005 := range z.Contacts {
+		s += z.Contacts[za0005].Msgsize()
+	}
 	return
 }
 

@@ -2,11 +2,11 @@ package protocol
 
 import "time"
 
-// directoryRegistrations uses kinds 100 to 129.
+// directoryRegistrations uses kinds 100 to 104.
 var directoryRegistrations = []registration{
-	register[CompareDirectory](100, allRoles),
+	register[CompareDirectory](100, RolePeer|RoleAdministrator),
 	register[DirectoryDigests](101, noRoles),
-	register[PullDirectory](102, allRoles),
+	register[PullDirectory](102, RolePeer|RoleAdministrator),
 	register[DirectoryPage](103, noRoles),
 	register[DirectoryEntries](104, RolePeer|RoleAdministrator),
 }

@@ -4,7 +4,7 @@ import "time"
 
 // peerRegistrations uses kinds 130 to 179.
 var peerRegistrations = []registration{
-	register[GetPeerStatus](130, readerRoles),
+	register[GetPeerStatus](130, RoleAdministrator),
 	register[PeerStatus](131, noRoles),
 	register[ListCopies](132, RoleAdministrator),
 	register[CopyPage](133, noRoles),

@@ -9,11 +9,15 @@ import (
 // A follower forwards it to the leader once. The reply is GroupResponse.
 type GroupRequest struct {
 	Group GroupID
-	// Origin is the original caller. Only a witness of the group may set it, when it forwards.
+	// Origin is the original caller. Only a witness of the group may set it, when it forwards, or any peer for a revoked one.
 	Origin Caller
 	Body   Operation
 	// Timeout is how long the caller will wait for the reply, or zero if it does not say.
 	Timeout time.Duration
+	// KnownRoute is the position of the caller's route. A client gets the addresses of a newer one's members.
+	KnownRoute Position
+	// MayProxy lets a peer that is no witness pass a Locate on to the group.
+	MayProxy bool
 }
 
 // GroupResponse is the reply to GroupRequest. Body may be an Error.
@@ -22,6 +26,8 @@ type GroupResponse struct {
 	Applied Position // The position that the answering replica has applied.
 	Route   Route
 	Body    Operation
+	// Contacts tells a client without the directory how to reach the peers that the response names.
+	Contacts []PeerRecord
 }
 
 // Locate returns an object's Location from the leader's state, which may be stale. It never proves absence.
@@ -41,6 +47,9 @@ type ConfirmRead struct {
 type Location struct {
 	Holder PeerID
 	Copy   CopyRef
+	// The following fields replace those of the GroupResponse when a holder passes the Location to a reader.
+	Generation Generation
+	Contacts   []PeerRecord
 }
 
 // GetRecord returns an object's Record after a ReadIndex round.

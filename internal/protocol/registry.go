@@ -30,7 +30,7 @@ var custodyRegistrations = []registration{
 	register[Error](1, noRoles),
 	register[Done](2, noRoles),
 	register[Ping](3, allRoles),
-	register[GroupRequest](4, allRoles),
+	register[GroupRequest](4, allRoles).admitRestricted(StandingRevoked),
 	register[GroupResponse](5, noRoles),
 
 	register[PrepareHandoff](10, RolePeer),
@@ -48,14 +48,14 @@ var custodyRegistrations = []registration{
 	register[RecordProgress](22, RoleAdministrator),
 	register[RecoveryProgress](23, noRoles),
 
-	register[Locate](30, readerRoles),
+	register[Locate](30, allRoles),
 	register[ConfirmRead](31, allRoles),
 	register[Location](32, noRoles),
 	register[GetRecord](33, readerRoles),
 	register[Record](34, noRoles),
 	register[ListRecords](35, readerRoles),
 	register[RecordPage](36, noRoles),
-	register[CheckCopies](37, RolePeer|RoleAdministrator),
+	register[CheckCopies](37, RolePeer|RoleAdministrator).admitRestricted(StandingRevoked),
 	register[CopyStatuses](38, noRoles),
 	register[GetPlacementHints](39, RolePeer),
 	register[PlacementHints](40, noRoles),
@@ -78,7 +78,7 @@ var custodyRegistrations = []registration{
 	register[SnapshotChunk](61, RolePeer),
 	register[ReplicaGone](62, RolePeer),
 	register[RecordWatermarks](63, RolePeer),
-	register[PollReplica](64, allRoles),
+	register[PollReplica](64, RolePeer|RoleAdministrator),
 	register[ReplicaState](65, noRoles),
 	register[ProbeMembership](66, RolePeer),
 	register[ReplicaCount](67, noRoles),
@@ -90,7 +90,7 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, directoryRegistrations, peerRegistrations, reachabilityRegistrations))
+	slices.Concat(custodyRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, reachabilityRegistrations))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}
@@ -106,8 +106,8 @@ func indexRegistrations(entries []registration) (map[kind]registration, map[refl
 // Authorize returns a CodeDenied error unless the caller's role and standing let it send the message as a request.
 func Authorize(caller Caller, message Message) *Error {
 	entry := registrationsByType[reflect.TypeOf(message)]
-	if caller.Standing&^entry.standings != 0 {
-		return newStandingDenial(caller)
+	if caller.Standing&^entry.standings != 0 || caller.Standing == StandingRevoked && caller.Role != RolePeer {
+		return NewStandingDenial(caller)
 	}
 	if entry.roles&caller.Role == 0 {
 		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))

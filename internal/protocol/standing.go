@@ -21,12 +21,14 @@ func (s Standing) String() string { return getEnumName(standingNames, s) }
 func (c Caller) IsRestricted() bool { return c.Standing != StandingValid }
 
 // admitRestricted lets callers with one of the standings send the request too, if their role permits it.
+// StandingRevoked admits only peers.
 func (r registration) admitRestricted(standings Standing) registration {
 	r.standings = standings
 	return r
 }
 
-func newStandingDenial(caller Caller) *Error {
+// NewStandingDenial returns the reply to a request that the standing of a restricted caller does not permit.
+func NewStandingDenial(caller Caller) *Error {
 	if caller.Standing == StandingExpired {
 		return NewError(CodeDenied, "the certificate of %s has expired: check the clock, or ask the administrator to renew it", caller.ID)
 	}

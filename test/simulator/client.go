@@ -1,11 +1,11 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
 	"custody/internal/core/directory"
 	clientcore "custody/internal/core/operation"
-	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -19,10 +19,7 @@ const (
 	// A client of a workload cancels an operation with interruptionChance, within maxInterruptionDelay of its start.
 	interruptionChance   = 0.15
 	maxInterruptionDelay = 500 * time.Millisecond
-	// directoryMaxAge is the age at which a client refreshes its directory before a retry.
-	directoryMaxAge = 3 * time.Second
-	pullCount       = 3
-	firstClientID   = 0xc0000
+	firstClientID        = 0xc0000
 )
 
 // client runs the shipped operations, and records them in the cluster's history.
@@ -33,7 +30,7 @@ type client struct {
 	router     *routing.Router
 	operations *clientcore.Client
 
-	nextRefreshAt time.Duration
+	contacts []protocol.PeerRecord // The contents of its cache.
 	// variesOperations makes the client cancel some operations, repeat some that have no outcome, and split some reads.
 	variesOperations bool
 	lastSeen         map[protocol.ObjectID]versionedValue // The precondition of the next conditional write.
@@ -44,40 +41,39 @@ type versionedValue struct {
 	value   value
 }
 
-func (c *cluster) startClient(role protocol.Role) *client {
+func (c *cluster) startClient(role protocol.Role) *client { return c.startClientWithCache(role, nil) }
+
+// startClientWithCache starts a client whose profile lists the bootstrap members.
+func (c *cluster) startClientWithCache(role protocol.Role, learned []protocol.PeerRecord) *client {
 	c.counts["client"]++
-	table := c.createTable(c.bootstrapMembers)
+	table, overrides := directory.NewTable(c.archive), map[protocol.PeerID]string{}
+	if role == protocol.RoleAdministrator {
+		table = c.createTable(c.bootstrapMembers)
+	}
 	process := c.startProcess(protocol.Caller{ID: protocol.PeerID(firstClientID + c.counts["client"]), Role: role}, "", table)
-	cl := &client{cluster: c, process: process, table: table, router: routing.New(process.Reactor, table), lastSeen: map[protocol.ObjectID]versionedValue{}}
+	resolveAddress := process.ResolveAddress
+	process.ResolveAddress = func(peer protocol.PeerID) string { return cmp.Or(overrides[peer], resolveAddress(peer)) }
+	cl := &client{cluster: c, process: process, table: table, lastSeen: map[protocol.ObjectID]versionedValue{}}
+	config := routing.ClientConfig{
+		LearnedContacts: learned, IsAdministrator: role == protocol.RoleAdministrator,
+		OverrideAddress: func(peer protocol.PeerID, address string) { overrides[peer] = address },
+		SaveContacts:    func(contacts []protocol.PeerRecord) { cl.contacts = contacts },
+	}
+	for _, record := range c.bootstrapMembers {
+		config.ProfileContacts = append(config.ProfileContacts, routing.Contact{ID: record.ID, Address: record.Address})
+	}
+	cl.router = routing.NewClient(process.Reactor, table, config)
+	process.Post(0, func() { cl.router.RefreshNow(func(error) {}) })
 	cl.operations = clientcore.NewClient(clientcore.Config{
 		Reactor: process.Reactor, Table: table, Router: cl.router, Uploader: cl, Role: role, WriteTimeout: operationTimeout, HolderCacheSize: holderCacheSize,
 	})
 	return cl
 }
 
-// refreshDirectory pulls in the background from a few peers, unless it did so recently.
-func (cl *client) refreshDirectory() {
-	if now := cl.cluster.GetNow(); now >= cl.nextRefreshAt {
-		cl.nextRefreshAt = now + directoryMaxAge
-		peerCount := cl.table.GetPeerCount()
-		start := cl.cluster.Random.IntN(peerCount)
-		for offset := range pullCount {
-			directory.Synchronize(cl.process.Reactor, cl.table, cl.table.GetPeerAt((start+offset)%peerCount).ID, func(error) {})
-		}
-	}
-}
-
-// watchOperation refreshes the directory while an operation is slow, as a session does, and returns the function that ends
-// the operation. Only the progress of a store's stream may extend a deadline.
+// watchOperation returns the function that ends the operation. Only the progress of a store's stream may extend a deadline.
 func (cl *client) watchOperation(kind operationKind, done func()) (finish func()) {
-	var timer *reactor.Timer
-	timer = cl.process.Reactor.RunAfter(time.Second, func() {
-		cl.refreshDirectory()
-		timer.Reset(time.Second)
-	})
 	startedAt := cl.cluster.GetNow()
 	return func() {
-		timer.Stop()
 		if duration := cl.cluster.GetNow() - startedAt; kind != kindStore && duration > operationTimeout {
 			cl.cluster.failRun("a %s took %s, expected at most %s", kind, duration, operationTimeout)
 		}
@@ -97,16 +93,7 @@ func (cl *client) scheduleInterruption(cancel func()) {
 func callGroup[Reply protocol.Message](
 	cl *client, object protocol.ObjectID, request protocol.Message, deadline time.Duration, callback func(Reply, error),
 ) {
-	const refreshInterval = 4 * time.Second
-	timeout := min(deadline-cl.cluster.GetNow(), refreshInterval)
-	routing.Call(cl.router, cl.cluster.getGroup(object), request, timeout, func(reply Reply, err error) {
-		if protocol.GetCode(err) == protocol.CodeNoMajority && cl.cluster.GetNow() < deadline {
-			cl.refreshDirectory()
-			callGroup(cl, object, request, deadline, callback)
-		} else {
-			callback(reply, err)
-		}
-	})
+	routing.Call(cl.router, cl.cluster.getGroup(object), request, deadline-cl.cluster.GetNow(), callback)
 }
 
 // beginWrite records the call of a write. A conditional one expects what the client last saw.
@@ -163,3 +150,5 @@ func (cl *client) runDeletion(op *operation, deletion *clientcore.Deletion, mayR
 		finish()
 	}))
 }
+
+func (cl *client) refreshDirectory() { cl.router.RefreshSoon(nil) }

@@ -16,8 +16,7 @@ const (
 )
 
 // Synchronize runs one anti-entropy exchange with a peer, and then runs done.
-// It pulls every entry that t lacks. If the caller is an administrator or a peer,
-// it also pushes the orders that the other side lacks; success means that it has merged them.
+// It pulls every entry that t lacks, and pushes the orders that the peer lacks; success means that it has merged them.
 func Synchronize(r *reactor.Reactor, t *Table, peer protocol.PeerID, done func(error)) {
 	e := &exchange{reactor: r, table: t, peer: peer, merge: t.mergeEntries, done: done}
 	e.compareDigests()
@@ -114,12 +113,9 @@ func (e *exchange) pushPages(keys []entryKey) {
 	}
 	entries, rest := e.table.collectPage(keys)
 	reactor.Call(e.reactor, e.peer, entries, callTimeout, func(_ *protocol.Done, err error) {
-		switch protocol.GetCode(err) {
-		case protocol.CodeOK:
+		if err == nil {
 			e.pushPages(rest)
-		case protocol.CodeDenied: // Readers and writers only pull.
-			e.done(nil)
-		default:
+		} else {
 			e.done(err)
 		}
 	})

@@ -5,7 +5,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// Gossip keeps a peer's Table consistent with those of the other peers, and answers clients' pulls.
+// Gossip keeps a peer's Table consistent with those of the other peers, and answers administrators' pulls.
 // Changes are pushed over a sparse random overlay; periodic anti-entropy repairs lost pushes.
 type Gossip struct {
 	table   *Table
@@ -36,6 +36,14 @@ func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	g.publishSelf()
 	return g
 }
+
+// ObserveFailures sets a callback that runs when a link breaks, or when any peer denies an exchange.
+func (g *Gossip) ObserveFailures(observer func(peer protocol.PeerID, isDenied bool)) {
+	g.overlay.reportFailure = observer
+}
+
+// HasNeighbor reports whether the last exchange with some peer was complete.
+func (g *Gossip) HasNeighbor() bool { return len(g.overlay.neighbors) > 0 }
 
 // GetSelf returns the record that this peer publishes.
 func (g *Gossip) GetSelf() protocol.PeerRecord { return g.self }

@@ -198,13 +198,13 @@ func TestBulkChangeIsPagedAndOverflowsIntoAntiEntropy(t *testing.T) {
 	}
 	c.peers[3].process.Run(func() { _ = c.peers[3].table.mergeEntries(&protocol.DirectoryEntries{Peers: records}) })
 	c.waitForConvergence("bulk change", 15*time.Second)
-	reader := c.startClient(protocol.RoleReader)
-	if c.synchronizeClient(reader); reader.table.GetPeerCount() != 12000 {
-		t.Errorf("client has %d peers, expected 12000", reader.table.GetPeerCount())
+	administrator := c.startClient(protocol.RoleAdministrator)
+	if c.synchronizeClient(administrator); administrator.table.GetPeerCount() != 12000 {
+		t.Errorf("client has %d peers, expected 12000", administrator.table.GetPeerCount())
 	}
 }
 
-func TestRolesLimitPushes(t *testing.T) {
+func TestRolesLimitPullsAndPushes(t *testing.T) {
 	c := startCluster(t, 4)
 	revocation := protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{9}}
 	clients := map[protocol.Role]*testPeer{}
@@ -222,8 +222,10 @@ func TestRolesLimitPushes(t *testing.T) {
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Peers: createRecords(5)}, protocol.CodeDenied},
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Routes: []protocol.Route{createRoute(0, 1, 1)}}, protocol.CodeDenied},
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{SignOrder(foreignKey, revocation)}}, protocol.CodeInvalid},
-		{protocol.RoleReader, &protocol.PullDirectory{Buckets: []uint16{bucketCount}}, protocol.CodeInvalid},
-		{protocol.RoleReader, &protocol.PullDirectory{Buckets: []uint16{0}, Offset: -1}, protocol.CodeInvalid},
+		{protocol.RoleReader, &protocol.CompareDirectory{}, protocol.CodeDenied},
+		{protocol.RoleWriter, &protocol.PullDirectory{Buckets: []uint16{firstPeerBucket}}, protocol.CodeDenied},
+		{protocol.RoleAdministrator, &protocol.PullDirectory{Buckets: []uint16{bucketCount}}, protocol.CodeInvalid},
+		{protocol.RoleAdministrator, &protocol.PullDirectory{Buckets: []uint16{0}, Offset: -1}, protocol.CodeInvalid},
 	} {
 		process, actual := clients[test.role].process, protocol.CodeInternal
 		process.Run(func() {
@@ -235,8 +237,7 @@ func TestRolesLimitPushes(t *testing.T) {
 			t.Errorf("%s sent %+v: code = %s, expected %s", test.role, test.request, actual, test.expected)
 		}
 	}
-	mergeSignedOrder(t, clients[protocol.RoleReader].table, revocation)
-	if c.synchronizeClient(clients[protocol.RoleReader]); c.peers[0].table.rootDigest != expectedDigest {
+	if c.peers[0].table.rootDigest != expectedDigest {
 		t.Error("a refused push changed the table")
 	}
 }

@@ -36,6 +36,8 @@ type overlay struct {
 	reactor     *reactor.Reactor
 	table       *Table
 	runExchange func(peer protocol.PeerID, done func(error))
+	// reportFailure gets each peer that denies an exchange, and each link that breaks.
+	reportFailure func(peer protocol.PeerID, isDenied bool)
 
 	neighbors   []protocol.PeerID // Each completed its last exchange. Least recently synchronized first.
 	exchanging  []protocol.PeerID // Peers with an exchange in progress.
@@ -53,7 +55,7 @@ type subscriber struct {
 }
 
 func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
-	o := &overlay{reactor: r, table: t, runExchange: runExchange}
+	o := &overlay{reactor: r, table: t, runExchange: runExchange, reportFailure: func(protocol.PeerID, bool) {}}
 	o.roundTimer = r.RunAfter(r.AddJitter(roundBackoff.Min), o.runRound)
 	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
 	r.ObserveDisconnects(o.dropLinks)
@@ -113,11 +115,14 @@ func (o *overlay) synchronizeNeighbors() {
 
 // synchronizePeer runs an exchange. A peer that completes it is a neighbor, and one that fails is not.
 func (o *overlay) synchronizePeer(peer protocol.PeerID) {
-	if slices.Contains(o.exchanging, peer) {
+	if slices.Contains(o.exchanging, peer) || o.table.IsRevoked(o.reactor.Self) {
 		return
 	}
 	o.exchanging = append(o.exchanging, peer)
 	o.runExchange(peer, func(err error) {
+		if isDenied := protocol.GetCode(err) == protocol.CodeDenied; isDenied || err != nil && slices.Contains(o.neighbors, peer) {
+			o.reportFailure(peer, isDenied)
+		}
 		o.exchanging, o.neighbors = removePeer(o.exchanging, peer), removePeer(o.neighbors, peer)
 		if err == nil {
 			o.neighbors = append(o.neighbors, peer)
@@ -136,6 +141,9 @@ func (o *overlay) scheduleRefill() {
 }
 
 func (o *overlay) dropLinks(peer protocol.PeerID) {
+	if slices.Contains(o.listLinks(), peer) {
+		o.reportFailure(peer, false)
+	}
 	o.removeSubscriber(peer)
 	o.neighbors = removePeer(o.neighbors, peer)
 	o.scheduleRefill()
@@ -153,6 +161,9 @@ func (o *overlay) removeSubscriber(peer protocol.PeerID) {
 
 // listLinks returns the distinct peers that receive pushes.
 func (o *overlay) listLinks() []protocol.PeerID {
+	if o.table.IsRevoked(o.reactor.Self) {
+		return nil
+	}
 	links := slices.Clone(o.neighbors)
 	for _, s := range o.subscribers {
 		if s.expiresAt > o.reactor.GetNow() && !slices.Contains(links, s.peer) {

@@ -26,9 +26,9 @@ func (h *Holder) runConfirmationRound(object protocol.ObjectID, absent protocol.
 		held := h.inventory.findCopy(id, location.Copy)
 		switch {
 		case location.Holder != h.reactor.Self:
-			done(*location, protocol.Label{}, nil)
+			done(h.router.CompleteLocation(id, *location), protocol.Label{}, nil)
 		case held != nil && !held.isAbsent && !held.isObsolete():
-			done(*location, held.label, nil)
+			done(h.router.CompleteLocation(id, *location), held.label, nil)
 		case location.Copy.Transfer != absent:
 			h.runConfirmationRound(object, location.Copy.Transfer, done)
 		default:

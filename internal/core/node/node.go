@@ -10,6 +10,7 @@ import (
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
+	"custody/internal/core/standing"
 	"custody/internal/core/witness"
 	"custody/internal/protocol"
 )
@@ -44,6 +45,7 @@ type Node struct {
 
 	reactor       *reactor.Reactor
 	table         *directory.Table
+	standing      *standing.Monitor
 	stopStartedAt reactor.Instant
 }
 
@@ -55,6 +57,7 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
+	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,

@@ -111,13 +111,28 @@ func (r *Read) Cancel() {
 
 func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
-		r.failureCount = 1 // There is no second attempt, so allow the longer ping timeout of one.
-		r.askHolder(r.options.ViaPeer)
+		r.askViaPeer()
 	} else if cached := r.client.holders.getHolder(r.options.Object); cached != 0 && !r.client.suspects.hasPeer(cached) {
 		r.askHolder(cached)
 	} else {
 		r.locateHolder()
 	}
+}
+
+// askViaPeer asks the group first if the peer's address is unknown. The client then learns it only if the peer is the holder.
+func (r *Read) askViaPeer() {
+	r.peer, r.failureCount = r.options.ViaPeer, 1 // There is no second attempt, so allow the longer ping timeout of one.
+	if r.client.router.CanResolve(r.peer) {
+		r.askHolder(r.peer)
+		return
+	}
+	r.confirmHolder(func(holder protocol.PeerID) {
+		if r.client.router.CanResolve(r.peer) {
+			r.askHolder(r.peer)
+		} else {
+			r.followRedirect(holder)
+		}
+	})
 }
 
 // locateHolder asks the leader without a majority round, unless the object seems to be absent.
@@ -200,7 +215,10 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 }
 
 func (r *Read) handleHeader(header *protocol.ReadHeader) {
+	err := r.client.router.AcceptLocation(r.group, header.Location)
 	switch location := header.Location; {
+	case err != nil:
+		r.handleFailure(ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer))
 	case location.Holder != r.peer:
 		r.followRedirect(location.Holder)
 	case r.selection.Version != 0 && r.selection.Version != location.Copy.Version:
@@ -228,7 +246,8 @@ func (r *Read) followRedirect(holder protocol.PeerID) {
 // handleFailure asks the group whether the peer that failed is the holder. Only then does the failure count.
 func (r *Read) handleFailure(cause error) {
 	code := protocol.GetCode(cause)
-	if r.options.ViaPeer != 0 || isFinalReadCode(code) {
+	// A peer's "not found" does not show which generation gave it, so only the group's own counts.
+	if code != protocol.CodeNotFound && (r.options.ViaPeer != 0 || isFinalReadCode(code)) {
 		r.failOpen(cause)
 		return
 	}
@@ -251,7 +270,7 @@ func (r *Read) handleFailure(cause error) {
 
 func isFinalReadCode(code protocol.Code) bool {
 	switch code {
-	case protocol.CodeNotFound, protocol.CodeUnrecovered, protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInvalid:
+	case protocol.CodeUnrecovered, protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInvalid:
 		return true
 	default:
 		return false

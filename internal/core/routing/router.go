@@ -22,6 +22,8 @@ type Router struct {
 	reactor *reactor.Reactor
 	table   *directory.Table
 	groups  map[protocol.GroupID]groupHint
+	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
+	proxies []protocol.PeerID
 }
 
 type groupHint struct {
@@ -42,6 +44,9 @@ func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
 	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
 }
 
+// SetProxies names the peers that pass on the requests of a revoked peer.
+func (r *Router) SetProxies(proxies []protocol.PeerID) { r.proxies = proxies }
+
 // GetApplied returns the highest position that a reply from the group has reported.
 // It is updated before the callback of Call runs.
 func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }
@@ -57,12 +62,13 @@ func (r *Router) ScaleTimeout(group protocol.GroupID, base time.Duration) time.D
 func Call[Reply protocol.Message](
 	r *Router, group protocol.GroupID, body protocol.Message, timeout time.Duration, callback func(Reply, error),
 ) {
-	call := &groupCall{
-		router:   r,
-		request:  protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: body}},
-		deadline: r.reactor.GetNow() + timeout,
-		callback: func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
-	}
+	request := protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: body}, Timeout: timeout}
+	r.SendRequest(request, func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) })
+}
+
+// SendRequest is Call for a request that may have an Origin.
+func (r *Router) SendRequest(request protocol.GroupRequest, callback func(protocol.Message, error)) {
+	call := &groupCall{router: r, request: request, deadline: r.reactor.GetNow() + request.Timeout, callback: callback}
 	call.timer = r.reactor.NewTimer(call.sendNext)
 	call.sendNext()
 }
@@ -78,6 +84,8 @@ type groupCall struct {
 	inFlight   []protocol.PeerID
 	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
 	lastError  error
+	// hasUsedProxy and isAwaitingRoute are only for a client.
+	hasUsedProxy, isAwaitingRoute bool
 }
 
 // sendNext asks one more witness, pauses between rounds, or ends the call at its deadline.
@@ -92,7 +100,14 @@ func (c *groupCall) sendNext() {
 		c.finishCall(nil, err)
 		return
 	}
-	target := c.chooseTarget()
+	target, isProxy := c.chooseTarget(), false
+	if c.router.viewer != nil && (target == 0 || len(c.inFlight) > 0) {
+		if proxy := c.chooseProxy(); proxy != 0 {
+			target, isProxy = proxy, true
+		} else {
+			c.requestRoute()
+		}
+	}
 	if target == 0 {
 		c.tried = c.tried[:0]
 		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))), remaining))
@@ -104,16 +119,61 @@ func (c *groupCall) sendNext() {
 	inFlightCount := time.Duration(len(c.inFlight))
 	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*inFlightCount, max(hedgeDelay*inFlightCount, remaining/2), remaining))
 	request := c.request
+	request.KnownRoute, request.MayProxy = c.router.table.GetRoute(request.Group).Position, isProxy
 	request.Timeout = max(remaining, hedgeDelay)
 	reactor.Call(r, target, &request, request.Timeout, func(response *protocol.GroupResponse, err error) {
-		c.handleResponse(target, response, err)
+		if c.router.viewer == nil || err != nil {
+			c.handleResponse(target, response, err)
+		} else {
+			c.router.viewer.awaitFreshView(func(err error) { c.handleResponse(target, response, err) })
+		}
 	})
+}
+
+// chooseProxy returns a connected peer for the first attempt of a Locate without a route, and otherwise zero.
+func (c *groupCall) chooseProxy() protocol.PeerID {
+	_, isLocate := c.request.Body.Message.(*protocol.Locate)
+	if !isLocate || c.hasUsedProxy || len(c.router.listTargets(c.request.Group)) > 0 {
+		return 0
+	}
+	c.hasUsedProxy = true
+	return c.router.viewer.getResponsivePeer()
+}
+
+// requestRoute asks for a newer route, and continues the call at once if there is one.
+func (c *groupCall) requestRoute() {
+	if c.isAwaitingRoute {
+		return
+	}
+	table, group := c.router.table, c.request.Group
+	known := table.GetRoute(group)
+	c.isAwaitingRoute = true
+	c.router.viewer.requestRoute(group, func() {
+		c.isAwaitingRoute = false
+		if c.callback != nil && !slices.Equal(known.Members, table.GetRoute(group).Members) {
+			c.timer.Reset(0)
+		}
+	})
+}
+
+// listTargets returns the peers that take requests for a group. It returns none if the route is from a superseded generation.
+func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member) {
+	if r.viewer == nil && r.table.IsRevoked(r.reactor.Self) {
+		for _, proxy := range r.proxies {
+			targets = append(targets, protocol.Member{Peer: proxy})
+		}
+		return targets
+	}
+	if route := r.table.GetRoute(group); r.viewer == nil || route.Position.GetGeneration() >= r.viewer.generations[group] {
+		return route.Members
+	}
+	return nil
 }
 
 // chooseTarget prefers the known leader, then any witness that is not suspect.
 func (c *groupCall) chooseTarget() protocol.PeerID {
 	r, group := c.router, c.request.Group
-	members := r.table.GetRoute(group).Members
+	members := r.listTargets(group)
 	if len(members) == 0 {
 		return 0
 	}
@@ -172,16 +232,18 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 
 // recordResponse updates the hints, and returns the error that the response carries.
 func (r *Router) recordResponse(group protocol.GroupID, response *protocol.GroupResponse) error {
+	r.mergeContacts(response.Contacts)
 	if response.Route.Group == group {
 		r.table.MergeRoute(response.Route)
 	}
 	hint := r.groups[group]
 	r.groups[group] = groupHint{leader: response.Leader, applied: max(hint.applied, response.Applied)}
+	// A refusal such as "not found" is an answer too, so it must not come from a superseded generation either.
+	if err := r.checkGeneration(group, response.Applied.GetGeneration()); err != nil {
+		return err
+	}
 	if failure, isError := response.Body.Message.(*protocol.Error); isError {
 		return failure
-	}
-	if generation := response.Applied.GetGeneration(); generation < r.table.GetRoute(group).Position.GetGeneration() {
-		return protocol.NewError(protocol.CodeNotWitness, "reply is from replaced generation %d", generation)
 	}
 	return nil
 }

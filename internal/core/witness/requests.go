@@ -26,19 +26,18 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		return
 	}
 	if isForwarded {
-		if !replica.GetLedger().GetRoute().HasPeer(caller.ID) || caller.Role != protocol.RolePeer {
+		isForRevokedPeer := message.Origin.Standing == protocol.StandingRevoked && s.table.IsRevoked(message.Origin.ID)
+		if isForwarded = replica.GetLedger().GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}
 		caller = message.Origin
 	}
-	if denial := protocol.Authorize(caller, message.Body.Message); denial != nil {
+	if denial := s.table.AuthorizeGroupRequest(caller, message.Body.Message); denial != nil {
 		reply(denial)
 		return
 	}
 	switch leader := replica.GetLeaderPeer(); {
-	case s.table.IsRevoked(caller.ID):
-		reply(protocol.NewError(protocol.CodeDenied, "certificate %s is revoked", caller.ID))
 	case s.leaderships[message.Group] != nil:
 		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:

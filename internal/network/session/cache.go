@@ -3,27 +3,39 @@ package session
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
+	"custody/internal/protocol"
 )
 
-// cache keeps a copy of the directory on disk, so that a profile outlives its contacts.
-// A failure to read or write it is ignored, because the session can pull the directory again.
-type cache struct {
-	path  string // Empty if the user has no cache directory.
-	table *directory.Table
+// The cache files of an archive are named after its fingerprint. All have the format of a peer's directory file.
+const (
+	contactsSuffix      = ".contacts"
+	administratorSuffix = ".peers"
+	// releasedSuffix is that of the whole directory that earlier releases stored for every role.
+	releasedSuffix = ".directory"
+)
 
+// cache keeps a client's learned contacts on disk, so that a profile outlives its own. An administrator's has the
+// whole directory instead. A failure to read or write it is ignored, because the session can learn it all again.
+type cache struct {
+	path            string // Empty if the user has no cache directory.
+	releasedPath    string
+	table           *directory.Table
+	isAdministrator bool
+
+	contacts   []protocol.PeerRecord
 	hasChanges bool
 	isSaving   atomic.Bool
 	saver      sync.WaitGroup
 }
 
-// openCache merges the cached directory of an archive into table.
-func openCache(cacheDirectory, fingerprint string, table *directory.Table) *cache {
-	c := &cache{table: table}
+func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdministrator bool) *cache {
+	c := &cache{table: table, isAdministrator: isAdministrator}
 	if cacheDirectory == "" {
 		base, err := os.UserCacheDir()
 		if err != nil {
@@ -31,32 +43,85 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table) *cach
 		}
 		cacheDirectory = filepath.Join(base, "custody")
 	}
-	c.path = filepath.Join(cacheDirectory, fingerprint+".directory")
-	if encoded, err := os.ReadFile(c.path); err == nil {
-		_ = table.MergeEncoded(encoded)
+	stem := filepath.Join(cacheDirectory, fingerprint)
+	c.path, c.releasedPath = stem+contactsSuffix, stem+releasedSuffix
+	if isAdministrator {
+		c.path = stem + administratorSuffix
 	}
-	table.Observe(func(directory.Change) { c.hasChanges = true })
 	return c
 }
 
-// saveChanges starts to write the table unless a write is running. It runs inside the event loop.
-func (c *cache) saveChanges() {
+// loadContacts returns the stored contacts, and merges an administrator's directory into the table.
+// It replaces the file of an earlier release at once, whether or not the archive can be reached.
+func (c *cache) loadContacts(self protocol.PeerID) []protocol.PeerRecord {
+	stored := c.table
+	if !c.isAdministrator {
+		stored = directory.NewTable(c.table.GetArchive())
+	}
+	mergeFile(stored, c.path)
+	hasReleasedFile := mergeFile(stored, c.releasedPath)
+	if c.isAdministrator || hasReleasedFile {
+		c.contacts = stored.AppendContacts(nil, stored.SamplePeers(self)...)
+	} else {
+		for index := range stored.GetPeerCount() {
+			c.contacts = append(c.contacts, stored.GetPeerAt(index))
+		}
+	}
+	if hasReleasedFile {
+		c.writeFile(c.encodeFile())
+		_ = fsutil.WriteFileErasingPrevious(c.releasedPath, nil, 0o600)
+		_ = fsutil.RemoveFile(c.releasedPath)
+		_ = fsutil.RemoveTemporaryFiles(c.releasedPath)
+	}
+	if c.isAdministrator {
+		c.table.Observe(func(directory.Change) { c.hasChanges = true })
+	}
+	return c.contacts
+}
+
+// mergeFile reports whether the file could be read.
+func mergeFile(table *directory.Table, path string) bool {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		_ = table.MergeEncoded(encoded)
+	}
+	return err == nil
+}
+
+func (c *cache) encodeFile() []byte {
+	if c.isAdministrator {
+		return c.table.Encode()
+	}
+	stored := directory.NewTable(c.table.GetArchive())
+	stored.MergeContacts(c.contacts)
+	return stored.Encode()
+}
+
+func (c *cache) writeFile(encoded []byte) {
+	if c.path != "" && os.MkdirAll(filepath.Dir(c.path), 0o700) == nil {
+		_ = fsutil.WriteFile(c.path, encoded, 0o600)
+	}
+}
+
+// saveContacts starts to write any change, unless a write is running. It runs inside the event loop.
+func (c *cache) saveContacts(contacts []protocol.PeerRecord) {
+	if !c.isAdministrator && !slices.Equal(contacts, c.contacts) {
+		c.contacts, c.hasChanges = contacts, true
+	}
 	if !c.hasChanges || c.isSaving.Swap(true) {
 		return
 	}
 	c.hasChanges = false
-	encoded := c.table.Encode()
+	encoded := c.encodeFile()
 	c.saver.Go(func() {
 		defer c.isSaving.Store(false)
-		if os.MkdirAll(filepath.Dir(c.path), 0o700) == nil {
-			_ = fsutil.WriteFile(c.path, encoded, 0o600)
-		}
+		c.writeFile(encoded)
 	})
 }
 
 // flushChanges writes the remaining changes. It runs after the event loop has stopped.
 func (c *cache) flushChanges() {
 	c.saver.Wait()
-	c.saveChanges()
+	c.saveContacts(c.contacts)
 	c.saver.Wait()
 }

@@ -11,12 +11,8 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// defaultCallTimeout applies if the context has no deadline. It also bounds the retries of a cancelled group call.
-	defaultCallTimeout = 30 * time.Second
-	// slowGroupDelay is the time without an answer after which the group's route may be stale.
-	slowGroupDelay = time.Second
-)
+// defaultCallTimeout applies if the context has no deadline. It also bounds the retries of a cancelled group call.
+const defaultCallTimeout = 30 * time.Second
 
 var errClosed = protocol.NewError(protocol.CodeUnreachable, "the connection to the archive is closed")
 
@@ -24,7 +20,7 @@ var errClosed = protocol.NewError(protocol.CodeUnreachable, "the connection to t
 // Without a reply the error has CodeUnreachable, and also matches the error of ctx if that has ended.
 func Call[Reply protocol.Message](ctx context.Context, s *Session, peer protocol.PeerID, request protocol.Message) (Reply, error) {
 	return awaitResult(ctx, s, func() *protocol.Error { return newUnresponsivePeerError(peer) }, func(done func(Reply, error)) {
-		s.refresher.ensurePeerIsKnown(peer, func() {
+		s.ensurePeerIsKnown(peer, func() {
 			if ctx.Err() != nil {
 				return
 			}
@@ -42,15 +38,7 @@ func Call[Reply protocol.Message](ctx context.Context, s *Session, peer protocol
 func CallGroup[Reply protocol.Message](ctx context.Context, s *Session, group protocol.GroupID, body protocol.Message) (Reply, error) {
 	for {
 		reply, err := awaitResult(ctx, s, func() *protocol.Error { return newUnresponsiveGroupError(group) }, func(done func(Reply, error)) {
-			var timer *reactor.Timer
-			timer = s.host.Reactor.RunAfter(slowGroupDelay, func() {
-				s.refresher.refreshSoon()
-				timer.Reset(slowGroupDelay)
-			})
-			routing.Call(s.router, group, body, min(getTimeout(ctx), defaultCallTimeout), func(reply Reply, err error) {
-				timer.Stop()
-				done(reply, err)
-			})
+			routing.Call(s.router, group, body, min(getTimeout(ctx), defaultCallTimeout), done)
 		})
 		if _, hasDeadline := ctx.Deadline(); !hasDeadline || protocol.GetCode(err) != protocol.CodeNoMajority || getContextError(ctx) != nil {
 			return reply, err
@@ -60,7 +48,7 @@ func CallGroup[Reply protocol.Message](ctx context.Context, s *Session, group pr
 
 // OpenStream starts an exchange with a peer on a data connection, which is aborted when ctx ends.
 func (s *Session) OpenStream(ctx context.Context, peer protocol.PeerID) (*transport.Stream, error) {
-	err := s.awaitCompletion(ctx, func(done func(error)) { s.refresher.ensurePeerIsKnown(peer, func() { done(nil) }) })
+	err := s.awaitCompletion(ctx, func(done func(error)) { s.ensurePeerIsKnown(peer, func() { done(nil) }) })
 	if err != nil {
 		return nil, err
 	}
@@ -71,9 +59,19 @@ func (s *Session) OpenStream(ctx context.Context, peer protocol.PeerID) (*transp
 	return stream, err
 }
 
+// ensurePeerIsKnown runs done at once, unless an administrator must first pull the directory for the peer's address.
+// Other clients get each address with the reply that names the peer.
+func (s *Session) ensurePeerIsKnown(peer protocol.PeerID, done func()) {
+	if _, isKnown := s.table.GetPeer(peer); isKnown || s.self.Role != protocol.RoleAdministrator {
+		done()
+	} else {
+		s.router.RefreshSoon(func(error) { done() })
+	}
+}
+
 func (s *Session) refreshIfUnreachable(err error) {
-	if protocol.GetCode(err) == protocol.CodeUnreachable {
-		s.refresher.refreshSoon()
+	if protocol.GetCode(err) == protocol.CodeUnreachable && s.self.Role == protocol.RoleAdministrator {
+		s.router.RefreshSoon(nil)
 	}
 }
 

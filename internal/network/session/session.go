@@ -1,5 +1,5 @@
 // Package session is a client's connection to an archive. It offers blocking
-// calls on top of the event core, and keeps a copy of the directory up to date.
+// calls on top of the event core, and keeps the contacts for the next session on disk.
 package session
 
 import (
@@ -21,7 +21,7 @@ const defaultMaxOutboundCount = 4096
 // Options configures a Session. The zero value selects the defaults.
 type Options struct {
 	Transport transport.Options // MaxOutboundCount defaults to 4,096.
-	// CacheDirectory holds the cached directory. It defaults to "custody" under os.UserCacheDir.
+	// CacheDirectory holds the learned contacts, or an administrator's directory. It defaults to "custody" under os.UserCacheDir.
 	CacheDirectory string
 }
 
@@ -32,7 +32,6 @@ type Session struct {
 	host      *eventloop.Host
 	table     *directory.Table
 	router    *routing.Router
-	refresher *refresher
 	cache     *cache
 	closeOnce sync.Once
 }
@@ -42,7 +41,7 @@ func Open(ctx context.Context, clientProfile *profile.Profile) (*Session, error)
 	return OpenWithOptions(ctx, &clientProfile.Membership, Options{})
 }
 
-// OpenWithOptions returns once it has pulled the directory from a contact, or from a peer that an earlier Session
+// OpenWithOptions returns once it has compared the views of several contacts, or of peers that an earlier Session
 // knew. ctx bounds only that. The error has CodeUnreachable, or CodeDenied if the credentials were refused.
 func OpenWithOptions(ctx context.Context, membership *profile.Membership, options Options) (*Session, error) {
 	subject, err := membership.LoadIdentity()
@@ -52,10 +51,15 @@ func OpenWithOptions(ctx context.Context, membership *profile.Membership, option
 	options.Transport.MaxOutboundCount = cmp.Or(options.Transport.MaxOutboundCount, defaultMaxOutboundCount)
 	s := &Session{self: subject.Caller, archive: membership.GetArchive()}
 	s.table = directory.NewTable(s.archive)
-	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table)
+	isAdministrator := s.self.Role == protocol.RoleAdministrator
+	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table, isAdministrator)
+	config := routing.ClientConfig{LearnedContacts: s.cache.loadContacts(s.self.ID), IsAdministrator: isAdministrator}
+	for _, contact := range membership.Contacts {
+		config.ProfileContacts = append(config.ProfileContacts, routing.Contact(contact))
+	}
 	s.host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: s.table, Options: options.Transport})
-	s.router = routing.New(s.host.Reactor, s.table)
-	s.refresher = newRefresher(s.host, s.table, membership.Contacts, s.cache.saveChanges)
+	config.OverrideAddress, config.SaveContacts = s.host.OverrideAddress, s.cache.saveContacts
+	s.router = routing.NewClient(s.host.Reactor, s.table, config)
 	if err := s.Refresh(ctx); err != nil {
 		s.Close()
 		return nil, err
@@ -92,15 +96,15 @@ func (s *Session) GetLeader(group protocol.GroupID) (leader protocol.PeerID) {
 	return leader
 }
 
-// AccessTable runs access with exclusive use of the directory, which it may modify. access must not
-// block, call the Session or retain the table. After Close it does not run.
+// AccessTable runs access with exclusive use of the directory, which it may modify. Only an administrator's is complete.
+// access must not block, call the Session or retain the table. After Close it does not run.
 func (s *Session) AccessTable(access func(*directory.Table)) {
 	s.host.Run(func() { access(s.table) })
 }
 
-// Refresh pulls the directory from the first peer that answers, in an exchange that starts after the call.
+// Refresh compares several peers' views, starting after the call. An administrator also pulls the directory.
 func (s *Session) Refresh(ctx context.Context) error {
-	return s.awaitCompletion(ctx, s.refresher.refreshNow)
+	return s.awaitCompletion(ctx, s.router.RefreshNow)
 }
 
 // Synchronize exchanges the directory with one peer. An administrator's exchange also pushes

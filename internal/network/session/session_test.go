@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +12,8 @@ import (
 	"custody/internal/access/profile"
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/core/standing"
 	"custody/internal/network/eventloop"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
@@ -30,6 +31,7 @@ type testArchive struct {
 	orderKey   ed25519.PrivateKey
 	parameters directory.Archive
 	options    Options
+	clientRole protocol.Role
 	peers      []*testPeer
 }
 
@@ -43,6 +45,7 @@ func newTestArchive(t *testing.T) *testArchive {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	return &testArchive{
 		t: t, authority: testassert.RequireValue(identity.CreateAuthority()), orderKey: key, options: Options{CacheDirectory: t.TempDir()},
+		clientRole: protocol.RoleReader,
 		parameters: directory.Archive{GroupCount: 1, WitnessCount: 3, Epoch: time.Minute, OrderKey: key.Public().(ed25519.PublicKey)},
 	}
 }
@@ -63,13 +66,14 @@ func (a *testArchive) startPeer(id protocol.PeerID) *testPeer {
 	a.t.Cleanup(peer.Close)
 	peer.Endpoint.Serve(listener, func(stream *transport.Stream, _ protocol.Message) { _ = stream.WriteMessage(&protocol.Done{}) })
 	peer.Run(func() {
-		directory.NewGossip(peer.Reactor, peer.table, peer.record)
+		gossip := directory.NewGossip(peer.Reactor, peer.table, peer.record)
 		reactor.Handle(peer.Reactor, func(request reactor.Request, _ *protocol.GroupRequest) {
 			if !peer.GetRemoteAddress().Addr().IsLoopback() {
 				a.t.Errorf("remote address is %s, expected loopback", peer.GetRemoteAddress())
 			}
 			request.Reply(&protocol.GroupResponse{Leader: id, Applied: testApplied, Body: protocol.Operation{Message: &protocol.Done{}}})
 		})
+		standing.NewMonitor(peer.Reactor, peer.table, gossip, routing.New(peer.Reactor, peer.table))
 	})
 	a.peers = append(a.peers, peer)
 	a.updateTables(func(table *directory.Table) {
@@ -93,7 +97,7 @@ func (a *testArchive) assignGroup(peer protocol.PeerID) {
 
 func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, error) {
 	membership := &profile.Membership{
-		Archive: profile.ConvertArchive(a.parameters), Credentials: a.issueCredentials(clientID, protocol.RoleReader),
+		Archive: profile.ConvertArchive(a.parameters), Credentials: a.issueCredentials(clientID, a.clientRole),
 	}
 	for _, record := range contacts {
 		membership.Contacts = append(membership.Contacts, profile.Contact{ID: record.ID, Address: record.Address})
@@ -151,8 +155,9 @@ func TestContactOverridesStaleCachedAddress(t *testing.T) {
 	testassert.RequireCode(t, err, protocol.CodeOK)
 }
 
-func TestUnknownPeerCausesRefresh(t *testing.T) {
+func TestUnknownPeerMakesAdministratorRefresh(t *testing.T) {
 	archive := newTestArchive(t)
+	archive.clientRole = protocol.RoleAdministrator
 	s := testassert.RequireValue(archive.openSession(archive.startPeer(1).record))
 	archive.startPeer(2)
 	testassert.RequireCode(t, pingPeer(t.Context(), s, 2), protocol.CodeOK)
@@ -224,6 +229,7 @@ func TestRevokedAndForeignClientsAreDenied(t *testing.T) {
 // A revoked peer hears no more gossip, so a client that kept asking it would never learn of the revocation.
 func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	archive := newTestArchive(t)
+	archive.clientRole = protocol.RoleAdministrator
 	revoked := archive.startPeer(1)
 	opened := testassert.RequireValue(archive.openSession(revoked.record))
 	defer opened.Close()
@@ -240,29 +246,4 @@ func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	if !isKnown {
 		t.Fatal("100 refreshes did not find the revocation")
 	}
-}
-
-// In a split most pulls need a second candidate. If that were a contact, every client would connect to every contact.
-func TestRefreshPrefersNoContact(t *testing.T) {
-	const peerCount, drawCount, leadingCount = 1000, 100, 8
-	archive := newTestArchive(t)
-	contact := archive.startPeer(1)
-	opened := testassert.RequireValue(archive.openSession(contact.record))
-	opened.AccessTable(func(table *directory.Table) {
-		for id := range protocol.PeerID(peerCount) {
-			table.MergePeer(protocol.PeerRecord{ID: clientID + 1 + id, Address: contact.record.Address})
-		}
-		earlyCount := 0
-		for range drawCount {
-			index := slices.IndexFunc(opened.refresher.listCandidates(), func(c profile.Contact) bool { return c.ID == contact.record.ID })
-			if index < 0 {
-				t.Error("the contact is not a candidate")
-			} else if index < leadingCount {
-				earlyCount++
-			}
-		}
-		if earlyCount > drawCount/5 {
-			t.Errorf("the contact is among the first %d candidates in %d of %d pulls, expected about 1", leadingCount, earlyCount, drawCount)
-		}
-	})
 }

@@ -37,7 +37,7 @@ type Options struct {
 	IgnoresExpiry bool
 }
 
-// Admin is a connection to an archive. Surveys and events need only a reader's profile. It is safe for concurrent use.
+// Admin is a connection to an archive. Only events and the surveys of groups work with a reader's profile. It is safe for concurrent use.
 type Admin struct {
 	profile      *profile.Profile
 	session      *session.Session

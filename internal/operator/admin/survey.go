@@ -54,6 +54,9 @@ func (a *Admin) GetStatus(ctx context.Context, pollPeriod time.Duration) (Status
 }
 
 func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Survey, error) {
+	if err := a.checkAdministrator(); err != nil {
+		return nil, err
+	}
 	if err := a.RefreshDirectory(ctx); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,109 @@
+package directory
+
+import (
+	"math"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// SampleSize is the number of peers that SamplePeers returns from a large table.
+	SampleSize = 16
+	// sampledWitnessCount of them are witnesses if possible: a record does not show that its peer has vanished, but a
+	// lost replica does. The others keep the sample independent of the witnesses, which can all be lost together.
+	sampledWitnessCount = 11
+)
+
+// SamplePeers returns dialable peers that follow origin on the ring of IDs and are not retired. Equal tables give equal results.
+func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
+	var witnesses, others []protocol.PeerID
+	for record := range t.iterateRing(origin) {
+		switch {
+		case record.ID == origin || record.State == protocol.PeerLeft || t.IsRevoked(record.ID) || record.Reachability.IsOutboundOnly:
+		case len(witnesses) < sampledWitnessCount && t.GetReplicaCount(record.ID) > 0:
+			witnesses = append(witnesses, record.ID)
+		case len(others) < SampleSize:
+			others = append(others, record.ID)
+		}
+		if len(witnesses) == sampledWitnessCount && len(witnesses)+len(others) >= SampleSize {
+			break
+		}
+	}
+	return append(witnesses, others[:min(len(others), SampleSize-len(witnesses))]...)
+}
+
+// AppendContacts adds what a client may learn about each known peer, unless contacts already has it: its record without
+// failure domain, state and software version. A retired peer has the state PeerLeft, no address and the highest revision.
+// An outbound-only peer has no address either, and is followed by its relays.
+func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol.PeerID) []protocol.PeerRecord {
+	isListed := map[protocol.PeerID]bool{}
+	for _, contact := range contacts {
+		isListed[contact.ID] = true
+	}
+	for queue := slices.Clip(peers); len(queue) > 0; queue = queue[1:] {
+		id := queue[0]
+		if id == 0 || isListed[id] {
+			continue
+		}
+		isListed[id] = true
+		if t.IsRetired(id) {
+			contacts = append(contacts, protocol.PeerRecord{ID: id, Revision: math.MaxInt64, State: protocol.PeerLeft})
+		} else if record, isKnown := t.GetPeer(id); isKnown {
+			record.Domain, record.State, record.SoftwareVersion = "", protocol.PeerActive, ""
+			if record.Reachability.IsOutboundOnly {
+				record.Address, record.Reachability.SecondAddress = "", ""
+			}
+			contacts, queue = append(contacts, record), append(queue, record.Reachability.Relays[:]...)
+		}
+	}
+	return contacts
+}
+
+// AppendWitnessContacts is AppendContacts for the members of routes.
+func (t *Table) AppendWitnessContacts(contacts []protocol.PeerRecord, routes ...protocol.Route) []protocol.PeerRecord {
+	var peers []protocol.PeerID
+	for _, route := range routes {
+		for _, member := range route.Members {
+			peers = append(peers, member.Peer)
+		}
+	}
+	return t.AppendContacts(contacts, peers...)
+}
+
+// GetView returns the reply to a GetView of caller. IsConnected is left to the peer.
+func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*protocol.View, *protocol.Error) {
+	if len(request.Groups) > protocol.MaxViewGroupCount || len(request.Peers) > protocol.MaxViewPeerCount {
+		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d groups and %d peers, expected at most %d and %d",
+			len(request.Groups), len(request.Peers), protocol.MaxViewGroupCount, protocol.MaxViewPeerCount)
+	}
+	view := &protocol.View{Epoch: t.GetSettings().Epoch, RotationPaused: t.GetSettings().RotationPaused}
+	if caller.Role != protocol.RolePeer {
+		view.Contacts = t.AppendContacts(nil, t.SamplePeers(caller.ID)...)
+	}
+	for index := range t.routes {
+		if generation := t.routes[index].Position.GetGeneration(); generation > 0 {
+			view.Generations = append(view.Generations, protocol.GroupGeneration{Group: protocol.GroupID(index), Generation: generation})
+		}
+	}
+	for _, group := range request.Groups {
+		view.Routes = append(view.Routes, t.GetRoute(group))
+	}
+	view.Witnesses = t.AppendWitnessContacts(nil, view.Routes...)
+	for _, peer := range request.Peers {
+		if t.IsRetired(peer) {
+			view.Retired = append(view.Retired, peer)
+		}
+	}
+	return view, nil
+}
+
+// MergeContacts stores the result of AppendContacts. It is only for a table that never gossips: a client's or a revoked peer's.
+func (t *Table) MergeContacts(contacts []protocol.PeerRecord) {
+	for _, contact := range contacts {
+		t.MergePeer(contact)
+	}
+}
+
+// SetSettings stores the settings of a View in the partial table of a client, which gets no orders.
+func (t *Table) SetSettings(settings Settings) { t.effects.settings = settings }

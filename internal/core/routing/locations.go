@@ -1,0 +1,45 @@
+package routing
+
+import "custody/internal/protocol"
+
+// CompleteLocation adds what a reader needs to the Location that a holder's call has just returned.
+func (r *Router) CompleteLocation(group protocol.GroupID, location protocol.Location) protocol.Location {
+	location.Generation = r.GetApplied(group).GetGeneration()
+	if location.Holder != r.reactor.Self {
+		location.Contacts = r.table.AppendContacts(nil, location.Holder)
+	}
+	return location
+}
+
+// AcceptLocation returns an error unless a client can rely on the Location in a ReadHeader. It stores the address of a redirect.
+func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Location) error {
+	if !r.viewer.isViewFresh() {
+		return protocol.NewError(protocol.CodeNotWitness, "no comparison of views within %s shows the generation of group %d", MaxViewAge, group)
+	}
+	r.mergeContacts(location.Contacts)
+	return r.checkGeneration(group, location.Generation)
+}
+
+// checkGeneration returns an error if a later generation of the group is known.
+func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Generation) error {
+	newest := max(r.table.GetRoute(group).Position, r.GetApplied(group)).GetGeneration()
+	if r.viewer != nil {
+		newest = max(newest, r.viewer.generations[group])
+	}
+	if generation < newest {
+		return protocol.NewError(protocol.CodeNotWitness, "reply is from generation %d of group %d, expected at least %d", generation, group, newest)
+	}
+	return nil
+}
+
+func (r *Router) mergeContacts(contacts []protocol.PeerRecord) {
+	if r.viewer != nil && !r.viewer.IsAdministrator {
+		r.table.MergeContacts(contacts)
+	}
+}
+
+// CanResolve reports whether a client has the record of a peer, or may pull the directory for it.
+func (r *Router) CanResolve(peer protocol.PeerID) bool {
+	_, isKnown := r.table.GetPeer(peer)
+	return isKnown || r.viewer.IsAdministrator
+}

@@ -1,0 +1,134 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	viewTimeout = 30 * time.Second
+	// pollHedgeDelay is the wait before a poll doubles the number of peers that it is asking.
+	pollHedgeDelay = 250 * time.Millisecond
+	// pollGracePeriod is how long a poll waits after its first view for the views that it requires.
+	pollGracePeriod = 1500 * time.Millisecond
+	// maxAskedCount bounds the peers that one poll asks at once.
+	maxAskedCount = 32
+	// maxDenialCount is the number of denials after which a poll without a view tries no further peer.
+	maxDenialCount = 3
+)
+
+// peerView is one peer's reply to GetView.
+type peerView struct {
+	contact Contact
+	*protocol.View
+}
+
+// viewPoll asks more and more candidates for their views. It ends when enough connected peers have answered,
+// when every candidate has answered or failed, or pollGracePeriod after the first answer.
+type viewPoll struct {
+	viewer  *viewer
+	request *protocol.GetView
+	// requiredCount is the number of connected peers whose views suffice. If it is zero, any one view suffices.
+	requiredCount int
+	// done gets the views of the peers that no view shows as retired, in the order of arrival. It is nil afterwards.
+	done func([]peerView, error)
+
+	untried                []Contact
+	asking                 []protocol.PeerID
+	views                  []peerView
+	hedgeTimer, graceTimer *reactor.Timer
+
+	failureCount, denialCount int
+	lastError, lastDenial     error
+}
+
+// startPoll asks askedCount candidates at once.
+func (p *viewPoll) startPoll(askedCount int) {
+	r := p.viewer.reactor
+	p.graceTimer = r.NewTimer(p.finishPoll)
+	p.hedgeTimer = r.RunAfter(pollHedgeDelay, func() {
+		p.hedgeTimer.Reset(pollHedgeDelay)
+		p.askCandidates(len(p.asking))
+	})
+	p.askCandidates(askedCount)
+}
+
+// askCandidates asks up to count more. The addresses of one peer are tried one after another.
+func (p *viewPoll) askCandidates(count int) {
+	for range min(count, maxAskedCount-len(p.asking)) {
+		index := slices.IndexFunc(p.untried, func(c Contact) bool { return !slices.Contains(p.asking, c.ID) && !p.viewer.isRetired(c.ID) })
+		if index < 0 || p.denialCount >= maxDenialCount && len(p.views) == 0 {
+			break
+		}
+		candidate := p.untried[index]
+		p.untried, p.asking = slices.Delete(p.untried, index, index+1), append(p.asking, candidate.ID)
+		p.viewer.beginDial(candidate)
+		reactor.Call(p.viewer.reactor, candidate.ID, p.request, viewTimeout, func(view *protocol.View, err error) {
+			if p.done != nil {
+				p.handleReply(peerView{candidate, view}, err)
+			} else if err == nil {
+				p.viewer.mergeView(peerView{candidate, view})
+			}
+		})
+	}
+	if len(p.asking) == 0 {
+		p.graceTimer.Reset(0)
+	}
+}
+
+func (p *viewPoll) handleReply(view peerView, err error) {
+	p.viewer.endDial(view.contact.ID)
+	p.asking = slices.DeleteFunc(p.asking, func(peer protocol.PeerID) bool { return peer == view.contact.ID })
+	if err != nil {
+		p.failureCount, p.lastError = p.failureCount+1, err
+		if protocol.GetCode(err) == protocol.CodeDenied {
+			p.denialCount, p.lastDenial = p.denialCount+1, err
+		}
+		p.askCandidates(1)
+		return
+	}
+	p.viewer.mergeView(view)
+	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
+	p.graceTimer.RunWithin(p.viewer.reactor.ScaleTimeout(pollGracePeriod))
+	connectedCount := 0
+	for _, v := range p.views {
+		if v.IsConnected {
+			connectedCount++
+		}
+	}
+	if connectedCount >= p.requiredCount && len(p.views) > 0 {
+		p.finishPoll()
+	} else if view.IsConnected {
+		p.askCandidates(p.requiredCount - connectedCount - len(p.asking))
+	} else {
+		p.askCandidates(2)
+	}
+}
+
+func (p *viewPoll) finishPoll() {
+	done := p.done
+	p.done = nil
+	p.hedgeTimer.Stop()
+	p.graceTimer.Stop()
+	for _, peer := range p.asking {
+		p.viewer.endDial(peer)
+	}
+	if len(p.views) > 0 {
+		done(p.views, nil)
+	} else {
+		done(nil, cmp.Or(p.lastDenial, p.describeFailure()))
+	}
+}
+
+func (p *viewPoll) describeFailure() error {
+	if p.lastError == nil {
+		return protocol.NewError(protocol.CodeUnreachable, "no usable peer is known: add a contact to the profile")
+	}
+	return protocol.NewError(protocol.CodeUnreachable,
+		"no peer answered at %d addresses (%v): check that the archive is running, and the contacts of the profile",
+		p.failureCount, p.lastError)
+}

@@ -1,0 +1,317 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// A comparison asks comparedPeerCount peers at first, and needs the views of requiredViewCount connected ones.
+	comparedPeerCount = 5
+	requiredViewCount = 3
+
+	comparisonInterval = 10 * time.Second
+	// minComparisonInterval limits the rate of the comparisons that failures cause.
+	minComparisonInterval = time.Second
+	// MaxViewAge is the time after a comparison from which a client accepts no answer until it has made another.
+	MaxViewAge = 20 * time.Second
+
+	// MaxContactCount is the number of learned contacts that a client keeps, beside those of its profile.
+	MaxContactCount = 24
+)
+
+// Contact is an address at which a client may find a peer.
+type Contact struct {
+	ID      protocol.PeerID
+	Address string
+}
+
+// ClientConfig holds what the Router of a client starts from.
+type ClientConfig struct {
+	ProfileContacts []Contact
+	LearnedContacts []protocol.PeerRecord // An earlier argument of SaveContacts.
+	// IsAdministrator makes each comparison also pull the whole directory.
+	IsAdministrator bool
+	// OverrideAddress makes dials to a peer use address instead of the table's. The empty string ends that.
+	OverrideAddress func(peer protocol.PeerID, address string)
+	// SaveContacts runs after each comparison. It must not modify the contacts.
+	SaveContacts func(learned []protocol.PeerRecord)
+}
+
+// viewer keeps a client's table current.
+//
+// Revoked peers that are cut off from the others can run a superseded generation of a group, and nothing in its answers
+// shows that. Every peer that is not revoked knows the newer generation before that one answers. The viewer therefore
+// compares the views of several peers, and the Router accepts no answer from below the highest generation in any of them.
+type viewer struct {
+	ClientConfig
+	reactor *reactor.Reactor
+	table   *directory.Table
+
+	generations map[protocol.GroupID]protocol.Generation
+	retired     map[protocol.PeerID]bool
+	responsive  []Contact // The last peers that sent a view, connected ones first.
+	dialCounts  map[protocol.PeerID]int
+
+	timer                       *reactor.Timer
+	isComparing, isDue, hasView bool
+	finishedAt, comparedAt      reactor.Instant
+	comparedAtWallTime          protocol.Timestamp
+	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
+	waiters, runningWaiters []func(error)
+
+	isFetching   bool
+	routeWaiters []routeWaiter
+}
+
+type routeWaiter struct {
+	group protocol.GroupID
+	done  func()
+}
+
+// NewClient returns the Router of a client, which fills table with the routes and addresses that its calls need.
+func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) *Router {
+	router := New(r, table)
+	router.viewer = &viewer{
+		ClientConfig: config, reactor: r, table: table,
+		generations: map[protocol.GroupID]protocol.Generation{}, retired: map[protocol.PeerID]bool{}, dialCounts: map[protocol.PeerID]int{},
+	}
+	router.viewer.timer = r.NewTimer(router.viewer.compareViews)
+	return router
+}
+
+// RefreshNow runs done after a comparison of views that starts now, or right after the running one.
+func (r *Router) RefreshNow(done func(error)) {
+	r.viewer.waiters = append(r.viewer.waiters, done)
+	if !r.viewer.isComparing {
+		r.viewer.compareViews()
+	}
+}
+
+// RefreshSoon requests a comparison of views within the rate limit. done, unless nil, runs after it.
+func (r *Router) RefreshSoon(done func(error)) { r.viewer.compareSoon(done) }
+
+func (v *viewer) compareSoon(done func(error)) {
+	if v.isDue = true; done != nil {
+		v.waiters = append(v.waiters, done)
+	}
+	if !v.isComparing {
+		v.timer.RunWithin(v.finishedAt + minComparisonInterval - v.reactor.GetNow())
+	}
+}
+
+// isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
+func (v *viewer) isViewFresh() bool {
+	return v.hasView && max(v.reactor.GetNow()-v.comparedAt, v.reactor.Clock.GetWallTime().Sub(v.comparedAtWallTime)) < MaxViewAge
+}
+
+// awaitFreshView runs done at once if the last comparison is recent, and otherwise after the next one to end.
+func (v *viewer) awaitFreshView(done func(error)) {
+	if v.isViewFresh() {
+		done(nil)
+		return
+	}
+	if !v.isComparing {
+		v.compareViews()
+	}
+	v.runningWaiters = append(v.runningWaiters, done)
+}
+
+func (v *viewer) compareViews() {
+	v.timer.Stop()
+	v.isComparing, v.isDue, v.runningWaiters, v.waiters = true, false, v.waiters, nil
+	poll := &viewPoll{viewer: v, request: &protocol.GetView{}, requiredCount: requiredViewCount, untried: v.listCandidates()}
+	for _, candidate := range poll.untried {
+		poll.request.Peers = append(poll.request.Peers, candidate.ID)
+	}
+	poll.done = func(views []peerView, err error) {
+		if err == nil && v.IsAdministrator {
+			v.pullDirectory(views)
+		} else {
+			v.finishComparison(err)
+		}
+	}
+	poll.startPoll(comparedPeerCount)
+}
+
+// pullDirectory synchronizes with one peer after another, connected ones first, until it succeeds.
+func (v *viewer) pullDirectory(views []peerView) {
+	index := max(0, slices.IndexFunc(views, func(view peerView) bool { return view.IsConnected }))
+	directory.Synchronize(v.reactor, v.table, views[index].contact.ID, func(err error) {
+		if err != nil && len(views) > 1 {
+			v.pullDirectory(slices.Delete(views, index, index+1))
+		} else {
+			v.finishComparison(err)
+		}
+	})
+}
+
+func (v *viewer) finishComparison(err error) {
+	waiters := v.runningWaiters
+	v.isComparing, v.runningWaiters, v.finishedAt = false, nil, v.reactor.GetNow()
+	if err == nil {
+		v.hasView, v.comparedAt, v.comparedAtWallTime = true, v.finishedAt, v.reactor.Clock.GetWallTime()
+		v.SaveContacts(v.LearnedContacts)
+	}
+	v.timer.Reset(v.reactor.AddJitter(comparisonInterval))
+	if v.isDue {
+		v.compareSoon(nil)
+	} else if len(v.waiters) > 0 {
+		v.timer.Reset(0)
+	}
+	for _, done := range waiters {
+		done(err)
+	}
+}
+
+// requestRoute runs done after an attempt to obtain the newest route of a group, and the addresses of its members.
+func (v *viewer) requestRoute(group protocol.GroupID, done func()) {
+	if v.IsAdministrator {
+		v.compareSoon(func(error) { done() })
+		return
+	}
+	v.routeWaiters = append(v.routeWaiters, routeWaiter{group, done})
+	v.fetchRoutes()
+}
+
+// fetchRoutes asks for the routes of the waiting calls together. One view suffices, because a route is only a hint.
+func (v *viewer) fetchRoutes() {
+	if v.isFetching || len(v.routeWaiters) == 0 {
+		return
+	}
+	request, count := &protocol.GetView{}, 0
+	for ; count < len(v.routeWaiters) && len(request.Groups) < protocol.MaxViewGroupCount; count++ {
+		if group := v.routeWaiters[count].group; !slices.Contains(request.Groups, group) {
+			request.Groups = append(request.Groups, group)
+		}
+	}
+	waiters := v.routeWaiters[:count]
+	v.isFetching, v.routeWaiters = true, v.routeWaiters[count:]
+	poll := &viewPoll{viewer: v, request: request, untried: v.listCandidates(), done: func([]peerView, error) {
+		for _, waiter := range waiters {
+			waiter.done()
+		}
+		v.isFetching = false
+		v.fetchRoutes()
+	}}
+	poll.startPoll(1)
+}
+
+func (v *viewer) mergeView(view peerView) {
+	for _, peer := range view.Retired[:min(len(view.Retired), protocol.MaxViewPeerCount)] {
+		v.retired[peer] = true
+	}
+	for _, known := range view.Generations {
+		v.generations[known.Group] = max(v.generations[known.Group], known.Generation)
+	}
+	v.responsive = slices.DeleteFunc(v.responsive, func(c Contact) bool { return c.ID == view.contact.ID || v.isRetired(c.ID) })
+	if v.isRetired(view.contact.ID) {
+		return
+	}
+	// What a connected peer says displaces what the client had. What another says only fills the remaining room.
+	if view.IsConnected {
+		v.responsive = slices.Insert(v.responsive, 0, view.contact)
+		v.keepContacts(slices.Concat(view.Contacts, v.LearnedContacts))
+	} else {
+		v.responsive = append(slices.DeleteFunc(v.responsive, func(c Contact) bool { return v.reactor.IsSuspect(c.ID) }), view.contact)
+		v.keepContacts(slices.Concat(v.LearnedContacts, view.Contacts))
+	}
+	v.responsive = v.responsive[:min(len(v.responsive), comparedPeerCount)]
+	if v.IsAdministrator {
+		return
+	}
+	// Revision 0 yields to any record that the peer has published.
+	v.table.MergePeer(protocol.PeerRecord{ID: view.contact.ID, Address: view.contact.Address})
+	v.table.MergeContacts(view.Witnesses)
+	for _, route := range view.Routes {
+		v.table.MergeRoute(route)
+	}
+	v.table.SetSettings(directory.Settings{Epoch: view.Epoch, RotationPaused: view.RotationPaused})
+}
+
+// keepContacts replaces the learned contacts by the first distinct ones that are not retired.
+func (v *viewer) keepContacts(contacts []protocol.PeerRecord) {
+	v.LearnedContacts = nil
+	for _, contact := range contacts {
+		index := slices.IndexFunc(v.LearnedContacts, func(kept protocol.PeerRecord) bool { return kept.ID == contact.ID })
+		if index >= 0 && contact.Revision > v.LearnedContacts[index].Revision {
+			v.LearnedContacts[index] = contact
+		} else if index < 0 && len(v.LearnedContacts) < MaxContactCount && !v.isRetired(contact.ID) {
+			v.LearnedContacts = append(v.LearnedContacts, contact)
+		}
+	}
+}
+
+// getResponsivePeer returns a peer that has sent a view and not failed since, or zero.
+func (v *viewer) getResponsivePeer() protocol.PeerID {
+	for _, index := range v.reactor.Random.Perm(len(v.responsive)) {
+		if peer := v.responsive[index].ID; !v.reactor.IsSuspect(peer) {
+			return peer
+		}
+	}
+	return 0
+}
+
+func (v *viewer) isRetired(peer protocol.PeerID) bool {
+	return v.retired[peer] || v.table.IsRetired(peer)
+}
+
+func (v *viewer) beginDial(contact Contact) {
+	v.dialCounts[contact.ID]++
+	v.OverrideAddress(contact.ID, contact.Address)
+}
+
+func (v *viewer) endDial(peer protocol.PeerID) {
+	if v.dialCounts[peer]--; v.dialCounts[peer] == 0 {
+		delete(v.dialCounts, peer)
+		v.OverrideAddress(peer, "")
+	}
+}
+
+// listCandidates returns the peers that have answered before, whose connections are probably open; then the contacts;
+// then other peers of the table. Each part is in random order, and suspect peers come last.
+//
+// All clients may share the contacts of their profiles, so those alternate with the learned ones, which differ.
+func (v *viewer) listCandidates() []Contact {
+	random := v.reactor.Random
+	var preferred, suspect []Contact
+	isListed := map[Contact]bool{}
+	add := func(candidate Contact) {
+		switch {
+		case isListed[candidate] || v.isRetired(candidate.ID):
+		case v.reactor.IsSuspect(candidate.ID):
+			suspect = append(suspect, candidate)
+		default:
+			preferred = append(preferred, candidate)
+		}
+		isListed[candidate] = true
+	}
+	addRecord := func(record protocol.PeerRecord) {
+		if !record.Reachability.IsOutboundOnly {
+			add(Contact{ID: record.ID, Address: record.Address})
+		}
+	}
+	for _, index := range random.Perm(len(v.responsive)) {
+		add(v.responsive[index])
+	}
+	learnedOrder, profileOrder := random.Perm(len(v.LearnedContacts)), random.Perm(len(v.ProfileContacts))
+	for index := range max(len(learnedOrder), len(profileOrder)) {
+		if index < len(learnedOrder) {
+			addRecord(v.LearnedContacts[learnedOrder[index]])
+		}
+		if index < len(profileOrder) {
+			add(v.ProfileContacts[profileOrder[index]])
+		}
+	}
+	peerCount := v.table.GetPeerCount()
+	start := random.IntN(peerCount + 1)
+	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
+		addRecord(v.table.GetPeerAt((start + offset) % peerCount))
+	}
+	candidates := slices.Concat(preferred, suspect)
+	return candidates[:min(len(candidates), protocol.MaxViewPeerCount)]
+}

@@ -1,0 +1,212 @@
+// Package standing lets a peer find out whether it still belongs to the archive, and
+// decides what clients and revoked peers learn from it.
+//
+// Peers that were given up for lost can return together, and can then form majorities of groups that
+// have since been recovered. Their disks do not show that, so a peer asks others before it answers anybody.
+package standing
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// CheckPeriod is how long a check waits for the peers that neither answer nor fail.
+	CheckPeriod = 2 * time.Second
+	// callTimeout allows for a first packet that takes seconds. An answer after CheckPeriod still counts.
+	callTimeout = 10 * time.Second
+	// minCheckInterval limits the rate of the checks that broken gossip links cause.
+	minCheckInterval = 5 * time.Second
+
+	// A peer that has run no tick for MinPauseDuration was paused or suspended.
+	tickInterval     = 2 * time.Second
+	MinPauseDuration = 4 * time.Second
+)
+
+// checkBackoff is the pause between the checks of a peer that is not connected.
+var checkBackoff = reactor.Backoff{Min: 250 * time.Millisecond, Max: 5 * time.Second}
+
+// Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, when a gossip
+// link breaks, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
+// revoked, or that a generation of its groups is superseded.
+type Monitor struct {
+	reactor *reactor.Reactor
+	table   *directory.Table
+	gossip  *directory.Gossip
+	router  *routing.Router
+
+	current    *check // The running or last one.
+	retryCount int
+	checkTimer *reactor.Timer
+	// isAdmitted is false from a start or a pause until a check has ended. Until then the peer answers no group request.
+	isAdmitted  bool
+	isConnected bool // As in protocol.View.
+
+	tickedAt         reactor.Instant
+	tickedAtWallTime protocol.Timestamp
+
+	proxiedCount int
+}
+
+// check is one round of GetView calls.
+type check struct {
+	startedAt      reactor.Instant
+	timer          *reactor.Timer // It runs until the check ends.
+	askedCount     int
+	pendingCount   int
+	answeredCount  int
+	connectedCount int
+	proxies        []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
+}
+
+// NewMonitor starts the first check. The handler of GroupRequest must already be registered.
+func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, router *routing.Router) *Monitor {
+	m := &Monitor{reactor: r, table: table, gossip: gossip, router: router, tickedAt: r.GetNow(), tickedAtWallTime: r.Clock.GetWallTime()}
+	m.checkTimer = r.NewTimer(m.startCheck)
+	var ticker *reactor.Timer
+	ticker = r.RunAfter(tickInterval, func() {
+		ticker.Reset(tickInterval)
+		m.detectPause()
+	})
+	gossip.ObserveFailures(m.handleGossipFailure)
+	reactor.Handle(r, m.handleGetView)
+	reactor.Intercept(r, m.interceptGroupRequest)
+	m.startCheck()
+	return m
+}
+
+// detectPause also reads the wall clock, because the monotonic one may stop while the machine is suspended.
+func (m *Monitor) detectPause() {
+	now, wallTime := m.reactor.GetNow(), m.reactor.Clock.GetWallTime()
+	if max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime)) >= MinPauseDuration {
+		m.isAdmitted, m.isConnected, m.retryCount = false, false, 0
+		m.startCheck()
+	}
+	m.tickedAt, m.tickedAtWallTime = now, wallTime
+}
+
+// handleGossipFailure gets a broken link, or a denial by any peer. That peer may be the only reachable one that knows why.
+func (m *Monitor) handleGossipFailure(peer protocol.PeerID, isDenied bool) {
+	if isDenied {
+		m.askPeer(peer, func(protocol.Message) {})
+	} else if !m.current.timer.IsRunning() {
+		m.checkTimer.RunWithin(m.current.startedAt + minCheckInterval - m.reactor.GetNow())
+	}
+}
+
+func (m *Monitor) startCheck() {
+	// The sample is constant, because a minority would otherwise draw until it seemed to be connected.
+	origin := m.reactor.Self
+	if m.isRevoked() && m.current != nil && len(m.current.proxies) == 0 {
+		origin = protocol.PeerID(m.reactor.Random.Uint64())
+	}
+	sample := m.table.SamplePeers(origin)
+	if m.current != nil {
+		m.current.timer.Stop()
+		if len(m.current.proxies) > 0 {
+			sample = m.current.proxies[:min(len(m.current.proxies), proxyCount)]
+		}
+	}
+	round := &check{startedAt: m.reactor.GetNow(), askedCount: len(sample), pendingCount: len(sample)}
+	m.current, round.timer = round, m.reactor.RunAfter(CheckPeriod, m.finishCheck)
+	m.checkTimer.Stop()
+	for _, peer := range sample {
+		m.askPeer(peer, func(reply protocol.Message) {
+			if m.current == round {
+				m.recordReply(peer, reply)
+			}
+		})
+	}
+}
+
+// askPeer merges what the peer knows about this one and its groups. It passes the reply to done, or nil.
+func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
+	reactor.Call(m.reactor, peer, &protocol.GetView{}, callTimeout, func(reply protocol.Message, _ error) {
+		switch reply := reply.(type) {
+		case *protocol.View:
+			m.fetchNewerRoutes(peer, reply, done)
+			return
+		case *protocol.Revocation:
+			m.table.MergeContacts(reply.Contacts)
+			for _, order := range reply.Orders {
+				if _, err := m.table.MergeOrder(order); err != nil {
+					m.reactor.Logger.Warn("a peer sent an invalid order", "remote_id", peer, "error", err)
+				}
+			}
+		}
+		done(reply)
+	})
+}
+
+// fetchNewerRoutes passes a view to done once the table has every generation that it names.
+func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, done func(protocol.Message)) {
+	request := &protocol.GetView{}
+	for _, known := range view.Generations {
+		if known.Generation > m.table.GetRoute(known.Group).Position.GetGeneration() && len(request.Groups) < protocol.MaxViewGroupCount {
+			request.Groups = append(request.Groups, known.Group)
+		}
+	}
+	if len(request.Groups) == 0 {
+		done(view)
+		return
+	}
+	reactor.Call(m.reactor, peer, request, callTimeout, func(next *protocol.View, err error) {
+		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.Route) bool { return !m.table.MergeRoute(route) })) > 0 {
+			m.fetchNewerRoutes(peer, next, done)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
+	round := m.current
+	round.pendingCount--
+	switch reply := reply.(type) {
+	case *protocol.View:
+		if round.answeredCount++; reply.IsConnected {
+			round.connectedCount++
+		}
+	case *protocol.Revocation:
+		if reply.IsProxy {
+			round.proxies = append(round.proxies, peer)
+			m.router.SetProxies(round.proxies)
+		}
+	}
+	// Peers that have only just returned may answer first, so their answers alone do not end a check early.
+	if round.pendingCount == 0 || !round.timer.IsRunning() || 2*round.connectedCount > round.askedCount {
+		m.finishCheck()
+	}
+}
+
+// finishCheck runs again after each late reply.
+func (m *Monitor) finishCheck() {
+	round := m.current
+	round.timer.Stop()
+	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
+	if m.isConnected = 2*round.answeredCount > round.askedCount; m.isConnected && !m.isRevoked() {
+		m.retryCount = 0
+	} else if !m.checkTimer.IsRunning() {
+		m.checkTimer.Reset(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
+		m.retryCount++
+	}
+}
+
+func (m *Monitor) isRevoked() bool { return m.table.IsRevoked(m.reactor.Self) }
+
+// BeginRevocation makes a revoked peer refuse every request, except that it tells others of their own revocations.
+func (m *Monitor) BeginRevocation() {
+	m.reactor.RefuseRequests(m.newRevokedError())
+	reactor.Handle(m.reactor, m.handleGetView)
+	m.retryCount = 0
+	m.startCheck()
+}
+
+func (m *Monitor) newRevokedError() *protocol.Error {
+	return protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", m.reactor.Self)
+}

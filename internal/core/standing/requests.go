@@ -1,0 +1,116 @@
+package standing
+
+import (
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// proxyCount is the number of peers with which a revoked peer stays in contact.
+	proxyCount      = 3
+	maxProxiedCount = 256
+	maxProxyTimeout = 8 * time.Second
+)
+
+func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView) {
+	m.detectPause()
+	switch caller := request.Caller; {
+	case caller.IsRestricted():
+		request.Reply(m.getRevocation(caller))
+	case m.isRevoked():
+		request.Reply(m.newRevokedError())
+	default:
+		view, refusal := m.table.GetView(caller, query)
+		if refusal != nil {
+			request.Reply(refusal)
+			return
+		}
+		view.IsConnected = m.isConnected
+		request.Reply(view)
+	}
+}
+
+func (m *Monitor) getRevocation(caller protocol.Caller) protocol.Message {
+	order, isRevoked := m.table.GetRevocation(caller.ID)
+	if caller.Role != protocol.RolePeer || !isRevoked {
+		return protocol.NewStandingDenial(caller)
+	}
+	return &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
+}
+
+func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {
+	m.detectPause()
+	if needsContacts(request.Caller) || needsContacts(message.Origin) {
+		request = request.MapReply(func(reply protocol.Message) protocol.Message { return m.addContacts(message, reply) })
+	}
+	switch {
+	case request.Caller.IsRestricted():
+		m.proxyRevokedRequest(request, message)
+	case !m.isAdmitted:
+		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
+	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
+		m.proxyLocate(request, message)
+	default:
+		next(request, message)
+	}
+}
+
+// needsContacts reports whether caller is a client without the directory.
+func needsContacts(caller protocol.Caller) bool {
+	return caller.Role&^(protocol.RolePeer|protocol.RoleAdministrator) != 0 && !caller.IsRestricted()
+}
+
+// addContacts tells a client how to reach the peers that a GroupResponse names.
+func (m *Monitor) addContacts(request *protocol.GroupRequest, reply protocol.Message) protocol.Message {
+	original, isResponse := reply.(*protocol.GroupResponse)
+	if !isResponse {
+		return reply
+	}
+	response := *original
+	response.Contacts = m.table.AppendContacts(response.Contacts, protocol.ListNamedPeers(response.Body.Message)...)
+	if response.Route.Position > request.KnownRoute && request.Origin.ID == 0 {
+		response.Contacts = m.table.AppendWitnessContacts(response.Contacts, response.Route)
+	}
+	return &response
+}
+
+// proxyLocate saves a client that has just started the request for a route, and the handshake with a witness.
+func (m *Monitor) proxyLocate(request reactor.Request, message *protocol.GroupRequest) {
+	if _, isLocate := message.Body.Message.(*protocol.Locate); !isLocate {
+		request.Reply(protocol.NewError(protocol.CodeDenied, "only a witness accepts %s", protocol.GetMessageName(message.Body.Message)))
+		return
+	}
+	m.proxyRequest(request, protocol.Caller{}, message, func(response *protocol.GroupResponse) {
+		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.GetRoute(message.Group)
+	})
+}
+
+// proxyRevokedRequest asks a group in the name of a revoked peer, which learns neither its members nor their addresses.
+func (m *Monitor) proxyRevokedRequest(request reactor.Request, message *protocol.GroupRequest) {
+	if denial := m.table.AuthorizeGroupRequest(request.Caller, message.Body.Message); denial != nil {
+		request.Reply(denial)
+		return
+	}
+	m.proxyRequest(request, request.Caller, message, func(response *protocol.GroupResponse) { response.Leader = m.reactor.Self })
+}
+
+func (m *Monitor) proxyRequest(request reactor.Request, origin protocol.Caller, message *protocol.GroupRequest, complete func(*protocol.GroupResponse)) {
+	if m.proxiedCount == maxProxiedCount {
+		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is passing on its limit of %d requests", m.reactor.Self, maxProxiedCount))
+		return
+	}
+	m.proxiedCount++
+	proxied := protocol.GroupRequest{Group: message.Group, Origin: origin, Body: message.Body, Timeout: min(message.Timeout, maxProxyTimeout)}
+	m.router.SendRequest(proxied, func(body protocol.Message, err error) {
+		m.proxiedCount--
+		if err != nil {
+			// The text of a failed dial has an address.
+			body = protocol.NewError(protocol.GetCode(err), "group %d refused the request: %s", message.Group, protocol.GetCode(err))
+		}
+		response := &protocol.GroupResponse{Applied: m.router.GetApplied(message.Group), Body: protocol.Operation{Message: body}}
+		complete(response)
+		request.Reply(response)
+	})
+}

@@ -1,0 +1,68 @@
+package protocol
+
+import "time"
+
+// viewRegistrations uses kinds 105 to 119.
+var viewRegistrations = []registration{
+	register[GetView](105, allRoles).admitRestricted(StandingRevoked),
+	register[View](106, noRoles),
+	register[Revocation](107, noRoles),
+}
+
+const (
+	// MaxViewGroupCount is the largest number of groups in one GetView.
+	MaxViewGroupCount = 256
+	// MaxViewPeerCount is the largest number of peers in one GetView.
+	MaxViewPeerCount = 256
+)
+
+// GetView asks a peer what it knows about the archive. The reply is View, or Revocation for a revoked peer.
+type GetView struct {
+	Groups []GroupID // Those whose routes the caller needs.
+	Peers  []PeerID  // Those of which the caller needs to know whether they are retired.
+}
+
+// View is the part of a peer's directory that any member of the archive may learn.
+type View struct {
+	// IsConnected means that most of the peers that the answering one checks with have answered, and none knows it as revoked.
+	IsConnected    bool
+	Epoch          time.Duration
+	RotationPaused bool
+	Generations    []GroupGeneration // Of every group that was recovered.
+	Routes         []Route
+	Witnesses      []PeerRecord // The contacts of the members of Routes.
+	Retired        []PeerID     // Those of GetView.Peers that have left or are revoked.
+	// Contacts are peers to ask in the future. They depend on the caller's ID, so asking again reveals no others.
+	Contacts []PeerRecord
+}
+
+// GroupGeneration is the newest known generation of a group.
+type GroupGeneration struct {
+	Group      GroupID
+	Generation Generation
+}
+
+// Revocation is all that a revoked peer may learn about the archive.
+type Revocation struct {
+	Orders []SignedOrder // Its revocation, and the newest order to salvage its copies, if there is one.
+	// Contacts has the receiver that such an order names, and is otherwise empty.
+	Contacts []PeerRecord
+	IsProxy  bool // The answering peer passes the caller's GroupRequests on, because it is not revoked itself.
+}
+
+// ListNamedPeers returns the holders and receivers that a reply of a group directs a client to.
+func ListNamedPeers(reply Message) (peers []PeerID) {
+	switch reply := reply.(type) {
+	case *Location:
+		return []PeerID{reply.Holder}
+	case *Prepared:
+		return []PeerID{reply.Receiver}
+	case *Record:
+		return []PeerID{reply.GetHolder()}
+	case *RecordPage:
+		for index := range reply.Records {
+			peers = append(peers, reply.Records[index].GetHolder())
+		}
+	}
+	return peers
+}
