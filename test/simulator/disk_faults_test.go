@@ -66,6 +66,20 @@ func TestCopiesEvacuateOnceTheDiskReadsAgain(t *testing.T) {
 	}
 }
 
+func TestTransientReadErrorLeavesNoLastingDamage(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		faulty, object := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]]
+		faulty.disk.readErrorProbability = 1
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.waitForCondition(time.Minute, "the record shows the damage", func() bool { return object.record.Damage == protocol.CodeCorrupt })
+		faulty.disk.readErrorProbability = 0
+		c.waitForCondition(time.Minute, "neither the record nor the peer shows damage", func() bool {
+			return object.record.Damage == protocol.CodeOK && faulty.node.Holder.GetRefusalReason() == protocol.RefusalNone
+		})
+	})
+}
+
 func TestWitnessWithAFullDiskGivesUpItsLog(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {

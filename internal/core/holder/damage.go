@@ -148,12 +148,8 @@ func (h *Holder) applyVerification(verified []*heldCopy, readable []protocol.Cop
 	for _, ref := range readable {
 		if held := h.findCopy(ref); held != nil && held.state == stateDamaged {
 			h.restoreCopy(held)
-			if d.counted[held] {
-				faultCount--
-			}
 		}
 	}
-	maps.DeleteFunc(d.counted, func(held *heldCopy, _ bool) bool { return held.state != stateDamaged })
 	maps.DeleteFunc(d.suspected, func(held *heldCopy, _ bool) bool { return held.state != stateDamaged })
 	for _, held := range verified {
 		if !d.suspected[held] {
@@ -161,7 +157,7 @@ func (h *Holder) applyVerification(verified []*heldCopy, readable []protocol.Cop
 		}
 		delete(d.suspected, held)
 		h.requestCheck(held.batch, 0)
-		if d.retryCount = 0; !slices.Contains(d.record.ClearedCopies, held.label.GetRef()) {
+		if d.retryCount = 0; !d.counted[held] && !slices.Contains(d.record.ClearedCopies, held.label.GetRef()) {
 			d.counted[held] = true
 			faultCount++
 		}
@@ -189,6 +185,10 @@ func (h *Holder) addFoundCopies(found []StoredBatch) {
 			if held == nil || !held.isAbsent || held.isObsolete() {
 				held = &heldCopy{batch: b}
 				b.copies = append(b.copies, held)
+			}
+			if held.isReported {
+				h.damage.counted[held] = true
+				h.addFaults(1)
 			}
 			held.label, held.isAbsent = label, false
 			h.inventory.copyCount, h.inventory.byteCount = h.inventory.copyCount+1, h.inventory.byteCount+label.Size

@@ -39,7 +39,15 @@ func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h
 // ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.
 func (h *Holder) ReportDamagedWrite() { h.addFaults(1) }
 
-// addFaults takes a negative count for copies that have become readable again.
+// settleFault takes back the fault of a wiped copy that had become readable again.
+// Until then the peer keeps handing off, because only a handoff clears the damage in the copy's record.
+func (h *Holder) settleFault(wiped *heldCopy) {
+	if h.damage.counted[wiped] && wiped.damage == protocol.CodeOK {
+		h.addFaults(-1)
+	}
+	delete(h.damage.counted, wiped)
+}
+
 func (h *Holder) addFaults(count int) {
 	if count == 0 {
 		return

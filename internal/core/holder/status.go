@@ -96,6 +96,7 @@ func (h *Holder) recordWipes(copies []*heldCopy) {
 	now := h.reactor.GetNow()
 	var completed CompletedHandoff
 	for index, held := range copies {
+		h.settleFault(held)
 		h.counters.WipedCount++
 		if held.sentAt != 0 {
 			h.counters.SentCount++
