@@ -15,6 +15,10 @@
 #define ALL_OBJECTS 3
 #define STORE_REQUEST_COUNT 2
 #define DELETED_OBJECT 0
+#define DAMAGED_OBJECT 0
+#ifndef DAMAGE_COUNT
+#define DAMAGE_COUNT 0 /* The number of copies that disks may corrupt. */
+#endif
 
 #define MASK(index) (1 << (index))
 #define HAS(set, index) (((set) & MASK(index)) != 0)
@@ -39,10 +43,12 @@ typedef Transfer {
   unsigned verified : 2;
   unsigned durableBytes : 2;
   unsigned durableKeys : 2;
+  unsigned isCorrupt : 1;        /* Of the copy of DAMAGED_OBJECT. */
+  unsigned hasCorruptSource : 1; /* Of the copy that the sender streams. */
 
   /* The network. A message stays deliverable forever, so it may be lost, delayed or duplicated. */
   unsigned sentCommits : 4;  /* A set of sets of verified objects. */
-  unsigned sentObsolete : 2; /* The objects with VerdictObsolete in any committed state so far. */
+  unsigned sentObsolete : 2; /* The objects with CopyStatusObsolete in any committed state so far. */
 
   byte contents[OBJECT_COUNT] /* The version that the copy's bytes belong to. */
 }
@@ -52,6 +58,8 @@ byte lastTransfer;
 byte current[OBJECT_COUNT]; /* The transfer that created the current copy. */
 byte committedStores;       /* The store requests with a recorded outcome. */
 bool hasDeleteOutcome;
+byte reportedTransfer; /* The record of DAMAGED_OBJECT shows damage while this is its current transfer. */
+byte damageCount;
 
 /* The steps of different streams commute, so the model interleaves only one at a time with everything else. */
 byte streamedTransfer;
@@ -59,18 +67,28 @@ byte streamedTransfer;
 /* What clients were told. The protocol does not read these. */
 byte latestVersion[OBJECT_COUNT]; /* 0 after a delete. */
 byte highestVersion[OBJECT_COUNT];
+byte returnedTransfer; /* An intact copy of the damaged record's version, whose holder started after the report. */
 
 /* Loop indexes, and the properties, which are variables so that a violation prints its name. */
 hidden byte eachObject, eachTransfer, sourceTransfer, committedObjects;
 hidden byte currentCopyIsDurable, currentCopyIsLatest, keyHasBytes, readIsLatest;
-hidden byte spareCopyIsWipeable, versionIncreases, requestAppliesOnce;
+hidden byte spareCopyIsWipeable, versionIncreases, requestAppliesOnce, lastIntactCopyIsKept, newCopyIsIntact;
 
 #define VERSION(object) transfers[current[object]].contents[object]
+#define IS_DAMAGED (reportedTransfer != 0 && reportedTransfer == current[DAMAGED_OBJECT])
+#define HAS_INTACT_COPY(id) (HAS(transfers[id].durableKeys, DAMAGED_OBJECT) && !transfers[id].isCorrupt)
+#define HAS_RECORDED_VERSION(id) (transfers[id].contents[DAMAGED_OBJECT] == VERSION(DAMAGED_OBJECT))
+
+#ifdef WEAKEN_RESCUE_ANY_VERSION
+#define IS_SPARE(id, object) (object == DAMAGED_OBJECT && IS_DAMAGED)
+#else
+#define IS_SPARE(id, object) (object == DAMAGED_OBJECT && IS_DAMAGED && HAS_RECORDED_VERSION(id))
+#endif
 
 /* Ledger: internal/core/ledger. */
 
 /* CheckCopy. The result accumulates, because a holder may act on a reply from any earlier state. */
-inline sendVerdicts() {
+inline sendCopyStatuses() {
   FOR_EACH_TRANSFER {
     FOR_EACH_OBJECT {
       if
@@ -78,6 +96,9 @@ inline sendVerdicts() {
       :: eachTransfer > lastTransfer
 #endif
       :: current[eachObject] == eachTransfer
+#ifndef WEAKEN_WIPE_SPARE
+      :: IS_SPARE(eachTransfer, eachObject)
+#endif
 #ifndef WEAKEN_WIPE_PENDING
       :: HAS(transfers[eachTransfer].pending, eachObject) || transfers[eachTransfer].pending != 0 && transfers[eachTransfer].request != 0
 #endif
@@ -107,13 +128,14 @@ inline addToNewTransfer(object, version) {
 #ifdef WEAKEN_PREPARE_FROM_FORMER_HOLDER
 #define CAN_HAND_OFF(object, source) HAS(transfers[source].durableKeys, object)
 #else
-#define CAN_HAND_OFF(object, source) (source != 0 && current[object] == source)
+#define CAN_HAND_OFF(object, source) (source != 0 && (current[object] == source || IS_SPARE(source, object) && HAS(transfers[source].durableKeys, object)))
 #endif
 
 /* The batch has object 0 from source0 and object 1 from source1. Either may be 0. */
 inline prepareHandoff(source0, source1, peer) {
   lastTransfer++;
   transfers[lastTransfer].receiver = peer;
+  transfers[lastTransfer].hasCorruptSource = transfers[source0].isCorrupt;
   FOR_EACH_OBJECT {
     sourceTransfer = (eachObject == 0 -> source0 : source1);
     if
@@ -228,7 +250,8 @@ inline advanceStream(id) {
 
 inline wipeCopies(id, objects) {
   transfers[id].durableBytes = transfers[id].durableBytes & ~(transfers[id].durableKeys & objects);
-  transfers[id].durableKeys = transfers[id].durableKeys & ~(objects)
+  transfers[id].durableKeys = transfers[id].durableKeys & ~(objects);
+  transfers[id].isCorrupt = transfers[id].isCorrupt && HAS(transfers[id].durableKeys, DAMAGED_OBJECT)
 }
 
 inline beginStream(id, objects) {
@@ -271,6 +294,10 @@ inline crashReceiver(id, survivors) {
 /* Properties, checked after every step. */
 
 inline checkProperties() {
+  lastIntactCopyIsKept = !IS_DAMAGED || returnedTransfer == 0 || HAS(transfers[returnedTransfer].durableKeys, DAMAGED_OBJECT);
+  assert(lastIntactCopyIsKept);
+  newCopyIsIntact = !transfers[current[DAMAGED_OBJECT]].hasCorruptSource;
+  assert(newCopyIsIntact);
   FOR_EACH_OBJECT {
     currentCopyIsLatest = VERSION(eachObject) == latestVersion[eachObject];
     assert(currentCopyIsLatest);
@@ -282,7 +309,7 @@ inline checkProperties() {
       readIsLatest = !CAN_SERVE(eachTransfer, eachObject) || transfers[eachTransfer].contents[eachObject] == latestVersion[eachObject];
       assert(readIsLatest);
       spareCopyIsWipeable = !HAS(transfers[eachTransfer].durableKeys, eachObject) || current[eachObject] == eachTransfer ||
-        transfers[eachTransfer].pending != 0 || HAS(transfers[eachTransfer].sentObsolete, eachObject);
+        transfers[eachTransfer].pending != 0 || HAS(transfers[eachTransfer].sentObsolete, eachObject) || IS_SPARE(eachTransfer, eachObject);
       assert(spareCopyIsWipeable)
     }
   }
@@ -290,6 +317,10 @@ inline checkProperties() {
 
 /* Forgets what can have no further effect, so that equivalent states are stored once. */
 inline discardDeadState() {
+  if
+  :: !IS_DAMAGED -> reportedTransfer = 0; returnedTransfer = 0
+  :: else
+  fi;
 #ifndef WEAKEN_COMMIT_WHEN_NOT_PENDING
   FOR_EACH_TRANSFER {
     if
@@ -337,6 +368,12 @@ inline chooseObjects() {
 #define ACCEPTS_STREAM(id) (streamedTransfer == 0 && transfers[id].durableKeys == 0)
 #endif
 
+#ifdef WEAKEN_RESCUE_WITHOUT_DIGEST
+#define MATCHES_DIGESTS(id, objects) true
+#else
+#define MATCHES_DIGESTS(id, objects) (!transfers[id].hasCorruptSource || !HAS(objects, DAMAGED_OBJECT))
+#endif
+
 #ifdef WEAKEN_STORE_WITHOUT_REQUEST_ID
 #define IS_NEW_STORE(request) true
 #else
@@ -356,7 +393,7 @@ inline initializeState() {
   transfers[1].durableBytes = ALL_OBJECTS;
   transfers[1].durableKeys = ALL_OBJECTS;
   FOR_EACH_OBJECT { transfers[1].contents[eachObject] = 1; current[eachObject] = 1; latestVersion[eachObject] = 1; highestVersion[eachObject] = 1 };
-  sendVerdicts()
+  sendCopyStatuses()
 }
 
 inline chooseTransferStep() {
@@ -364,7 +401,7 @@ inline chooseTransferStep() {
   if
   :: id > 1 && ACCEPTS_STREAM(id) -> /* A stream arrives, and some of its objects match their digests. */
     chooseObjects();
-    STEP(IS_SUBSET(objects, transfers[id].prepared), beginStream(id, objects))
+    STEP(IS_SUBSET(objects, transfers[id].prepared) && MATCHES_DIGESTS(id, objects), beginStream(id, objects))
   :: id == streamedTransfer -> STEP(true, advanceStream(id))
   :: id == streamedTransfer -> /* The receiver crashes and restarts, or its stream or disk fails. */
     CHOOSE(objects, 0, ALL_OBJECTS);
@@ -373,9 +410,16 @@ inline chooseTransferStep() {
     chooseObjects();
     STEP(HAS(transfers[id].sentCommits, objects), commitTransfer(id, objects))
   :: transfers[id].pending != 0 -> STEP(true, transfers[id].pending = 0) /* Abort */
-  :: (transfers[id].sentObsolete & transfers[id].durableKeys) != 0 -> /* A verdict arrives. */
+  :: (transfers[id].sentObsolete & transfers[id].durableKeys) != 0 -> /* A copy status arrives. */
     chooseObjects();
     STEP(IS_SUBSET(objects, transfers[id].sentObsolete & transfers[id].durableKeys), wipeObsoleteCopies(id, objects))
+  :: damageCount < DAMAGE_COUNT && HAS_INTACT_COPY(id) -> STEP(true, transfers[id].isCorrupt = 1; damageCount++)
+  :: id == current[DAMAGED_OBJECT] && transfers[id].isCorrupt -> STEP(true, reportedTransfer = id) /* ReportDamage */
+  :: IS_DAMAGED && HAS_INTACT_COPY(id) && HAS_RECORDED_VERSION(id) -> /* The holder starts, so no earlier reply can reach it. */
+    STEP(true, transfers[id].sentObsolete = 0; returnedTransfer = id)
+#ifdef WEAKEN_RESCUE_WITHOUT_TRANSFER
+  :: STEP(IS_SPARE(id, DAMAGED_OBJECT) && HAS_INTACT_COPY(id), current[DAMAGED_OBJECT] = id)
+#endif
 #ifdef WEAKEN_DISCARD_AT_STARTUP
   :: STEP(true, wipeCopies(id, transfers[id].pending))
 #endif
@@ -407,7 +451,7 @@ active proctype system() {
     fi;
     d_step {
       if
-      :: isChanged -> sendVerdicts(); checkProperties(); discardDeadState()
+      :: isChanged -> sendCopyStatuses(); checkProperties(); discardDeadState()
       :: else
       fi;
       id = 0; other = 0; objects = 0; peer = 0; isChanged = false

@@ -28,6 +28,9 @@ var expectedViolations = map[string]string{
 	"WEAKEN_PREPARE_FROM_FORMER_HOLDER":  "currentCopyIsLatest",
 	"WEAKEN_READ_WITHOUT_CONFIRMATION":   "readIsLatest",
 	"WEAKEN_REPLACE_FINISHED_COPY":       "currentCopyIsDurable",
+	"WEAKEN_RESCUE_ANY_VERSION":          "currentCopyIsLatest",
+	"WEAKEN_RESCUE_WITHOUT_DIGEST":       "newCopyIsIntact",
+	"WEAKEN_RESCUE_WITHOUT_TRANSFER":     "currentCopyIsDurable",
 	"WEAKEN_RETRY_KEEPS_EARLIER_ATTEMPT": "requestAppliesOnce",
 	"WEAKEN_STORE_KEEPS_HANDOFF":         "currentCopyIsLatest",
 	"WEAKEN_STORE_WITHOUT_REQUEST_ID":    "requestAppliesOnce",
@@ -35,6 +38,7 @@ var expectedViolations = map[string]string{
 	"WEAKEN_WIPE_BY_OBJECT_ID":           "currentCopyIsDurable",
 	"WEAKEN_WIPE_ON_TIMEOUT":             "currentCopyIsDurable",
 	"WEAKEN_WIPE_PENDING":                "currentCopyIsDurable",
+	"WEAKEN_WIPE_SPARE":                  "lastIntactCopyIsKept",
 	"WEAKEN_WIPE_WHOLE_BATCH":            "currentCopyIsDurable",
 }
 
@@ -91,8 +95,8 @@ func TestProtocolHasNoViolation(t *testing.T) {
 	requireTools(t)
 	t.Parallel()
 	for name, definitions := range map[string][]string{
-		"2 peers and 4 transfers": {"-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
-		"3 peers and 3 transfers": {"-DPEER_COUNT=3", "-DTRANSFER_COUNT=3"},
+		"2 peers and 4 transfers":                   {"-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
+		"3 peers, 3 transfers and 2 corrupt copies": {"-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -111,7 +115,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 	for variant, property := range expectedViolations {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
-			report := runVerifier(t, "-O0", "-DTRANSFER_COUNT=3", "-D"+variant)
+			report := runVerifier(t, "-O0", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-D"+variant)
 			if !strings.Contains(report, "assertion violated "+property) {
 				t.Fatalf("expected a violation of %s:\n%s", property, report)
 			}
