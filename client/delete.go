@@ -22,6 +22,12 @@ func (c *Client) Delete(ctx context.Context, name string, options DeleteOptions)
 	return wrapError("delete", name, c.deleteObject(ctx, c.resolveName(name), options))
 }
 
+// DeleteByID is Delete for an object whose name is unknown, such as one whose header a recovery could not read.
+func (c *Client) DeleteByID(ctx context.Context, id ObjectID, options DeleteOptions) error {
+	object := target{name: id.String(), id: id, group: id.GetGroup(c.groupCount)}
+	return wrapError("delete", object.name, c.deleteObject(ctx, object, options))
+}
+
 func (c *Client) deleteObject(ctx context.Context, object target, options DeleteOptions) error {
 	token := options.Token
 	if token == nil {

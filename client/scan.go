@@ -131,6 +131,8 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 		}
 		if page.Incomplete {
 			incomplete = newRecoveringError(group)
+		} else if incomplete == nil {
+			incomplete = checkNames(group, page.Records)
 		}
 		if !page.HasMore {
 			return incomplete
@@ -196,13 +198,23 @@ func newInterruptedError(group GroupID, cause error) error {
 	return classifyError(CodeUnreachable, cause, "group %d was not listed", group)
 }
 
-// openPage decrypts a page, and marks it as incomplete if a record has no name.
+// checkNames reports the first record that has no name. Only a listing of the whole archive has such records.
+func checkNames(group GroupID, records []protocol.Record) error {
+	for index := range records {
+		if id := records[index].Label.Object; len(records[index].Name) == 0 {
+			return protocol.NewError(CodeUnrecovered, "object %s has no name, because a recovery could not read its header: "+
+				"'custody recover-group %d' reads it again, and 'custody rm --object-id %s' deletes it", id, group, id)
+		}
+	}
+	return nil
+}
+
+// openPage decrypts the records of a page that have a name.
 func (s *scan) openPage(page *protocol.RecordPage) ([]Entry, error) {
 	entries := make([]Entry, 0, len(page.Records))
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if len(sealed.Name) == 0 {
-			page.Incomplete = true
 			continue
 		}
 		name, err := s.client.keys.OpenName(sealed.Name)

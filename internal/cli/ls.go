@@ -40,6 +40,7 @@ func newListCommand(app *application) *cobra.Command {
 		Short: "List documents",
 		Long: `List the documents whose names start with PREFIX, at every depth and in no particular order.
 If a witness group is unavailable, the others are listed and the exit code is 4. --json shows every field of 'custody stat'.
+The exit code is also 4 if a row is "unrecovered": its group was rebuilt, and cannot confirm that the document still exists.
 Each holder is asked about its copies, and damage says why a document cannot be read. Only 'custody verify' reads every byte.`,
 		Example: "  custody ls letters/1921/",
 		Args:    cobra.MaximumNArgs(1),
@@ -52,6 +53,9 @@ Each holder is asked about its copies, and damage says why a document cannot be 
 					app.printNotice("warning: no peer has the ID %s: 'custody peers' lists them", options.Holder)
 				}
 				records := archive.List(command.Context(), options)
+				if !options.Stranded {
+					records = reportUnconfirmedRecords(records)
+				}
 				newReport := newRecordReport
 				if options.RecordsOnly {
 					newReport = newUncheckedReport
@@ -68,6 +72,25 @@ Each holder is asked about its copies, and damage says why a document cannot be 
 	command.MarkFlagsMutuallyExclusive("stranded", "records-only")
 	command.Flags().Func("holder", "list only the documents of the peer with this `ID`", newPeerIDParser(&options.Holder))
 	return command
+}
+
+// reportUnconfirmedRecords ends a listing with an error if a rebuilt group cannot confirm some of its records.
+func reportUnconfirmedRecords(records iter.Seq2[client.Record, error]) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		unconfirmedCount := 0
+		for record, err := range records {
+			if record.Damage == client.CodeUnrecovered {
+				unconfirmedCount++
+			}
+			if !yield(record, err) {
+				return
+			}
+		}
+		if unconfirmedCount > 0 {
+			yield(client.Record{}, newExitError(exitRefused, errorIncomplete,
+				"%d listed documents are unrecovered, so each was either deleted or lost: store it again, or remove it with 'custody rm'", unconfirmedCount))
+		}
+	}
 }
 
 func printRecords[Row any](app *application, records iter.Seq2[client.Record, error], newRow func(client.Record) Row) error {
