@@ -93,7 +93,8 @@ var accessRules = map[string]accessRule{
 	"RenewCertificate": {roles: administratorRole, path: controlPath},
 	"Adopt":            {roles: administratorRole, path: groupPath},
 	"Describe":         {roles: administratorRole, path: groupPath},
-	"GenerationClaim":  {roles: administratorRole, path: controlPath},
+	"PollGroups":       {roles: administratorRole, path: controlPath},
+	"ClaimGenerations": {roles: administratorRole, path: controlPath},
 	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
@@ -103,6 +104,7 @@ var accessRules = map[string]accessRule{
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "RejectedObjects": {}, "RecoveryProgress": {},
+	"GroupStates": {}, "ClaimGrants": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

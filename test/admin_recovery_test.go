@@ -268,7 +268,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 	for _, peer := range cluster.GetPeers() {
 		log, err := os.ReadFile(peer.LogPath)
 		testassert.RequireNoError(t, err)
-		for _, match := range regexp.MustCompile(`founding a generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
+		for _, match := range regexp.MustCompile(`starting a new generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
 			if earlier, isFounded := bootstrapMembers[match[1]]; isFounded {
 				t.Fatalf("peers %s and %s both founded generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
 			}
@@ -290,9 +290,12 @@ func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
 	destroyPeers(cluster, witnesses...)
 	peers := slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
 	for _, peer := range peers {
-		_, err := session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.GenerationClaim{Generation: 1, Claimant: 1})
+		_, err := session.Call[*protocol.ClaimGrants](t.Context(), cluster.Admin.GetSession(), peer.ID,
+			&protocol.ClaimGenerations{Claims: []protocol.GenerationClaim{{Generation: 1, Claimant: 1}}})
 		testassert.RequireNoError(t, err)
 		peer.Kill()
+		directoryPath := filepath.Join(peer.DataDirectory, "directory")
+		testassert.RequireNoError(t, errors.Join(os.Remove(directoryPath), os.WriteFile(directoryPath, []byte("damaged"), 0o600)))
 		cluster.StartPeer(peer)
 	}
 	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.Generation != 2 {

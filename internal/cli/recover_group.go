@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"custody/internal/core/recovery"
 	"custody/internal/operator/admin"
+	"custody/internal/protocol"
 )
 
 const (
@@ -18,40 +20,160 @@ const (
 
 func newRecoverGroupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover-group ID [--dry-run] [--accept-stale]",
-		Short: "Rebuild a group whose majority is gone for good",
+		Use:   "recover-group ID|--all [--dry-run] [--accept-stale] [--accept-loss]",
+		Short: "Rebuild groups whose majority is gone for good",
 		Long: `Rebuild a group from its freshest surviving replica and the copies on all disks. Use it only if a majority of
-the group's witnesses will never return: during a network split, wait instead.
+the group's witnesses will never return, and revoke those first. During a network split, wait instead.
 
-The group refuses all reads and writes, and the exit code is 4, until every peer has answered one run of this
-command or is revoked. Repeating the command resumes the recovery.`,
-		Args: cobra.ExactArgs(1),
+Rotation and evacuation resume at once. The group refuses all reads and writes, and the exit code is 4, until every
+peer has answered one run of this command or is revoked. Repeating the command resumes the recovery.`,
+		Args: cobra.MaximumNArgs(1),
 	}
-	var options admin.RecoveryOptions
+	var options recovery.Options
+	selectsAll := command.Flags().Bool("all", false, "rebuild every lost group, and list those that cannot be rebuilt with the reason")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "report what survives, and change nothing")
 	command.Flags().BoolVar(&options.AcceptsStale, "accept-stale", false,
 		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
-	return app.setAdminAction(command, defaultRecoveryTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
-		group, err := parseGroupID(arguments[0])
-		if err != nil {
+	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false,
+		"let a group without a surviving replica answer \"not found\" again, also for the documents that were lost with revoked peers")
+	var groups []protocol.GroupID
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		if *selectsAll == (len(arguments) == 1) {
+			return newUsageError("expected either a group ID or --all")
+		}
+		for _, argument := range arguments {
+			group, err := parseGroupID(argument)
+			if err != nil {
+				return err
+			}
+			groups = append(groups, group)
+		}
+		return nil
+	}
+	return app.setAdminAction(command, defaultRecoveryTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		if *selectsAll {
+			groups = archive.GetArchive().ListGroupIDs()
+		}
+		switch results, err := archive.RecoverGroups(ctx, groups, options); {
+		case err != nil:
 			return err
+		case *selectsAll:
+			return app.printRecoverySummary(results)
+		case results[0].Err != nil:
+			return describeObstacle(results[0])
+		default:
+			return errors.Join(app.printObject(results[0].Report), describeObstacle(results[0]))
 		}
-		report, err := archive.RecoverGroup(ctx, group, options)
-		if errors.Is(err, recovery.ErrGroupIsAlive) {
-			return newExitError(exitFailure, errorGroupIsAlive, "%w", err)
-		} else if err != nil {
-			return err
-		}
-		if err := app.printObject(report); err != nil || report.IsFinished || report.IsDryRun {
-			return err
-		}
-		state := "refuses all reads and writes"
-		if report.IsOpen {
-			state = "serves the copies that were found"
-		}
-		return newExitError(exitRefused, errorIncomplete,
-			"group %d %s, and its recovery is unfinished, with %d peers unreachable and %d objects nameless: "+
-				"repeat the command after each peer has returned or is revoked with 'custody revoke ID --force'",
-			group, state, len(report.UnreachablePeers), report.NamelessCount)
 	})
+}
+
+// describeObstacle returns the reason why a group's recovery is unfinished, with the next step, or nil.
+func describeObstacle(result recovery.Result) error {
+	switch {
+	case errors.Is(result.Err, recovery.ErrGroupIsAlive):
+		return newExitError(exitFailure, errorGroupIsAlive, "%w", result.Err)
+	case result.Err != nil || result.IsFinished || result.IsDryRun:
+		return result.Err
+	case len(result.UnreachablePeers) == 0 && len(result.LostHolders) > 0:
+		return newExitError(exitRefused, errorIncomplete,
+			"group %d serves the copies that were found, but confirms no absence and no listing, because nothing records what %d revoked peers held: "+
+				"repeat the command with --accept-loss to give up those documents", result.Group, len(result.LostHolders))
+	}
+	state := "refuses all reads and writes"
+	if result.IsOpen {
+		state = "serves the copies that were found"
+	}
+	return newExitError(exitRefused, errorIncomplete,
+		"group %d %s, and its recovery is unfinished, with %d peers unreachable and %d objects nameless: "+
+			"repeat the command after each peer has returned or is revoked with 'custody revoke ID --force'",
+		result.Group, state, len(result.UnreachablePeers), result.NamelessCount)
+}
+
+// recoveryState summarizes the result of a run for one group.
+type recoveryState string
+
+const (
+	recoveryBlocked  recoveryState = "blocked"
+	recoveryPlanned  recoveryState = "planned"
+	recoveryClosed   recoveryState = "closed"
+	recoveryOpen     recoveryState = "open"
+	recoveryFinished recoveryState = "finished"
+)
+
+func getRecoveryState(result recovery.Result) recoveryState {
+	switch {
+	case result.Err != nil:
+		return recoveryBlocked
+	case result.IsDryRun:
+		return recoveryPlanned
+	case result.IsFinished:
+		return recoveryFinished
+	case result.IsOpen:
+		return recoveryOpen
+	default:
+		return recoveryClosed
+	}
+}
+
+// groupRecovery is one group in the output of recover-group --all.
+type groupRecovery struct {
+	recovery.Report
+	State  recoveryState `json:"state"`
+	Reason string        `json:"reason,omitempty"`
+}
+
+// recoverySummary is the output of recover-group --all.
+type recoverySummary struct {
+	HealthyCount    int `json:"healthy_count"` // Groups that need no recovery. Groups omits them.
+	FinishedCount   int `json:"finished_count"`
+	UnfinishedCount int `json:"unfinished_count"`
+	BlockedCount    int `json:"blocked_count"`
+	// UnreachableWitnesses must return or be revoked before their groups can be rebuilt.
+	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
+	Groups               []groupRecovery   `json:"groups" table:"-"`
+}
+
+func summarizeRecoveries(results []recovery.Result) recoverySummary {
+	summary := recoverySummary{UnreachableWitnesses: []protocol.PeerID{}, Groups: []groupRecovery{}}
+	for _, result := range results {
+		row := groupRecovery{Report: result.Report, State: getRecoveryState(result)}
+		switch {
+		case result.HasMajority:
+			summary.HealthyCount++
+			continue
+		case row.State == recoveryFinished:
+			summary.FinishedCount++
+		case row.State == recoveryBlocked:
+			summary.BlockedCount++
+		default:
+			summary.UnfinishedCount++
+		}
+		if obstacle := describeObstacle(result); obstacle != nil {
+			row.Reason = obstacle.Error()
+		}
+		summary.Groups, summary.UnreachableWitnesses = append(summary.Groups, row), append(summary.UnreachableWitnesses, result.UnreachableWitnesses...)
+	}
+	slices.Sort(summary.UnreachableWitnesses)
+	summary.UnreachableWitnesses = slices.Compact(summary.UnreachableWitnesses)
+	return summary
+}
+
+func (a *application) printRecoverySummary(results []recovery.Result) error {
+	summary, obstacleCount := summarizeRecoveries(results), 0
+	for _, row := range summary.Groups {
+		if row.Reason != "" {
+			obstacleCount++
+		}
+		if a.isJSON {
+			continue
+		}
+		if err := a.printLine("Group %d is %s: %d survivors, %d objects found, %d adopted, %d unrecovered. %s",
+			row.Group, row.State, len(row.Survivors), row.FoundObjectCount, row.AdoptedCount, row.UnrecoveredCount, row.Reason); err != nil {
+			return err
+		}
+	}
+	if err := a.printObject(summary); err != nil || obstacleCount == 0 {
+		return err
+	}
+	return newExitError(exitRefused, errorIncomplete, "%d groups are not recovered: follow the reason that each has, and repeat the command", obstacleCount)
 }

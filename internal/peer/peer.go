@@ -161,10 +161,14 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 }
 
 func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*node.Node, error) {
+	generations, err := p.loadGenerations()
+	if err != nil {
+		return nil, err
+	}
 	config := node.Config{
 		Reactor: p.host.Reactor, Table: p.table, Self: self,
 		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords,
-		Store: copyStore{p}, Batches: contents.batches,
+		Store: copyStore{p}, Batches: contents.batches, RecoveryDisk: recoveryDisk{p}, Generations: generations,
 		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload),
 	}
 	created, err := node.New(config)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"encoding/binary"
 	"net"
 	"testing"
 
@@ -21,19 +20,6 @@ func TestChooseAddress(t *testing.T) {
 		host, _, _ := net.SplitHostPort(settings.Listen)
 		if actual := chooseAddress(settings, &net.TCPAddr{IP: net.ParseIP(host), Port: 7200}, table, 1); actual != expected {
 			t.Errorf("address for %+v is %s, expected %s", settings, actual, expected)
-		}
-	}
-}
-
-func TestGroupStartIsTheFirstIDOfItsGroup(t *testing.T) {
-	for _, groupCount := range []int{3, 1000, 1024} {
-		for group := protocol.GroupID(1); int(group) < groupCount; group++ {
-			first := getGroupStart(group, groupCount).Object
-			previous := first
-			binary.BigEndian.PutUint32(previous[:], binary.BigEndian.Uint32(first[:])-1)
-			if first.GetGroup(groupCount) != group || previous.GetGroup(groupCount) != group-1 {
-				t.Fatalf("%s is not the first ID of group %d of %d", first, group, groupCount)
-			}
 		}
 	}
 }

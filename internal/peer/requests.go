@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 
@@ -18,9 +17,7 @@ func (p *Peer) registerHandlers() {
 	reactor.Handle(r, p.handleDirectoryPush)
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleDialBack)
-	reactor.Handle(r, p.handleListCopies)
 	reactor.Handle(r, p.handleFindRetiredPeers)
-	reactor.Handle(r, p.handleGenerationClaim)
 	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
 		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
 	})
@@ -92,67 +89,6 @@ func (p *Peer) handleDirectoryPush(request reactor.Request, entries *protocol.Di
 	} else {
 		request.Reply(reply)
 	}
-}
-
-func (p *Peer) handleGenerationClaim(request reactor.Request, claim *protocol.GenerationClaim) {
-	if refusal := p.table.GrantClaim(*claim); refusal != nil {
-		request.Reply(refusal)
-	} else {
-		p.confirmAfterSave(request)
-	}
-}
-
-func (p *Peer) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
-	answer := func(wiping map[protocol.CopyRef]bool) {
-		p.answerInBackground(request, func() (protocol.Message, error) { return p.listCopies(query, wiping) })
-	}
-	if len(query.Fence.Members) == 0 {
-		answer(nil)
-		return
-	}
-	wiping, refusal := p.node.Holder.FenceGroup(query.Fence)
-	if refusal != nil {
-		request.Reply(refusal)
-		return
-	}
-	// A peer with a full disk answers too, because its copies could otherwise never be adopted or leave.
-	p.answerAfterSave(request, func(bool) { answer(wiping) })
-}
-
-func (p *Peer) listCopies(query *protocol.ListCopies, wiping map[protocol.CopyRef]bool) (*protocol.CopyPage, error) {
-	groupCount := p.disk.Invitation.Archive.GroupCount
-	if int64(query.Start.Group) >= int64(groupCount) {
-		return nil, protocol.NewError(protocol.CodeInvalid, "group is %d, expected less than %d", query.Start.Group, groupCount)
-	}
-	after := query.Start.After
-	if after == (protocol.CopyRef{}) {
-		after = getGroupStart(query.Start.Group, groupCount)
-	}
-	listed, err := p.disk.store.ListCopies(after, protocol.MaxCopyRefCount)
-	if err != nil {
-		return nil, err
-	}
-	page := &protocol.CopyPage{HasMore: len(listed) == protocol.MaxCopyRefCount}
-	for _, found := range listed {
-		if query.IsSingleGroup && found.Group != query.Start.Group {
-			page.HasMore = false
-			break
-		}
-		if !wiping[found.Label.GetRef()] {
-			page.Copies = append(page.Copies, protocol.ListedCopy{
-				Label: found.Label, HasBytes: found.Damage == protocol.CodeOK, HasReadError: found.Damage == protocol.CodeCorrupt,
-			})
-		}
-		page.Next = protocol.CopyCursor{Group: found.Group, After: found.Label.GetRef()}
-	}
-	return page, nil
-}
-
-// getGroupStart returns the reference that precedes every copy of a group, and follows those of earlier groups.
-func getGroupStart(group protocol.GroupID, groupCount int) (start protocol.CopyRef) {
-	firstPrefix := (uint64(group)<<32 + uint64(groupCount) - 1) / uint64(groupCount)
-	binary.BigEndian.PutUint32(start.Object[:], uint32(firstPrefix))
-	return start
 }
 
 func (p *Peer) findAbsentCopies(refs []protocol.CopyRef) (*protocol.AbsentCopies, error) {

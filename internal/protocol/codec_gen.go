@@ -539,6 +539,146 @@ func (z *CheckCopies) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ClaimGenerations) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		o, err = z.Claims[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClaimGenerations) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if cap(z.Claims) >= int(zb0002) {
+			z.Claims = (z.Claims)[:zb0002]
+		} else {
+			z.Claims = make([]GenerationClaim, zb0002)
+		}
+		for za0001 := range z.Claims {
+			bts, err = z.Claims[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClaimGenerations) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Claims {
+		s += z.Claims[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClaimGrants) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
+	for za0001 := range z.Codes {
+		o = msgp.AppendUint8(o, uint8(z.Codes[za0001]))
+	}
+	o = msgp.AppendBool(o, z.HasLostClaims)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClaimGrants) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Codes")
+			return
+		}
+		if cap(z.Codes) >= int(zb0002) {
+			z.Codes = (z.Codes)[:zb0002]
+		} else {
+			z.Codes = make([]Code, zb0002)
+		}
+		for za0001 := range z.Codes {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Codes", za0001)
+					return
+				}
+				z.Codes[za0001] = Code(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostClaims, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostClaims")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClaimGrants) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Code) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -888,109 +1028,6 @@ func (z *ConfirmWipes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CopyCursor) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBytes(o, (z.After.Object)[:])
-	o = msgp.AppendUint64(o, uint64(z.After.Transfer))
-	o = msgp.AppendUint64(o, uint64(z.After.Version))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CopyCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group")
-				return
-			}
-			z.Group = GroupID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After")
-			return
-		}
-		for zb0003 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.After.Object)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "After", "Object")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "After", "Transfer")
-					return
-				}
-				z.After.Transfer = TransferID(zb0004)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "After", "Version")
-					return
-				}
-				z.After.Version = Version(zb0005)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CopyCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *CopyNotification) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1083,8 +1120,8 @@ func (z *CopyNotification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 3
@@ -1103,6 +1140,11 @@ func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SupersededGroups)))
+	for za0002 := range z.SupersededGroups {
+		o = msgp.AppendUint32(o, uint32(z.SupersededGroups[za0002]))
+	}
+	o = msgp.AppendBool(o, z.HasUnsavedFences)
 	return
 }
 
@@ -1186,6 +1228,39 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupersededGroups")
+			return
+		}
+		if cap(z.SupersededGroups) >= int(zb0004) {
+			z.SupersededGroups = (z.SupersededGroups)[:zb0004]
+		} else {
+			z.SupersededGroups = make([]GroupID, zb0004)
+		}
+		for za0002 := range z.SupersededGroups {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SupersededGroups", za0002)
+					return
+				}
+				z.SupersededGroups[za0002] = GroupID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasUnsavedFences, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnsavedFences")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1204,7 +1279,7 @@ func (z *CopyPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
-	s += msgp.BoolSize + z.Next.Msgsize()
+	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 
@@ -3400,6 +3475,106 @@ func (z *GroupResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+	for za0001 := range z.Replicas {
+		o, err = z.Replicas[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0002 := range z.Claims {
+		o, err = z.Claims[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas")
+			return
+		}
+		if cap(z.Replicas) >= int(zb0002) {
+			z.Replicas = (z.Replicas)[:zb0002]
+		} else {
+			z.Replicas = make([]ReplicaState, zb0002)
+		}
+		for za0001 := range z.Replicas {
+			bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if cap(z.Claims) >= int(zb0003) {
+			z.Claims = (z.Claims)[:zb0003]
+		} else {
+			z.Claims = make([]GenerationClaim, zb0003)
+		}
+		for za0002 := range z.Claims {
+			bts, err = z.Claims[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupStates) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Replicas {
+		s += z.Replicas[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Claims {
+		s += z.Claims[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 16
@@ -4696,16 +4871,22 @@ func (z *ListCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Start.MarshalMsg(o)
+	o, err = z.After.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Start")
+		err = msgp.WrapError(err, "After")
 		return
 	}
-	o = msgp.AppendBool(o, z.IsSingleGroup)
-	o, err = z.Fence.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
+	for za0002 := range z.Fences {
+		o, err = z.Fences[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences", za0002)
+			return
+		}
 	}
 	return
 }
@@ -4719,26 +4900,56 @@ func (z *ListCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Start.UnmarshalMsg(bts)
+		bts, err = z.After.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Start")
+			err = msgp.WrapError(err, "After")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsSingleGroup, bts, err = msgp.ReadBoolBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsSingleGroup")
+			err = msgp.WrapError(err, "Groups")
 			return
+		}
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
+		} else {
+			z.Groups = make([]GroupID, zb0002)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = GroupID(zb0003)
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Fence.UnmarshalMsg(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fence")
+			err = msgp.WrapError(err, "Fences")
 			return
+		}
+		if cap(z.Fences) >= int(zb0004) {
+			z.Fences = (z.Fences)[:zb0004]
+		} else {
+			z.Fences = make([]Route, zb0004)
+		}
+		for za0002 := range z.Fences {
+			bts, err = z.Fences[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fences", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4757,7 +4968,10 @@ func (z *ListCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListCopies) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + msgp.BoolSize + z.Fence.Msgsize()
+	s = 1 + z.After.Msgsize() + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Fences {
+		s += z.Fences[za0002].Msgsize()
+	}
 	return
 }
 
@@ -6581,6 +6795,70 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementHints) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PollGroups) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PollGroups) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
+		} else {
+			z.Groups = make([]GroupID, zb0002)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = GroupID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PollGroups) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size))
 	return
 }
 
@@ -8491,12 +8769,20 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
+	for za0001 := range z.LostMembers {
+		o, err = z.LostMembers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LostMembers", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -8533,6 +8819,27 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostMembers")
+			return
+		}
+		if cap(z.LostMembers) >= int(zb0004) {
+			z.LostMembers = (z.LostMembers)[:zb0004]
+		} else {
+			z.LostMembers = make([]Member, zb0004)
+		}
+		for za0001 := range z.LostMembers {
+			bts, err = z.LostMembers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostMembers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8546,8 +8853,11 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RecoverGroup) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+func (z *RecoverGroup) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.LostMembers {
+		s += z.LostMembers[za0001].Msgsize()
+	}
 	return
 }
 
@@ -8850,10 +9160,9 @@ func (z *RenewCertificate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendInt(o, z.Count)
-	o = msgp.AppendBool(o, z.SupportsClosedGroups)
 	return
 }
 
@@ -8874,14 +9183,6 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsClosedGroups, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SupportsClosedGroups")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8896,7 +9197,7 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReplicaCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.IntSize
 	return
 }
 
@@ -8992,8 +9293,8 @@ func (z ReplicaID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -9013,11 +9314,6 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Term)
-	o, err = z.Claim.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Claim")
-		return
-	}
 	return
 }
 
@@ -9115,14 +9411,6 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Claim.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Claim")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9141,7 +9429,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Claim.Msgsize()
+	s += msgp.Uint64Size
 	return
 }
 
@@ -9838,6 +10126,116 @@ func (z *Route) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SavedGenerations) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		o, err = z.Claims[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
+	for za0002 := range z.Fences {
+		o, err = z.Fences[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasLostClaims)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SavedGenerations) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if cap(z.Claims) >= int(zb0002) {
+			z.Claims = (z.Claims)[:zb0002]
+		} else {
+			z.Claims = make([]GenerationClaim, zb0002)
+		}
+		for za0001 := range z.Claims {
+			bts, err = z.Claims[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences")
+			return
+		}
+		if cap(z.Fences) >= int(zb0003) {
+			z.Fences = (z.Fences)[:zb0003]
+		} else {
+			z.Fences = make([]Route, zb0003)
+		}
+		for za0002 := range z.Fences {
+			bts, err = z.Fences[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fences", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostClaims, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostClaims")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SavedGenerations) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Claims {
+		s += z.Claims[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Fences {
+		s += z.Fences[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -88,19 +88,12 @@ type ProcessCounters struct {
 
 // ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by object ID and thus by group.
 type ListCopies struct {
-	Start CopyCursor
-	// IsSingleGroup restricts the listing to Start.Group.
-	IsSingleGroup bool
-	// Fence, unless zero, is the route of a recovering group. Before it lists, the peer saves it, and so stops
-	// accepting the copy statuses of earlier generations. It omits the copies whose wipe has begun.
-	// It refuses the request if it knows of a later generation.
-	Fence Route
-}
-
-// CopyCursor is the start of a page of copies.
-type CopyCursor struct {
-	Group GroupID // The first group to consider.
-	After CopyRef // If not zero, the last copy of the previous page.
+	After CopyRef // Zero, or Next of the previous page.
+	// Groups, unless empty, restricts the listing. It must be in ascending order.
+	Groups []GroupID
+	// Fences are the routes of recovering groups. Before it lists, the peer saves them, and so stops
+	// accepting the copy statuses of earlier generations. It omits their copies whose wipe has begun.
+	Fences []Route
 }
 
 // ListedCopy is a copy whose key is on a peer's disk.
@@ -115,7 +108,11 @@ type ListedCopy struct {
 type CopyPage struct {
 	Copies  []ListedCopy
 	HasMore bool
-	Next    CopyCursor // Start of the next page.
+	Next    CopyRef
+	// SupersededGroups are those of which the peer knows a later generation than that of their fence.
+	SupersededGroups []GroupID
+	// HasUnsavedFences means that the peer cannot write, so a restart could make it forget the fences.
+	HasUnsavedFences bool
 }
 
 // VerifyCopies asks which of at most MaxCopyRefCount copies are absent from a peer's disk.

@@ -109,8 +109,7 @@ type ReplicaState struct {
 	IsRetired  bool
 	Leader     PeerID // Zero if unknown.
 	Watermarks []Watermark
-	Term       uint64          // The replica's current Raft term.
-	Claim      GenerationClaim // The last one that the peer granted for the group, or zero.
+	Term       uint64 // The replica's current Raft term.
 }
 
 // ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.
@@ -122,8 +121,6 @@ type ProbeMembership struct {
 // ReplicaCount is the number of replicas that a peer runs.
 type ReplicaCount struct {
 	Count int
-	// SupportsClosedGroups is false for a release that cannot apply RecordProgress. It gets no replica in a recovering group.
-	SupportsClosedGroups bool
 }
 
 // CreateReplica makes a peer create an empty replica. The reply is Member.
@@ -133,7 +130,7 @@ type CreateReplica struct {
 	RoutePosition Position // Of the configuration in which the caller is the leader.
 }
 
-// GenerationClaim asks a peer to grant the number of a generation to one claimant. The reply is Done once the grant is durable.
+// GenerationClaim reserves the number of a generation for one claimant.
 type GenerationClaim struct {
 	Group      GroupID
 	Generation Generation
@@ -146,6 +143,7 @@ type GenerationClaim struct {
 // RecoverGroup makes a peer the only witness of a new generation, built from its surviving replica if it has one.
 // Repair then adds witnesses. That peer and more than half of all peers must have granted its claim. The reply is Route.
 type RecoverGroup struct {
-	Group      GroupID
-	Generation Generation
+	Group       GroupID
+	Generation  Generation
+	LostMembers []Member // Of the newest known route.
 }

@@ -6,7 +6,6 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/node"
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 )
@@ -25,7 +24,8 @@ type host struct {
 	contacts []protocol.PeerRecord
 	disk     *disk
 	// tableFile is the directory as last saved, or nil.
-	tableFile []byte
+	tableFile   []byte
+	generations protocol.SavedGenerations
 	// orders were given to this peer by the administrator, and saved at once.
 	orders          []protocol.SignedOrder
 	wallClockOffset time.Duration
@@ -91,39 +91,12 @@ func (h *host) startPeer() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,
 			WitnessLog: h.disk, WitnessRecords: h.disk.records, Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
+			RecoveryDisk: h, Generations: h.generations,
 		})
 		c.assertNoError(err)
 		h.node = started
-		reactor.Handle(h.process.Reactor, h.handleListCopies)
-		reactor.Handle(h.process.Reactor, h.handleGenerationClaim)
 		c.oracle.watchReplicas(h)
 	})
-}
-
-// handleListCopies lists the copies of one group in one page, after saving the directory as the peer does for a fence.
-func (h *host) handleListCopies(request reactor.Request, query *protocol.ListCopies) {
-	wiping, refusal := h.node.Holder.FenceGroup(query.Fence)
-	if refusal != nil {
-		request.Reply(refusal)
-		return
-	}
-	h.tableFile = h.table.Encode()
-	page := &protocol.CopyPage{}
-	for _, key := range h.disk.listCopyKeys() {
-		if label := h.disk.copies[key].label; h.cluster.getGroup(key.object) == query.Start.Group && !wiping[label.GetRef()] {
-			page.Copies = append(page.Copies, protocol.ListedCopy{Label: label, HasBytes: true})
-		}
-	}
-	request.Reply(page)
-}
-
-func (h *host) handleGenerationClaim(request reactor.Request, claim *protocol.GenerationClaim) {
-	if refusal := h.table.GrantClaim(*claim); refusal != nil {
-		request.Reply(refusal)
-		return
-	}
-	h.tableFile = h.table.Encode()
-	request.Reply(&protocol.Done{})
 }
 
 // crashPeer ends the peer's process. Each write that was not yet durable is kept or lost at random.

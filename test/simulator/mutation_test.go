@@ -154,24 +154,20 @@ var mutations = []mutation{
 		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
 	},
 	{
-		name: "generation granted twice", file: "core/directory/claims.go", tests: "RecoverySeeds",
+		name: "generation granted twice", file: "core/recovery/claims.go", tests: "RecoverySeeds",
 		original: "claim.Generation <= granted.Generation &&", replacement: "claim.Generation < granted.Generation &&",
 	},
 	{
-		name: "claim granted to a run that missed a generation", file: "core/directory/claims.go", tests: "DelayedRecovery",
+		name: "claim granted to a run that missed a generation", file: "core/recovery/service.go", tests: "DelayedRecovery",
 		original: "known > expected {", replacement: "false {",
 	},
 	{
-		name: "claim forgotten in a restart", file: "core/directory/file.go", tests: "ConcurrentRecoveries",
-		original: "t.claims = snapshot.Claims", replacement: "",
+		name: "claim forgotten in a restart", file: "core/recovery/service.go", tests: "ConcurrentRecoveries",
+		original: "range saved.Claims {", replacement: "range saved.Claims[:0] {",
 	},
 	{
-		name: "earlier release recruited in a closed group", file: "core/witness/recruitment.go", tests: "EarlierRelease",
-		original: "(replicas.SupportsClosedGroups ||", replacement: "(true ||",
-	},
-	{
-		name: "unresponsive witnesses ignored", file: "core/recovery/plan.go", tests: "WitnessesAreCutOff",
-		original: "if slices.Contains(poll.UnresponsivePeers, member.Peer) {", replacement: "if false {",
+		name: "unresponsive witnesses ignored", file: "core/recovery/generation.go", tests: "WitnessesAreCutOff",
+		original: "if len(g.UnreachableWitnesses) == 0 ||", replacement: "if true ||",
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "RecoverySeeds",
@@ -187,7 +183,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",
-		original: "wiping[held.label.GetRef()] = true", replacement: "",
+		original: "wiping = append(wiping, held.label.GetRef())", replacement: "",
 	},
 	{
 		name: "listing sets no fence", file: "core/holder/reconcile.go", tests: "LateCopyStatus",
@@ -198,8 +194,24 @@ var mutations = []mutation{
 		original: "held.isReported = false", replacement: "",
 	},
 	{
-		name: "recovery trusts one peer's directory", file: "../test/simulator/administrator_test.go", tests: "ContactDoesNotKnow",
-		original: "run.discoverPeers()", replacement: "",
+		name: "recovery trusts one peer's directory", file: "core/recovery/run.go", tests: "ContactDoesNotKnow",
+		original: "r.discoverPeers", replacement: "func(done func()) { done() }",
+	},
+	{
+		name: "recovery sends no fence", file: "core/recovery/candidates.go", tests: "KeepsItsFence",
+		original: "query.Fences = append(query.Fences, g.route)", replacement: "",
+	},
+	{
+		name: "fence forgotten in a restart", file: "core/recovery/service.go", tests: "KeepsItsFence",
+		original: "range saved.Fences {", replacement: "range saved.Fences[:0] {",
+	},
+	{
+		name: "unsaved fence counts as asked", file: "core/recovery/candidates.go", tests: "CannotSaveItsFence",
+		original: "if !page.HasUnsavedFences {", replacement: "if true {",
+	},
+	{
+		name: "unapplied store hides its delete", file: "core/ledger/recovery.go", tests: "UnappliedStore",
+		original: "index = max(index, since.GetIndex())", replacement: "",
 	},
 	{
 		name: "absent copy awaits its adoption", file: "core/holder/reconcile.go", tests: "UnrecoveredLostCopy",

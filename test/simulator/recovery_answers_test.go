@@ -6,30 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
-
-// planRecovery returns a run of recover-group that has polled the peers, and whether it may start a generation.
-func (c *cluster) planRecovery() (run *recoveryRun, isPlanned bool) {
-	run, isStarted := c.startRecoveryRun(c.findRunningHost())
-	c.assertTrue(isStarted, "the administrator cannot reach a running peer")
-	return run, run.planGeneration(run.pollReplicas())
-}
-
-func (c *cluster) requirePlan() *recoveryRun {
-	run, isPlanned := c.planRecovery()
-	c.assertTrue(isPlanned, "the administrator may not start a generation; plan %+v", run.plan)
-	return run
-}
-
-// executePlan reports whether the planned recovery finished.
-func (r *recoveryRun) executePlan() bool {
-	if !r.claimGeneration() || !r.foundGeneration() {
-		return false
-	}
-	r.gatherCandidates()
-	return r.completeUninterrupted()
-}
 
 func (c *cluster) assertFirstObjectIsRefused() {
 	c.assertResult(c.readFirstObject(), resultRefused)
@@ -47,7 +26,7 @@ func TestRecoveryRefusesUntilEachPeerHasAnsweredOneRun(t *testing.T) {
 		current.crashPeer(false)
 		c.destroyWitnesses()
 		stale.startPeer()
-		c.assertTrue(!c.requirePlan().executePlan(), "the recovery finished without peer %s", current)
+		c.assertTrue(!c.requirePlan().finishRun(), "the recovery finished without peer %s", current)
 		c.assertFirstObjectIsRefused()
 
 		stale.setState(protocol.PeerDanger)
@@ -64,8 +43,8 @@ func TestRecoveryDoesNotStartWhileWitnessesAreCutOff(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		witnesses := c.listWitnesses()
 		c.isolateHosts(witnesses...)
-		run, _ := c.startRecoveryRun(c.findRunningHost(witnesses...))
-		c.assertTrue(!run.planGeneration(run.pollReplicas()), "the administrator may replace a living majority; plan %+v", run.plan)
+		run := c.startRecovery(c.findRunningHost(witnesses...), recovery.Options{})
+		c.assertTrue(!run.runThrough(recovery.StepPlan), "the administrator may replace a living majority")
 	})
 }
 
@@ -74,13 +53,13 @@ func TestConcurrentRecoveriesFoundOneGeneration(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		first, second := c.requirePlan(), c.requirePlan()
-		c.assertTrue(first.claimGeneration(), "claim %+v was refused", first.plan.Claim)
+		first.requireThrough(recovery.StepClaim)
 		for _, h := range c.listRunningHosts() {
-			h.restartPeer()
+			h.restartWithoutDirectory()
 		}
 		c.RunFor(time.Second)
-		c.assertTrue(!second.claimGeneration(), "claims %+v and %+v were both granted", first.plan.Claim, second.plan.Claim)
-		c.assertTrue(first.executePlan(), "the first recovery did not finish")
+		c.assertTrue(!second.runThrough(recovery.StepClaim), "two claims for one generation were granted")
+		first.requireFinish()
 		c.assertFirstObjectIs(1)
 	})
 }
@@ -90,10 +69,10 @@ func TestDelayedRecoveryDoesNotReplaceGenerationThatItMissed(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
 		first := c.requirePlan()
-		c.assertTrue(first.claimGeneration(), "claim %+v was refused", first.plan.Claim)
+		first.requireThrough(recovery.StepClaim)
 		delayed := c.requirePlan()
-		c.assertTrue(first.executePlan(), "the first recovery did not finish")
-		c.assertTrue(!delayed.claimGeneration(), "claim %+v was granted after generation 1 had opened", delayed.plan.Claim)
+		first.requireFinish()
+		c.assertTrue(!delayed.runThrough(recovery.StepClaim), "a claim was granted after generation 1 had opened")
 		c.assertFirstObjectIs(1)
 	})
 }
@@ -103,9 +82,10 @@ func TestInterruptedRecoveryFromSurvivorSkipsNoGeneration(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		_, followers := c.getRoles()
 		c.destroyWitnesses(followers[:2]...)
-		c.assertTrue(c.requirePlan().claimGeneration(), "the first claim was refused")
+		c.requirePlan().requireThrough(recovery.StepClaim)
 		repeated := c.requirePlan()
-		c.assertTrue(repeated.executePlan() && repeated.getGeneration() == 1, "the repeated run has the plan %+v, expected generation 1", repeated.plan)
+		repeated.requireFinish()
+		c.assertTrue(repeated.getResult().Generation == 1, "the repeated run has the result %+v, expected generation 1", repeated.getResult())
 	})
 }
 
@@ -127,29 +107,109 @@ func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
 		c.assertTrue(survivor.node.Witness.GetLedger(0).GetObjectCount() == 1, "the survivor has applied the delete")
 		c.destroyWitnesses(survivor)
 		c.endFaults()
-		c.assertTrue(c.requirePlan().executePlan(), "the recovery did not finish")
+		c.requirePlan().requireFinish()
 		c.assertResult(c.readFirstObject(), resultNotFound)
 	})
 }
 
-func TestRecoveringGroupRecruitsNoPeerOfAnEarlierRelease(t *testing.T) {
+func TestRecoveryKeepsUnappliedDeleteOfUnappliedStore(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		_, followers := c.getRoles()
+		survivor := followers[0]
+		firstRecordIndex := len(survivor.disk.records)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.getHolder(c.objects[0]).crashPeer(false)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.RunFor(time.Second)
+		c.destroyWitnesses(survivor)
+		// The survivor's disk has the entries, but none of the commit indexes that followed them.
+		survivor.crashPeer(false)
+		for index, encoded := range survivor.disk.records[firstRecordIndex:] {
+			var record protocol.WitnessRecord
+			c.assertNoError(protocol.Decode(encoded, &record))
+			for writeIndex := range record.Writes {
+				record.Writes[writeIndex].Commit = 0
+			}
+			survivor.disk.records[firstRecordIndex+index] = protocol.Encode(&record)
+		}
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func (h *host) restartWithoutDirectory() {
+	h.crashPeer(true)
+	h.tableFile = nil
+	h.startPeer()
+}
+
+func TestListedPeerKeepsItsFenceWithoutDirectoryOrGossip(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return c.hostsByID[from] != nil && c.hostsByID[to] != nil && (from == holder.record.ID || to == holder.record.ID)
+		})
+		c.destroyWitnesses(c.listWitnesses()[0])
+		c.requirePlan().requireFinish()
+		holder.restartWithoutDirectory()
+		route := holder.table.GetRoute(0)
+		c.assertTrue(route.Position.GetGeneration() == 1, "the holder has the route %+v, so it accepts the copy statuses of generation 0", route)
+	})
+}
+
+func TestPeerThatCannotSaveItsFenceIsNotAsked(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.setState(protocol.PeerLeaving)
+		holder.disk.isReadOnly = true
+		c.destroyWitnesses(c.listWitnesses()[0])
+		result := c.requirePlan().requireThrough(recovery.StepFinish).getResult()
+		c.assertTrue(!result.IsOpen && len(result.UnreachablePeers) == 1, "the result is %+v, expected a group that waits for peer %s", result, holder)
+		holder.disk.isReadOnly = false
+		c.resumeRecovery(holder)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestClosedGroupRefusesToFinishItsRecovery(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		c.destroyWitnesses()
-		c.Intercept = func(from, to protocol.PeerID, envelope protocol.Envelope, _ func()) (isReplaced bool) {
-			memberships, isReplicaCount := envelope.Body.Message.(*protocol.ReplicaCount)
-			if isReplaced = isReplicaCount && memberships.SupportsClosedGroups; isReplaced {
-				memberships.SupportsClosedGroups = false
-				c.hostsByID[from].process.Send(to, envelope)
-			}
-			return isReplaced
-		}
-		run := c.requirePlan()
-		c.assertTrue(run.claimGeneration() && run.foundGeneration(), "the generation did not start")
-		c.RunFor(30 * time.Second)
-		c.assertTrue(len(c.listWitnesses()) == 1, "the route is %+v, expected only the bootstrap member", c.oracle.groups[0].route)
-		c.passMessages()
-		run.gatherCandidates()
-		c.assertTrue(run.completeUninterrupted(), "the recovery did not finish")
+		run := c.requirePlan().requireThrough(recovery.StepAdopt)
+		_, err := requestGroup[*protocol.Done](c, run.client, &protocol.FinishRecovery{Generation: 1})
+		c.assertTrue(protocol.GetCode(err) == protocol.CodeInvalid, "FinishRecovery returned %v, expected invalid", err)
+		run.requireFinish()
+	})
+}
+
+func TestHolderThatMissedTheRecoveryEvacuatesWithoutAnotherRun(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.crashPeer(false)
+		c.destroyWitnesses(c.listWitnesses()[0])
+		c.requirePlan().requireThrough(recovery.StepFinish)
+		holder.startPeer()
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the holder is empty", holder.node.IsEmpty)
+		c.assertFirstObjectIsRefused()
+		c.resumeRecovery(holder)
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestGroupGivesNoStatusOnAnObjectOfAnotherGroup(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.groupCount, size.objectCount = 2, 2
+	runPausedScript(t, size, func(c *cluster) {
+		query := &protocol.CheckCopies{Copies: []protocol.CopyRef{{Object: c.objects[1], Transfer: 1, Version: 1}}}
+		reply, err := requestGroup[*protocol.CopyStatuses](c, c.startClient(protocol.RoleAdministrator), query)
+		c.assertNoError(err)
+		c.assertTrue(reply.CopyStatuses[0] == protocol.CopyStatusUnknown, "the copy status is %d, expected unknown", reply.CopyStatuses[0])
 	})
 }

@@ -34,24 +34,6 @@ func (c *cluster) foundFullGroup(excluded ...*host) {
 	c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return c.oracle.groups[0].route.CountVoters() == c.witnessCount })
 }
 
-// listCandidates returns a run of recover-group that has listed the copies of the recovering group.
-func (c *cluster) listCandidates(contact *host) *recoveryRun {
-	run, isStarted := c.startRecoveryRun(contact)
-	c.assertTrue(isStarted, "the administrator cannot reach peer %s", contact)
-	run.pollReplicas()
-	c.assertTrue(run.requestStatus() != nil, "the administrator cannot reach the group")
-	run.gatherCandidates()
-	return run
-}
-
-func (r *recoveryRun) completeUninterrupted() bool {
-	return r.completeRecovery(func() bool { return false })
-}
-
-func (c *cluster) resumeRecovery(contact *host) {
-	c.assertTrue(c.listCandidates(contact).completeUninterrupted(), "the recovery did not finish")
-}
-
 func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
@@ -63,21 +45,22 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 		suspended := c.listCandidates(holder)
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(holder))
-		suspended.pullDirectory(c.listWitnesses()[0].record.ID, func(error) {})
+		suspended.table.MergeRoute(c.oracle.groups[0].route)
 		for _, command := range []protocol.Command{
 			&protocol.FinishRecovery{Generation: 1}, &protocol.RecordProgress{Generation: 1, OpensGroup: true},
-			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}, Generation: 1},
+			&protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels, Generation: 1},
 		} {
 			_, err := requestGroup[protocol.Message](c, suspended.client, command)
 			c.assertTrue(protocol.GetCode(err) == protocol.CodeSuperseded, "%+v returned %v, expected superseded", command, err)
 		}
 		for _, command := range []protocol.Command{
 			&protocol.FinishRecovery{}, &protocol.RecordProgress{OpensGroup: true},
-			&protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{suspended.candidates[0].label}},
+			&protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels},
 		} {
 			_, err := requestGroup[protocol.Message](c, suspended.client, command)
 			c.assertTrue(protocol.GetCode(err) == protocol.CodeInvalid, "%+v returned %v, expected invalid", command, err)
 		}
+		c.assertTrue(!suspended.finishRun(), "the run of generation 1 finished generation 2")
 		c.resumeRecovery(holder)
 		c.assertFirstObjectIs(1)
 	})
@@ -104,7 +87,7 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 		c.foundFullGroup()
 		sender.startPeer()
 		receiver.startPeer()
-		c.listCandidates(receiver).completeUninterrupted()
+		c.listCandidates(receiver).finishRun()
 		c.waitForCondition(10*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
 		c.destroyWitnesses()
 
@@ -129,7 +112,7 @@ func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(sender))
-		c.listCandidates(sender).completeUninterrupted()
+		c.listCandidates(sender).finishRun()
 		receiver.startPeer()
 		c.resumeRecovery(receiver)
 		c.RunFor(wipeTime)
@@ -158,7 +141,7 @@ func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })
-		sender.process.Run(func() { _, _ = sender.node.Holder.FenceGroup(fence) })
+		sender.process.Run(func() { sender.node.Holder.FenceGroup(fence) })
 		deliverCopyStatuses()
 		c.RunFor(time.Second)
 		c.assertTrue(len(sender.disk.copies) == 1, "a copy status of generation 0 wiped a copy that was listed for generation 1")

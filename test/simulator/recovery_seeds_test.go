@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 )
@@ -156,80 +157,55 @@ func (s *recoveryScenario) runAdministrator() {
 		continueRun()
 		return
 	}
-	run, isResumed := s.pollGroup()
-	switch {
-	case isResumed:
-		s.recordEvent("recovery resumed")
-		run.gatherCandidates()
-		s.completeRun(run)
-	case run != nil:
-		s.runStep(func() { s.claimGeneration(run) })
+	if run := s.planRun(); run != nil {
+		s.continueRun(run)
 	}
 }
 
-// pollGroup returns a run that has found a recovering generation or has planned the next one, or else nil.
-func (s *recoveryScenario) pollGroup() (run *recoveryRun, isResumed bool) {
-	run, isStarted := s.startRecoveryRun(s.hosts[s.Random.IntN(len(s.hosts))])
-	if !isStarted {
-		return nil, false
+// planRun returns a run that has found a recovering generation or has planned the next one, or else nil.
+func (s *recoveryScenario) planRun() *recoveryRun {
+	run := s.startRecovery(s.hosts[s.Random.IntN(len(s.hosts))], recovery.Options{AcceptsStale: s.oracle.acceptsStale, AcceptsLoss: true})
+	// With acceptsStale the promises exclude a new generation while a majority lives.
+	if !run.runThrough(recovery.StepPlan) || s.oracle.acceptsStale && !run.getResult().IsResumed && !s.isMajorityLost() {
+		return nil
 	}
-	run.acceptsStale = s.oracle.acceptsStale
-	poll := run.pollReplicas()
-	switch status := run.requestStatus(); {
-	case status != nil && status.Recovering:
-		return run, true
-	// With acceptsStale the promises exclude a recovery while a majority lives.
-	case status == nil && (!run.acceptsStale || s.isMajorityLost()) && run.planGeneration(poll):
-		return run, false
-	default:
-		return nil, false
-	}
+	return run
 }
 
-// runStep runs the next step of a run now, or leaves it for later, so that other runs overtake it.
-func (s *recoveryScenario) runStep(runNextStep func()) {
-	if s.isStopped || !s.DrawChance(0.25) {
-		runNextStep()
-		return
-	}
-	s.recordEvent("recovery interrupted before a generation")
-	s.suspendedRuns = append(s.suspendedRuns, runNextStep)
-}
-
-// claimGeneration sometimes starts a concurrent run, whose request to its bootstrap member leaves at the same instant as that of run.
-func (s *recoveryScenario) claimGeneration(run *recoveryRun) {
-	var concurrent *recoveryRun
-	if !s.isStopped && s.DrawChance(0.25) {
-		concurrent, _ = s.pollGroup()
-	}
-	if !run.claimGeneration() {
-		s.recordEvent("claim refused", "claim", run.plan.Claim)
-		return
-	}
-	isConcurrentGranted := concurrent != nil && concurrent.plan != nil && concurrent.claimGeneration()
-	s.runStep(func() {
-		if isConcurrentGranted {
-			s.recordEvent("generation requested concurrently", "founder", concurrent.plan.BootstrapMember, "claim", concurrent.plan.Claim)
-			concurrent.process.Run(func() {
-				concurrent.process.Reactor.Notify(concurrent.plan.BootstrapMember, &protocol.RecoverGroup{Generation: concurrent.plan.Claim.Generation})
-			})
+// continueRun runs the remaining steps. Before each it may suspend the run, so that other runs overtake it, and during each it may kill it.
+func (s *recoveryScenario) continueRun(run *recoveryRun) {
+	for next := run.GetNextStep(); next != recovery.StepDone && run.getResult().Err == nil; next = run.GetNextStep() {
+		isStarting := !s.isStopped && next <= recovery.StepBootstrap && !run.getResult().IsResumed
+		switch {
+		case isStarting && s.DrawChance(0.25) || next >= recovery.StepList && s.isInterrupted():
+			s.recordEvent("recovery interrupted", "step", next)
+			s.suspendedRuns = append(s.suspendedRuns, func() { s.continueRun(run) })
+			return
+		case !s.isStopped && s.DrawChance(0.03):
+			s.recordEvent("recovery killed", "step", next)
+			run.startStep()
+			s.RunFor(s.DrawDuration(0, 4*s.Conditions.MaxLatency))
+			run.process.Crash(false)
+			return
+		case isStarting && next == recovery.StepClaim && s.DrawChance(0.25):
+			s.raceConcurrentRun(run)
+		default:
+			run.runThrough(next)
 		}
-		s.recordEvent("generation requested", "founder", run.plan.BootstrapMember, "claim", run.plan.Claim)
-		if run.foundGeneration() && !s.isInterrupted() {
-			run.gatherCandidates()
-			s.completeRun(run)
-		}
-	})
-}
-
-func (s *recoveryScenario) completeRun(run *recoveryRun) {
-	isSuspended := false
-	if run.completeRecovery(func() bool { isSuspended = s.isInterrupted(); return isSuspended }) {
+	}
+	if run.getResult().IsFinished {
 		s.recordEvent("recovery finished")
-	} else if isSuspended {
-		s.recordEvent("recovery interrupted")
-		s.suspendedRuns = append(s.suspendedRuns, func() { s.completeRun(run) })
 	}
+}
+
+// raceConcurrentRun starts another run, whose request to its bootstrap member leaves at the same instant as that of run.
+func (s *recoveryScenario) raceConcurrentRun(run *recoveryRun) {
+	concurrent := s.planRun()
+	if run.runThrough(recovery.StepClaim) && concurrent != nil && concurrent.runThrough(recovery.StepClaim) {
+		s.recordEvent("generation requested concurrently")
+		concurrent.startStep()
+	}
+	run.runThrough(recovery.StepBootstrap)
 }
 
 // markHistory returns a function that makes the history start at this call, with the values that the records have now.

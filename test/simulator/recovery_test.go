@@ -9,11 +9,23 @@ import (
 	"custody/internal/protocol"
 )
 
+// requireGrant makes one peer grant the generation that follows replaced.
+func (c *cluster) requireGrant(administrator *client, h *host, replaced protocol.Generation) {
+	isGranted := false
+	administrator.process.Run(func() {
+		request := &protocol.ClaimGenerations{Claims: []protocol.GenerationClaim{{Generation: replaced + 1, Replaced: replaced}}}
+		reactor.Call(administrator.process.Reactor, h.record.ID, request, time.Second, func(grants *protocol.ClaimGrants, err error) {
+			isGranted = err == nil && grants.Codes[0] == protocol.CodeOK
+		})
+	})
+	c.assertTrue(c.RunUntil(time.Second, func() bool { return isGranted }), "peer %s refused the claim", h)
+}
+
 // recoverGroup starts the next generation of group 0 on a peer, and returns the administrator once the group answers.
 func (c *cluster) recoverGroup(bootstrapMember *host) *client {
 	administrator := c.startClient(protocol.RoleAdministrator)
 	replaced := c.oracle.groups[0].position.GetGeneration()
-	c.assertTrue(bootstrapMember.table.GrantClaim(protocol.GenerationClaim{Generation: replaced + 1, Replaced: replaced}) == nil, "peer %s refused the claim", bootstrapMember)
+	c.requireGrant(administrator, bootstrapMember, replaced)
 	administrator.process.Run(func() {
 		request := &protocol.RecoverGroup{Generation: replaced + 1}
 		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.Route, err error) {
@@ -42,7 +54,7 @@ func (c *cluster) finishRecovery(administrator *client) {
 	generation := c.oracle.groups[0].position.GetGeneration()
 	_, err := requestGroup[*protocol.RecoveryProgress](c, administrator, &protocol.RecordProgress{Generation: generation, OpensGroup: true})
 	c.assertNoError(err)
-	_, err = requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: generation})
+	_, err = requestGroup[*protocol.Done](c, administrator, &protocol.FinishRecovery{Generation: generation, RetainsEvidence: true})
 	c.assertNoError(err)
 }
 
@@ -188,9 +200,9 @@ func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) 
 		bootstrapMembers := slices.DeleteFunc(c.listRunningHosts(), func(h *host) bool { return h == c.getHolder(c.objects[0]) })
 		// The first bootstrap member starts generation 1, but neither its reply nor its gossip arrives.
 		abandoned := bootstrapMembers[0]
-		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
 		administrator := c.startClient(protocol.RoleAdministrator)
-		c.assertTrue(abandoned.table.GrantClaim(protocol.GenerationClaim{Generation: 1}) == nil, "peer %s refused the claim", abandoned)
+		c.requireGrant(administrator, abandoned, 0)
+		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
 		administrator.process.Run(func() {
 			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
 		})

@@ -63,7 +63,7 @@ func TestSpareCopyReplacesAdoptedCopyThatIsCorrupt(t *testing.T) {
 		sender, receiver := c.handOffWithoutWipe()
 		receiver.disk.corruptCopy(receiver.disk.listCopyKeys()[0])
 		c.destroyWitnesses()
-		c.requirePlan().executePlan()
+		c.requirePlan().finishRun()
 		sender.startPeer()
 		c.resumeRecovery(sender)
 		c.waitUntilEmpty(sender)

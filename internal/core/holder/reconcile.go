@@ -198,18 +198,13 @@ func (h *Holder) reopenCopies(copies []*heldCopy) {
 
 // FenceGroup adds the route of a recovering group to the directory, after which the router discards the copy statuses
 // of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
-// It refuses the route of a generation that has been replaced.
-func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]bool, refusal *protocol.Error) {
-	if refusal := h.table.CheckGeneration(route.Group, route.Position.GetGeneration()); refusal != nil {
-		return nil, refusal
-	}
+func (h *Holder) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
 	h.table.MergeRoute(route)
-	wiping = map[protocol.CopyRef]bool{}
 	if g := h.inventory.groups[route.Group]; g != nil {
 		for _, b := range g.batches {
 			for _, held := range b.copies {
 				if held.isObsolete() {
-					wiping[held.label.GetRef()] = true
+					wiping = append(wiping, held.label.GetRef())
 				} else if held.state == stateDamaged {
 					// An adoption clears the damage in the record.
 					held.isReported = false
@@ -218,7 +213,7 @@ func (h *Holder) FenceGroup(route protocol.Route) (wiping map[protocol.CopyRef]b
 			}
 		}
 	}
-	return wiping, nil
+	return wiping
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {

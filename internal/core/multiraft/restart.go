@@ -184,17 +184,25 @@ func (h *Host) retireAllReplicas() {
 	h.writer.startWrite()
 }
 
-func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	replica, claim := h.replicas[query.Group], h.table.GetClaim(query.Group)
+// GetReplicaState returns what this peer knows about a group.
+func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
+	replica := h.replicas[group]
 	if replica == nil || replica.ledger == nil {
-		request.Reply(&protocol.ReplicaState{Route: h.table.GetRoute(query.Group), Watermarks: slices.Clone(h.monitored[query.Group]), Claim: claim})
-		return
+		return &protocol.ReplicaState{Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group])}
 	}
 	tail := replica.getTail()
-	request.Reply(&protocol.ReplicaState{
+	return &protocol.ReplicaState{
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: replica.isRetired, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term, Claim: claim,
-	})
+		IsRetired: replica.isRetired, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
+	}
+}
+
+func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
+	request.Reply(h.GetReplicaState(query.Group))
+	replica := h.replicas[query.Group]
+	if replica == nil || replica.ledger == nil {
+		return
+	}
 	member, isMember := replica.getRoute().FindPeer(request.Caller.ID)
 	if isMember && replica.leadership != nil {
 		replica.leadership.recordPoll(member.Replica)

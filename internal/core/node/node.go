@@ -1,4 +1,4 @@
-// Package node assembles the deterministic parts of a peer: gossip, witness and holder.
+// Package node assembles the deterministic parts of a peer: gossip, witness, holder and recovery.
 // The peer process and the simulator both run it, with different disks, networks and clocks.
 package node
 
@@ -9,6 +9,7 @@ import (
 	"custody/internal/core/holder"
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
+	"custody/internal/core/recovery"
 	"custody/internal/core/routing"
 	"custody/internal/core/standing"
 	"custody/internal/core/witness"
@@ -31,6 +32,10 @@ type Config struct {
 	Store    holder.Store
 	Batches  []holder.StoredBatch
 	Streamer holder.Streamer
+
+	RecoveryDisk recovery.Disk
+	Generations  protocol.SavedGenerations
+
 	// MaxUploadRate is in bytes per second, or 0 for no limit.
 	MaxUploadRate int64
 }
@@ -62,6 +67,9 @@ func New(config Config) (*Node, error) {
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
 	}, config.Batches)
+	recovery.StartService(recovery.ServiceConfig{
+		Reactor: config.Reactor, Table: config.Table, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,
+	}, config.Generations)
 	n.Reads = holder.NewReadServer(n.Holder)
 	return n, nil
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"custody/internal/core/multiraft"
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -49,27 +48,18 @@ func CreateBootstrapRecords(self protocol.PeerID, routes []protocol.Route) [][]b
 	return records
 }
 
-// handleRecoverGroup starts a new generation of a group with this peer as its only witness.
-func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.RecoverGroup) {
-	if err := s.checkBootstrap(message); err != nil {
-		request.Reply(err)
-		return
-	}
-	s.reactor.Logger.Warn("starting a new generation", "group", message.Group, "generation", message.Generation)
-	s.host.BootstrapGeneration(message.Group, message.Generation, func(route protocol.Route) { request.Reply(&route) })
+// GetReplicaState returns what this peer knows about a group.
+func (s *Service) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
+	return s.host.GetReplicaState(group)
 }
 
-// checkBootstrap returns the reason why this peer cannot start a generation, or nil.
-func (s *Service) checkBootstrap(message *protocol.RecoverGroup) *protocol.Error {
-	claim, survivor := s.table.GetClaim(message.Group), s.GetLedger(message.Group)
-	switch {
-	case message.Generation == 0 || message.Generation > claim.Generation:
-		return protocol.NewError(protocol.CodeInvalid,
-			"peer %s has granted no claim for generation %d of group %d", s.reactor.Self, message.Generation, message.Group)
+// BootstrapGeneration starts the generation of a granted claim, with this peer as its only witness. It replies with the Route, or an Error.
+func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, lostMembers []protocol.Member, reply func(protocol.Message)) {
 	// The directory has the route of a new replica only once that is durable.
-	case message.Generation < claim.Generation || survivor != nil && survivor.GetRoute().Position.GetGeneration() > claim.Replaced:
-		return protocol.NewError(protocol.CodeSuperseded, "another recovery has claimed generation %d of group %d", claim.Generation, message.Group)
-	default:
-		return s.table.CheckGeneration(message.Group, claim.Replaced)
+	if survivor := s.GetLedger(claim.Group); survivor != nil && survivor.GetRoute().Position.GetGeneration() > claim.Replaced {
+		reply(protocol.NewError(protocol.CodeSuperseded, "another recovery has started generation %d of group %d", claim.Generation, claim.Group))
+		return
 	}
+	s.reactor.Logger.Warn("starting a new generation", "group", claim.Group, "generation", claim.Generation)
+	s.host.BootstrapGeneration(claim.Group, claim.Generation, lostMembers, func(route protocol.Route) { reply(&route) })
 }

@@ -32,8 +32,19 @@ func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc
 	case c.leader.GetLedger().IsPending(request.AwaitedTransfer) && len(c.checks) < maxWaitingCheckCount:
 		c.checks = append(c.checks, waitingCheck{request, reply, c.reactor.GetNow() + timing.TickInterval})
 	default:
-		reply(c.leader.GetLedger().CheckCopies(request.Copies))
+		reply(c.getCopyStatuses(request.Copies))
 	}
+}
+
+// getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one.
+func (c *copyChecker) getCopyStatuses(copies []protocol.CopyRef) *protocol.CopyStatuses {
+	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
+	for index, ref := range copies {
+		if ref.Object.GetGroup(groupCount) != c.group {
+			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
+		}
+	}
+	return reply
 }
 
 // finishChecks answers the checks whose transfer has ended or whose wait has expired.
@@ -42,7 +53,7 @@ func (c *copyChecker) finishChecks() {
 		if c.leader.GetLedger().IsPending(check.request.AwaitedTransfer) && c.reactor.GetNow() < check.expiresAt {
 			return false
 		}
-		check.reply(c.leader.GetLedger().CheckCopies(check.request.Copies))
+		check.reply(c.getCopyStatuses(check.request.Copies))
 		return true
 	})
 }

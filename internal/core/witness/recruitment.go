@@ -84,7 +84,7 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			if acceptedCount >= requiredCount || !r.leader.IsCurrent() {
 				return
 			}
-			if err == nil && (replicas.SupportsClosedGroups || !r.leader.GetLedger().IsRecovering()) {
+			if err == nil {
 				acceptedCount++
 				if penalty := r.getReplicaPenalty(candidate, replicas.Count, replaced); best == 0 || penalty < bestPenalty {
 					best, bestPenalty = candidate, penalty
@@ -176,7 +176,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsClosedGroups: true}
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount}
 	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 

@@ -50,7 +50,6 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	reactor.Handle(r, s.handleGroupRequest)
 	reactor.Handle(r, s.handleProbeMembership)
 	reactor.Handle(r, s.handleCreateReplica)
-	reactor.Handle(r, s.handleRecoverGroup)
 	table.Observe(s.handleDirectoryChange)
 	return s, nil
 }

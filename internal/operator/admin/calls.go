@@ -57,7 +57,7 @@ func (a *Admin) listCopies(ctx context.Context, peer protocol.PeerID, query prot
 			if !yield(page.Copies, nil) || !page.HasMore {
 				return
 			}
-			query.Start = page.Next
+			query.After = page.Next
 		}
 	}
 }

@@ -1,0 +1,163 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+// statusConcurrency lets every group of a default archive wait for its timeout at the same time.
+const statusConcurrency = 1024
+
+// pollPeers asks every peer, because a known route may be older than the last one that its group committed.
+func (r *Run) pollPeers(done func()) {
+	request := &protocol.PollGroups{}
+	for _, g := range r.groups {
+		request.Groups = append(request.Groups, g.Group)
+	}
+	r.visitPeers(r.listResponsivePeers(), func(peer protocol.PeerID, done func(error)) {
+		callPeer(r, peer, request, func(states *protocol.GroupStates, err error) {
+			if err == nil {
+				r.recordStates(peer, states)
+			}
+			done(err)
+		})
+	}, func() {
+		for _, g := range r.groups {
+			g.poll.route = r.config.Table.GetRoute(g.Group)
+		}
+		done()
+	})
+}
+
+func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
+	for _, state := range states.Replicas {
+		if g := r.groupsByID[state.Route.Group]; g != nil {
+			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
+			r.config.Table.MergeRoute(state.Route)
+		}
+	}
+	for _, claim := range states.Claims {
+		if g := r.groupsByID[claim.Group]; g != nil && !slices.Contains(g.poll.claims, claim) {
+			g.poll.claims = append(g.poll.claims, claim)
+		}
+	}
+}
+
+// planGenerations finds the generation that an earlier run created for each group, or else plans the next one.
+func (r *Run) planGenerations(done func()) {
+	peerCount, responsive := len(r.listUnretiredPeers()), r.listResponsivePeers()
+	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) })
+	if len(substitutes) == 0 {
+		substitutes = responsive
+	}
+	visitItems(r.groups, statusConcurrency, func(g *groupRun, done func()) {
+		routing.Call(r.config.Router, g.Group, &protocol.GetGroupStatus{}, r.config.ReplyTimeout, func(status *protocol.GroupStatus, err error) {
+			switch livingMajority := g.poll.checkMajorityIsLost(); {
+			case err == nil:
+				g.Err = r.resumeGeneration(g, status)
+			case protocol.GetCode(err) != protocol.CodeNoMajority:
+				g.Err = err
+			case livingMajority != nil:
+				g.Err = livingMajority
+			case len(responsive) <= peerCount/2:
+				g.Err = protocol.NewError(protocol.CodeUnreachable,
+					"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
+					len(responsive), peerCount, g.Group)
+				r.findUnreachableWitnesses(g)
+			default:
+				g.Err = r.planGeneration(g, substitutes[r.config.Reactor.Random.IntN(len(substitutes))])
+			}
+			done()
+		})
+	}, done)
+}
+
+func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {
+	if g.HasMajority = !status.Recovering && status.NamelessCount == 0; g.HasMajority {
+		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
+	}
+	g.route = r.config.Table.GetRoute(g.Group)
+	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
+	// Of a finished recovery only the names remain, whose headers a rescue may have made readable.
+	g.IsOpen, g.IsFinished = !status.Recovering, !status.Recovering
+	return nil
+}
+
+// planGeneration makes substitute the bootstrap member if no replica has survived.
+func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
+	randomClaimant := protocol.ReplicaID(r.config.Reactor.Random.Uint64() | 1)
+	g.plan = g.poll.planGeneration(survivor{substitute, protocol.ReplicaState{Replica: randomClaimant}})
+	g.Generation = g.plan.claim.Generation
+	for _, found := range g.poll.survivors {
+		g.Survivors = append(g.Survivors, found.peer)
+	}
+	r.findUnreachableWitnesses(g)
+	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale || r.options.IsDryRun {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeUnreachable,
+		"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", g.UnreachableWitnesses, g.Group)
+}
+
+func (r *Run) findUnreachableWitnesses(g *groupRun) {
+	for _, member := range g.poll.route.Members {
+		if r.unresponsivePeers[member.Peer] && !r.config.Table.IsRetired(member.Peer) {
+			g.UnreachableWitnesses = append(g.UnreachableWitnesses, member.Peer)
+		}
+	}
+}
+
+// claimGenerations requires the grants of more than half of all peers, so that no two claimants get one generation.
+func (r *Run) claimGenerations(done func()) {
+	groups, request := r.selectGroups((*groupRun).isPlanned), &protocol.ClaimGenerations{}
+	if len(groups) == 0 {
+		done()
+		return
+	}
+	for _, g := range groups {
+		request.Claims = append(request.Claims, g.plan.claim)
+	}
+	grantCounts, requiredCount := make([]int, len(groups)), len(r.listUnretiredPeers())/2+1
+	r.visitPeers(r.listResponsivePeers(), func(peer protocol.PeerID, done func(error)) {
+		callPeer(r, peer, request, func(grants *protocol.ClaimGrants, err error) {
+			if err == nil && !grants.HasLostClaims && len(grants.Codes) == len(groups) {
+				for index, code := range grants.Codes {
+					if code == protocol.CodeOK {
+						grantCounts[index]++
+					}
+				}
+			}
+			if protocol.GetCode(err) != protocol.CodeUnreachable {
+				err = nil // A peer that cannot grant a claim can still list its copies.
+			}
+			done(err)
+		})
+	}, func() {
+		for index, g := range groups {
+			if grantCounts[index] < requiredCount {
+				g.Err = protocol.NewError(protocol.CodeSuperseded,
+					"%d peers granted generation %d of group %d, expected at least %d: another recovery is running, or the others cannot write; "+
+						"the command is safe to repeat", grantCounts[index], g.Generation, g.Group, requiredCount)
+			}
+		}
+		done()
+	})
+}
+
+func (r *Run) bootstrapGenerations(done func()) {
+	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
+		request := &protocol.RecoverGroup{Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members}
+		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
+			if err != nil {
+				g.Err = fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", g.Generation, g.plan.bootstrapMember, err)
+			} else {
+				g.route = *route
+				r.config.Table.MergeRoute(g.route)
+			}
+			done()
+		})
+	}, done)
+}

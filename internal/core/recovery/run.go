@@ -1,0 +1,163 @@
+// Package recovery rebuilds witness groups whose majority is gone for good.
+//
+// A Run is the administrator's side, and a Service is a peer's. A Run takes any number of groups through
+// the same steps together, so that each step sends one request to each peer, however many groups are lost.
+// The package is deterministic and performs no I/O of its own.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+// Config holds the dependencies of a Run.
+type Config struct {
+	Reactor *reactor.Reactor
+	Table   *directory.Table
+	Router  *routing.Router
+	// ReplyTimeout is the silence after which a peer counts as unresponsive, and a group as having no majority.
+	ReplyTimeout time.Duration
+	// ReadHeader reads and verifies the header of an object. It must not block, and must run done as its own event.
+	ReadHeader func(object protocol.ObjectID, done func(*protocol.Describe, error))
+}
+
+// Options are the administrator's choices for a Run.
+type Options struct {
+	// IsDryRun changes nothing.
+	IsDryRun bool
+	// AcceptsStale starts and opens a group although some peers cannot be asked. It may then serve superseded versions.
+	AcceptsStale bool
+	// AcceptsLoss finishes the recovery of a group without a survivor, although revoked peers may have held some of its objects.
+	AcceptsLoss bool
+}
+
+// Report describes what one run did to one group, or for a dry run what it would start from.
+type Report struct {
+	Group      protocol.GroupID    `json:"group"`
+	Generation protocol.Generation `json:"generation"` // Of the rebuilt group.
+	IsDryRun   bool                `json:"is_dry_run"`
+	IsResumed  bool                `json:"is_resumed"`  // An earlier run created the generation.
+	IsOpen     bool                `json:"is_open"`     // The group answers reads and accepts writes.
+	IsFinished bool                `json:"is_finished"` // Every peer was asked, so the group answers "not found" again.
+	// Survivors have a replica of the lost group, the freshest first.
+	Survivors []protocol.PeerID `json:"survivors"`
+	// UnreachableWitnesses may have a fresher replica than any survivor, or may form a majority elsewhere.
+	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
+	// FoundObjectCount counts the objects with a copy from an earlier generation on a reachable peer.
+	FoundObjectCount int   `json:"found_object_count"`
+	AdoptedCount     int   `json:"adopted_count"`
+	UnrecoveredCount int64 `json:"unrecovered_count"` // Records for which no copy was found. Reads of them are refused.
+	NamelessCount    int64 `json:"nameless_count"`    // Adopted objects whose header could not be read.
+	// UnreachablePeers may hold copies of the group, and no run has asked them. Recovery finishes once each has answered a run or is revoked.
+	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
+	// LostHolders were revoked unasked, and no survivor records what they held. Only AcceptsLoss finishes such a recovery.
+	LostHolders []protocol.PeerID `json:"lost_holders"`
+}
+
+// Result is the outcome of a Run for one group. With an error, Report has what was known until then.
+type Result struct {
+	Report
+	Err error
+	// HasMajority means that the group answered, and needs no recovery. Err then matches ErrGroupIsAlive.
+	HasMajority bool
+}
+
+// Step is one step of a Run. A run may be abandoned or delayed at any point, and other runs may overtake it.
+type Step int
+
+// The steps, in their order.
+const (
+	StepDiscover Step = iota
+	StepPoll
+	StepPlan
+	StepClaim
+	StepBootstrap
+	StepList
+	StepAdopt
+	StepRecord
+	StepOpen
+	StepDescribe
+	StepFinish
+	StepDone
+)
+
+// Run is one attempt to rebuild some groups, or to resume their recoveries. Its methods must run inside the driver of its Reactor.
+type Run struct {
+	config     Config
+	options    Options
+	nextStep   Step
+	groups     []*groupRun
+	groupsByID map[protocol.GroupID]*groupRun
+	// unresponsivePeers are asked only once, so that each costs one timeout.
+	unresponsivePeers map[protocol.PeerID]bool
+	listedPeers       []protocol.PeerID // They have saved the fences, and have listed all their copies.
+}
+
+// groupRun is the state of a Run for one group.
+type groupRun struct {
+	Result
+	poll       groupPoll
+	plan       *generationPlan // Nil if the run resumes a generation.
+	route      protocol.Route  // Of Generation, unless this is a dry run.
+	candidates map[protocol.ObjectID][]candidate
+	// postponedPeers do not count as asked for this group, although they are among the listed peers.
+	postponedPeers map[protocol.PeerID]bool
+	// hasUnreadHeader means that a later run could read a header that this one could not.
+	hasUnreadHeader bool
+}
+
+// NewRun returns a run for at most protocol.MaxRecoveryGroupCount distinct groups, in ascending order.
+func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
+	r := &Run{config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{}, unresponsivePeers: map[protocol.PeerID]bool{}}
+	for _, id := range groups {
+		none := []protocol.PeerID{}
+		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}}
+		g.Report = Report{Group: id, IsDryRun: options.IsDryRun, Survivors: none, UnreachableWitnesses: none, UnreachablePeers: none, LostHolders: none}
+		r.groups, r.groupsByID[id] = append(r.groups, g), g
+	}
+	return r
+}
+
+// GetNextStep returns the step that RunStep would run.
+func (r *Run) GetNextStep() Step { return r.nextStep }
+
+// RunStep runs the next step for each group that needs it, and then done. The next step must not be StepDone.
+func (r *Run) RunStep(done func()) {
+	step := r.nextStep
+	finishStep := func() {
+		r.nextStep++
+		done()
+	}
+	if r.options.IsDryRun && step > StepPlan && step != StepList {
+		finishStep()
+		return
+	}
+	[...]func(done func()){
+		StepDiscover: r.discoverPeers, StepPoll: r.pollPeers, StepPlan: r.planGenerations,
+		StepClaim: r.claimGenerations, StepBootstrap: r.bootstrapGenerations,
+		StepList: r.listCandidates, StepAdopt: r.adoptCandidates, StepRecord: r.recordAskedPeers,
+		StepOpen: r.openGroups, StepDescribe: r.describeRecords, StepFinish: r.finishRecoveries,
+	}[step](finishStep)
+}
+
+// ListResults returns the results so far, in the order of the groups.
+func (r *Run) ListResults() []Result {
+	results := make([]Result, len(r.groups))
+	for index, g := range r.groups {
+		results[index] = g.Result
+	}
+	return results
+}
+
+// selectGroups returns the groups that have not failed, and for which isSelected holds.
+func (r *Run) selectGroups(isSelected func(*groupRun) bool) []*groupRun {
+	return slices.DeleteFunc(slices.Clone(r.groups), func(g *groupRun) bool { return g.Err != nil || !isSelected(g) })
+}
+
+func (g *groupRun) isPlanned() bool    { return g.plan != nil }
+func (g *groupRun) isUnfinished() bool { return !g.IsFinished }

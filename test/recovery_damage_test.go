@@ -1,0 +1,239 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"custody/client"
+	"custody/internal/network/session"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/internal/storage/blobstore"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// startPausedGroup has one group, with 200 KB documents below papers/.
+func startPausedGroup(t *testing.T, documentCount int) (*testcluster.Cluster, testcluster.Documents) {
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 10, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("papers", documentCount, 200_000)
+	cluster.PutDocuments(documents)
+	return cluster, documents
+}
+
+// waitForAppliedWrites returns once each witness of group 0 has durably applied the writes so far.
+func waitForAppliedWrites(t *testing.T, cluster *testcluster.Cluster) {
+	connection := cluster.Admin.GetSession()
+	// This entry changes nothing, and its append carries the commit index of the earlier ones.
+	_, err := session.CallGroup[*protocol.Done](t.Context(), connection, 0, &protocol.Abort{Transfer: 1})
+	testassert.RequireNoError(t, err)
+	for _, peer := range cluster.GetWitnesses(0) {
+		cluster.WaitUntil("a witness has every entry", func(ctx context.Context) error {
+			state, err := session.Call[*protocol.ReplicaState](ctx, connection, peer.ID, &protocol.PollReplica{})
+			if expected := connection.GetApplied(0).GetIndex(); err == nil && state.LastIndex < expected {
+				return fmt.Errorf("its last index is %d, expected %d", state.LastIndex, expected)
+			}
+			return err
+		})
+	}
+}
+
+// corruptCurrentCopy flips one bit at an offset of a document's copy.
+func corruptCurrentCopy(t *testing.T, cluster *testcluster.Cluster, name string, offset int64) {
+	object, copies := cluster.Client.GetObjectID(name), listPeerCopies(t, cluster.GetHolder(name))
+	found := copies[slices.IndexFunc(copies, func(found blobstore.ScannedCopy) bool { return found.Label.Object == object })]
+	file, err := os.OpenFile(found.Path, os.O_RDWR, 0)
+	testassert.RequireNoError(t, err)
+	var value [1]byte
+	_, readErr := file.ReadAt(value[:], found.Offset+offset)
+	_, writeErr := file.WriteAt([]byte{value[0] ^ 1}, found.Offset+offset)
+	testassert.RequireNoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+}
+
+// handOffWithoutWipe moves papers/0, and returns its stopped sender as if it had crashed before its wipe.
+func handOffWithoutWipe(cluster *testcluster.Cluster) (sender *testcluster.Peer) {
+	sender = cluster.GetHolder("papers/0")
+	sender.Kill()
+	backupPath := cluster.CopyDataDirectory(sender)
+	cluster.StartPeer(sender)
+	cluster.RunCommand("danger", "--wait", "--data-dir", sender.DataDirectory).ExpectExitCode(0)
+	cluster.RestoreDataDirectory(sender, backupPath)
+	return sender
+}
+
+func expectRescue(t *testing.T, cluster *testcluster.Cluster, documents testcluster.Documents, destroyed ...*testcluster.Peer) {
+	t.Helper()
+	waitForExitCode(t, cluster, 0, "verify", "papers")
+	cluster.ExpectDocuments(documents)
+	cluster.WaitForSingleCopies(len(documents), destroyed...)
+}
+
+// expectOrphanedCopy expects that audit and danger list the only copy on a peer, and that it stays there.
+func expectOrphanedCopy(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer) {
+	t.Helper()
+	report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--recheck", "1s", "--json"))
+	if !slices.ContainsFunc(report.Findings, func(found admin.Finding) bool { return found.Kind == admin.FindingUndecided && found.Peer == peer.ID }) {
+		t.Errorf("the audit has the findings %+v, expected an undecided copy on %s", report.Findings, peer.ID)
+	}
+	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(1)
+	if count := len(listPeerCopies(t, peer)); count != 1 {
+		t.Fatalf("peer %s has %d copies, expected 1", peer.ID, count)
+	}
+}
+
+func TestReturningHolderRescuesCorruptDocument(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	sender := handOffWithoutWipe(cluster)
+	corruptCurrentCopy(t, cluster, "papers/0", 50)
+	cluster.RunCommand("get", "papers/0", "-").ExpectExitCode(4)
+	cluster.WaitUntil("the record shows the damage", func(context.Context) error {
+		if damage := cluster.StatDocument("papers/0").Damage; damage != client.CodeCorrupt {
+			return fmt.Errorf("damage is %s", damage)
+		}
+		return nil
+	})
+	cluster.StartPeer(sender)
+	expectRescue(t, cluster, documents)
+}
+
+func TestRecoverGroupKeepsTheIntactOfTwoCopies(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	sender, witnesses := handOffWithoutWipe(cluster), cluster.GetWitnesses(0)
+	corruptCurrentCopy(t, cluster, "papers/0", 150_000)
+	destroyPeers(cluster, witnesses...)
+	cluster.StartPeer(sender)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	expectRescue(t, cluster, documents, witnesses...)
+}
+
+// recoverWithUnmountedHolder finishes a recovery while the holder of papers/0 runs without its copies, and then restores them.
+func recoverWithUnmountedHolder(t *testing.T, cluster *testcluster.Cluster, destroyed []*testcluster.Peer) (holder *testcluster.Peer) {
+	holder = cluster.GetHolder("papers/0")
+	holder.Kill()
+	destroyPeers(cluster, destroyed...)
+	copiesPath := filepath.Join(holder.DataDirectory, "copies")
+	testassert.RequireNoError(t, os.Rename(copiesPath, copiesPath+".unmounted"))
+	cluster.StartPeer(holder)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	holder.Kill()
+	testassert.RequireNoError(t, errors.Join(os.RemoveAll(copiesPath), os.Rename(copiesPath+".unmounted", copiesPath)))
+	cluster.StartPeer(holder)
+	return holder
+}
+
+func TestRecordedCopyThatReturnsAfterRecoveryIsRescued(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	waitForAppliedWrites(t, cluster)
+	destroyed := cluster.GetWitnesses(0)[1:]
+	recoverWithUnmountedHolder(t, cluster, destroyed)
+	expectRescue(t, cluster, documents, destroyed...)
+}
+
+func TestUnrecordedCopyThatReturnsAfterRecoveryIsKept(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	expectOrphanedCopy(t, cluster, recoverWithUnmountedHolder(t, cluster, cluster.GetWitnesses(0)))
+}
+
+func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
+	testassert.RequireNoError(t, os.Truncate(listPeerCopies(t, current)[0].Path, 0))
+	cluster.StartPeer(stale)
+	cluster.StartPeer(current)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	expectOrphanedCopy(t, cluster, stale)
+	expectUnrecovered(t, cluster, "stat", "papers/0")
+	cluster.RunCommand("danger", "--wait", "--data-dir", current.DataDirectory).ExpectExitCode(1)
+
+	cluster.RunCommand("rm", "papers/0").ExpectExitCode(0)
+	for _, peer := range []*testcluster.Peer{stale, current} {
+		waitForExitCode(t, cluster, 0, "danger", "--wait", "--data-dir", peer.DataDirectory)
+	}
+}
+
+func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 3)
+	cluster.PutDocuments(testcluster.GenerateDocuments("other", 2, 100))
+	corruptCurrentCopy(t, cluster, "papers/0", 10)
+	destroyPeers(cluster, cluster.GetWitnesses(0)...)
+	for range 2 {
+		if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.NamelessCount != 1 {
+			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
+		}
+	}
+	cluster.RunCommand("ls", "other/").ExpectExitCode(0)
+	cluster.RunCommand("export", "other", t.TempDir()).ExpectExitCode(0)
+	if response := startGateway(t, cluster.GetClientProfilePath()).sendRequest("GET", "/other?list-type=2", ""); response.status != 200 {
+		t.Fatalf("ListObjects has status %d: %s", response.status, response.body)
+	}
+	object := cluster.Client.GetObjectID("papers/0").String()
+	if output := cluster.RunCommand("ls").ExpectExitCode(4); !strings.Contains(output.Stderr, "rm --object-id "+object) || !strings.Contains(output.Stdout, "papers/2") {
+		t.Fatalf("ls printed %q and %q, expected the other names and object %s", output.Stdout, output.Stderr, object)
+	}
+	cluster.RunCommand("rm", "papers/1", "--object-id", object).ExpectExitCode(2)
+	cluster.RunCommand("rm", "--object-id", object[1:]).ExpectExitCode(2)
+	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(0)
+	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(3)
+	cluster.RunCommand("ls").ExpectExitCode(0)
+}
+
+func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	outputDirectory, witnesses, gateway := t.TempDir(), cluster.GetWitnesses(0), startGateway(t, cluster.GetClientProfilePath())
+	cluster.RunCommand("export", "papers", outputDirectory).ExpectExitCode(0)
+	confirmedListing := gateway.sendRequest("GET", "/papers?list-type=2", "").body
+	waitForAppliedWrites(t, cluster)
+	waitForAppliedWrites(t, cluster) // The first entry is now durable on the survivor.
+	witnesses[0].Kill()
+	cluster.RunCommand("rm", "papers/0").ExpectExitCode(0)
+	cluster.WaitForSingleCopies(0, witnesses[0])
+	destroyed := slices.DeleteFunc(cluster.GetWitnesses(0), func(peer *testcluster.Peer) bool { return peer == witnesses[0] })
+	destroyPeers(cluster, destroyed...)
+	cluster.StartPeer(witnesses[0])
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+
+	if output := cluster.RunCommand("ls", "papers/").ExpectExitCode(4); !strings.Contains(output.Stdout, "unrecovered") {
+		t.Errorf("ls printed %q, expected an unrecovered row", output.Stdout)
+	}
+	if output := cluster.RunCommand("export", "papers", outputDirectory); output.ExitCode == 0 {
+		t.Errorf("export confirmed the deleted document: %s", output.Stdout)
+	}
+	if response := gateway.sendRequest("GET", "/papers?list-type=2", ""); response.status != 200 || response.body == confirmedListing {
+		t.Errorf("ListObjects has status %d and the body %s, expected a marked row", response.status, response.body)
+	}
+	cluster.RunCommand("rm", "papers/0").ExpectExitCode(0)
+	cluster.RunCommand("ls", "papers/").ExpectExitCode(0)
+}
+
+func TestRecoverGroupWithoutSurvivorOrHolderConfirmsNoAbsenceUntilTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	holder := cluster.GetHolder("papers/0")
+	destroyPeers(cluster, append(cluster.GetWitnesses(0), holder)...)
+	for range 2 {
+		report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+		if !report.IsOpen || !slices.Equal(report.LostHolders, []protocol.PeerID{holder.ID}) {
+			t.Fatalf("the recovery reported %+v, expected an open group that lacks holder %s", report, holder.ID)
+		}
+		expectUnrecovered(t, cluster, "get", "papers/0", filepath.Join(t.TempDir(), "document"))
+	}
+	cluster.RunCommand("ls", "papers/").ExpectExitCode(4)
+	added := testcluster.GenerateDocuments("added", 1, 100)
+	cluster.PutDocuments(added)
+	cluster.ExpectDocuments(added)
+	cluster.RunCommand("recover-group", "--all", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("stat", "papers/0").ExpectExitCode(3)
+}
