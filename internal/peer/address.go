@@ -60,7 +60,7 @@ func chooseReachability(bound *net.TCPAddr, table *directory.Table, self protoco
 func (p *Peer) monitorReachability(bound *net.TCPAddr) {
 	settings := p.config.Settings
 	p.reachability = reachability.NewMonitor(reachability.Config{
-		Host: p.host, Table: p.table, Gossip: p.node.Gossip, Logger: p.logger, ListenPort: uint16(bound.Port),
+		Identity: p.disk.Identity, Host: p.host, Table: p.table, Gossip: p.node.Gossip, Logger: p.logger, ListenPort: uint16(bound.Port),
 		HasFixedAddress: settings.Advertise != "", AllowsPortMapping: !settings.DisablePortMapping,
 	})
 	if !bound.IP.IsLoopback() {

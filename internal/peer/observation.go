@@ -11,7 +11,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// handleDialBack dials only the IP address from which the request came, or the one that every peer dials anyway.
+// handleDialBack dials a private address only if the request came from it, or if it is the caller's announced one.
 func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack) {
 	origin, address := p.host.GetRemoteAddress(), query.DialAddress
 	reply := &protocol.DialBackResult{Host: origin.Addr().String(), Port: origin.Port(), Time: p.host.Reactor.Clock.GetWallTime()}
@@ -21,8 +21,8 @@ func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack)
 	case address == "":
 		request.Reply(reply)
 		return
-	case address != record.Address:
-		request.Reply(protocol.NewError(protocol.CodeInvalid, "DialAddress is not the address of peer %s in this directory", request.Caller.ID))
+	case address != record.Address && !reachability.IsPublicAddress(address):
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "DialAddress is neither public nor the address of peer %s in this directory", request.Caller.ID))
 		return
 	}
 	p.answerInBackground(request, func() (protocol.Message, error) {

@@ -49,7 +49,7 @@ func CanOpenSimultaneously(first, second PeerRecord) bool {
 type DialBack struct {
 	// DialPort, if not zero, is a port at the caller's observed IP address.
 	DialPort uint16
-	// DialAddress, if not empty, must be the caller's address in the answering peer's directory.
+	// DialAddress, if not empty, is the caller's address in the answering peer's directory, or a public IP address and a port.
 	DialAddress string
 	// SkipsHandshake makes the check cheap, but lets any program that accepts the connection pass for the caller.
 	SkipsHandshake bool

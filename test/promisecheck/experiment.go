@@ -61,7 +61,7 @@ func runExperiment(ctx context.Context, settings options, directory string, outp
 	e.archive, err = testbed.Create(ctx, testbed.Config{
 		Binary: e.binary, Directory: filepath.Join(directory, "archive"), Epoch: e.epoch,
 		PeerCount: e.peerCount, GroupCount: e.peerCount / peersPerGroup, WitnessCount: witnessCount,
-		UsesProxy: !e.usesPacketFilter, UsesPacketFilter: e.usesPacketFilter,
+		UsesProxy: !e.usesPacketFilter, UsesPacketFilter: e.usesPacketFilter, Homes: e.homes,
 	})
 	if err != nil {
 		return e.history, err
@@ -138,6 +138,9 @@ func (e *experiment) runPhases(ctx context.Context) error {
 	}
 	if err := storeDocuments(ctx, e.sweepWorkers, e.names.all, new(client.Version)); err != nil {
 		return err
+	}
+	if e.homes != nil {
+		e.archive.Homes.SetShaping(true)
 	}
 	e.printProgress("stored %d documents; faults begin", len(e.names.all))
 	if err := e.runRandomFaults(ctx, workers); err != nil {

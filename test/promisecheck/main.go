@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"custody/internal/bench/homenet"
 	"custody/internal/bench/testbed"
 )
 
@@ -38,6 +39,7 @@ type options struct {
 	epoch            time.Duration
 	binary           string
 	usesPacketFilter bool
+	homes            *homenet.Population // Nil for peers on loopback.
 }
 
 func main() {
@@ -50,13 +52,24 @@ func main() {
 	flag.StringVar(&settings.binary, "binary", "", "custody executable (default: build it)")
 	flag.BoolVar(&settings.usesPacketFilter, "packet-filter", false,
 		fmt.Sprintf("drop packets in a private network namespace instead of using a proxy; implied above %d peers", maxProxiedPeerCount))
+	var homes homenet.Population
+	flag.StringVar((*string)(&homes.Profile), "links", "", "home, mixed or unlimited: put each peer behind its own emulated router")
+	flag.Float64Var(&homes.OutboundOnlyShare, "outbound-only", 0.5, "share of the homes that cannot be dialled, with -links")
+	flag.Float64Var(&homes.SymmetricShare, "symmetric-nat", 0.2, "share of the outbound-only homes whose router changes source ports")
 	recordPath := flag.String("record", "", "check this record of an earlier run, and start no archive")
 	flag.Parse()
 	settings.usesPacketFilter = settings.usesPacketFilter || settings.peerCount > maxProxiedPeerCount
+	var err error
+	if homes.Profile != "" {
+		settings.homes, settings.usesPacketFilter = &homes, false
+		if err = homes.Validate(); err == nil {
+			err = homenet.EnterPrivateNamespace()
+		}
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	var err error
 	switch {
+	case err != nil:
 	case settings.peerCount < 12 || settings.clientCount < 1:
 		err = fmt.Errorf("-peers is %d and -clients is %d, expected at least 12 and 1", settings.peerCount, settings.clientCount)
 	case *recordPath != "":
@@ -89,6 +102,9 @@ func runInNamespace() error {
 func runAndCheck(ctx context.Context, settings options, output io.Writer) error {
 	fmt.Fprintf(output, "promisecheck -seed %d -peers %d -clients %d -duration %s -epoch %s -packet-filter=%t\n",
 		settings.seed, settings.peerCount, settings.clientCount, settings.faultDuration, settings.epoch, settings.usesPacketFilter)
+	if homes := settings.homes; homes != nil {
+		fmt.Fprintf(output, "  -links %s -outbound-only %g -symmetric-nat %g\n", homes.Profile, homes.OutboundOnlyShare, homes.SymmetricShare)
+	}
 	directory, err := os.MkdirTemp("", "promisecheck-")
 	if err != nil {
 		return err

@@ -17,8 +17,8 @@ const (
 )
 
 // AttachRelay makes a dialable peer a relay of this one, until ctx ends or the connection fails.
-// The channel is closed then. Serve must have been called.
-func (e *Endpoint) AttachRelay(ctx context.Context, relay protocol.PeerID) (detached <-chan struct{}, err error) {
+// lifetime ends then. Serve must have been called.
+func (e *Endpoint) AttachRelay(ctx context.Context, relay protocol.PeerID) (lifetime context.Context, err error) {
 	c, err := e.dialRelay(ctx, relay, &protocol.AttachRelay{})
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func (e *Endpoint) AttachRelay(ctx context.Context, relay protocol.PeerID) (deta
 		defer cancel()
 		e.answerRelay(ctx, c)
 	}()
-	return ctx.Done(), nil
+	return ctx, nil
 }
 
 func sendProbes(ctx context.Context, c *connection) {

@@ -177,9 +177,9 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 		c.socket.enableKeepAlive()
 		defer func() { _ = c.close(errClosed) }()
 	}
-	ended := make(chan error, 2)
-	go func() { ended <- e.forwardBytes(ctx, first, second) }()
-	go func() { ended <- e.forwardBytes(ctx, second, first) }()
+	ended := make(chan struct{}, 2)
+	go e.forwardBytes(ctx, first, second, ended)
+	go e.forwardBytes(ctx, second, first, ended)
 	<-ended
 	select {
 	case <-ended:
@@ -187,8 +187,7 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 	}
 }
 
-func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connection) error {
-	defer func() { _ = destination.socket.closeWrite() }()
+func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connection, ended chan<- struct{}) {
 	err := destination.transmitMessage(&protocol.Done{})
 	for chunk := make([]byte, maxRecordSize); err == nil; {
 		var length int
@@ -197,12 +196,13 @@ func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connec
 		}
 		e.traffic.relayedByteCount.Add(uint64(length))
 		if limiter := e.config.UploadLimiter; limiter != nil && limiter.WaitN(ctx, length) != nil {
-			return errClosed
+			break
 		}
 		_ = destination.socket.SetWriteDeadline(time.Now().Add(2 * e.config.StallTimeout)) // If the socket is closed, the write fails too.
 		err = destination.transmitBytes(chunk[:length], maxRecordSize)
 	}
-	return err
+	_ = destination.socket.closeWrite()
+	ended <- struct{}{}
 }
 
 // serveIntroduce is the StreamHandler of an Introduce.

@@ -22,6 +22,7 @@ const (
 type socket struct {
 	net.Conn
 	raw     syscall.RawConn // Nil unless Conn is a *net.TCPConn.
+	options syscall.RawConn // Takes the TCP options: raw, or that of the carrier of a tunnel.
 	traffic *trafficCounters
 	// stallTimeout bounds each wait for the network. Zero leaves the deadlines unchanged.
 	stallTimeout time.Duration
@@ -42,7 +43,9 @@ func newSocket(conn net.Conn, traffic *trafficCounters) *socket {
 	switch conn := conn.(type) {
 	case *net.TCPConn:
 		s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+		s.options = s.raw
 	case *tunnel:
+		s.options = conn.carrier.socket.options
 		s.traffic = new(trafficCounters) // Its carrier counts the bytes.
 	}
 	return s

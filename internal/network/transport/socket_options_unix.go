@@ -9,8 +9,8 @@ func (s *socket) limitUnsentBytes() { s.setOption(unix.TCP_NOTSENT_LOWAT, 4*bulk
 
 // setOption sets a TCP option. Each option only tunes timing, so a kernel may refuse it.
 func (s *socket) setOption(option, value int) {
-	if s.raw == nil {
+	if s.options == nil {
 		return
 	}
-	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+	_ = s.options.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
 }

@@ -16,14 +16,14 @@ func (s *socket) writeAvailable([]byte) int { return 0 }
 // setRetransmissionTimeout makes the kernel fail the connection if sent bytes stay unacknowledged.
 // Zero leaves that to the stall timeout.
 func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
-	if s.raw == nil {
+	if s.options == nil {
 		return
 	}
 	seconds := int(timeout.Seconds())
 	if timeout == 0 {
 		seconds = -1
 	}
-	_ = s.raw.Control(func(handle uintptr) {
+	_ = s.options.Control(func(handle uintptr) {
 		_ = windows.SetsockoptInt(windows.Handle(handle), windows.IPPROTO_TCP, windows.TCP_MAXRT, seconds)
 	})
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -18,11 +19,12 @@ type tunnel struct {
 }
 
 // dialRelay sends a request on a new data connection, and does not wait for the reply.
+// It accepts an expired relay, because the peers behind it may have expired too, and need it for their renewal.
 func (e *Endpoint) dialRelay(ctx context.Context, relay protocol.PeerID, request protocol.Message) (*connection, error) {
-	if err := e.checkRelay(relay); err != nil {
+	if err := cmp.Or(e.checkRelay(relay), e.checkRevocation(protocol.Caller{ID: relay, Role: protocol.RolePeer})); err != nil {
 		return nil, err
 	}
-	c, err := e.dialData(ctx, relay)
+	c, err := e.dialPeer(ctx, identity.Target{Peer: relay, Channel: identity.ChannelData, AcceptsRestricted: true})
 	if err != nil {
 		return nil, fmt.Errorf("relay: %w", err)
 	}

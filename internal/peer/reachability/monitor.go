@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/network/eventloop"
@@ -39,6 +40,7 @@ var checkBackoff = reactor.Backoff{Min: time.Second, Max: 15 * time.Second}
 
 // Config holds the dependencies of a Monitor. Table and Gossip are used only inside Host.Run.
 type Config struct {
+	Identity   *identity.Identity
 	Host       *eventloop.Host
 	Table      *directory.Table
 	Gossip     *directory.Gossip
@@ -161,6 +163,12 @@ func (m *Monitor) collectFindings(ctx context.Context, announced string) finding
 		found.fixed = summarizeObservations(m.askObservers(ctx, transport.FamilyAny, &protocol.DialBack{DialAddress: announced}))
 	}
 	checks.Wait()
+	switch {
+	case !found.ipv6.isObserved() && IsPublicAddress(found.ipv4.address.String()):
+		found.ipv6 = m.checkInterfaceAddress(ctx, transport.FamilyIPv6)
+	case !found.ipv4.isObserved() && found.isConclusive() && IsPublicAddress(found.ipv6.address.String()):
+		found.ipv4 = m.checkInterfaceAddress(ctx, transport.FamilyIPv4)
+	}
 	return found
 }
 

@@ -2,6 +2,7 @@ package reachability
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -40,6 +41,31 @@ func (m *Monitor) CollectObservations(ctx context.Context) []Observation {
 
 func (m *Monitor) observeFamily(ctx context.Context, family transport.Family, port uint16) []Observation {
 	return m.askObservers(ctx, family, &protocol.DialBack{DialPort: port})
+}
+
+// IsPublicAddress reports whether address is a globally routable IP address with a port.
+func IsPublicAddress(address string) bool {
+	literal, err := netip.ParseAddrPort(address)
+	return err == nil && literal.Addr().IsGlobalUnicast() && !literal.Addr().IsPrivate()
+}
+
+// checkInterfaceAddress asks observers of any family to dial a public address of this machine.
+// Without it, no peer could be the first of an archive to announce an address of its second family.
+func (m *Monitor) checkInterfaceAddress(ctx context.Context, family transport.Family) finding {
+	interfaceAddresses, _ := net.InterfaceAddrs() // Without them there is nothing to check.
+	for _, interfaceAddress := range interfaceAddresses {
+		prefix, _ := netip.ParsePrefix(interfaceAddress.String()) // An invalid one is not public.
+		address := netip.AddrPortFrom(prefix.Addr(), m.ListenPort)
+		if !IsPublicAddress(address.String()) || !hasFamily(address.String(), family) {
+			continue
+		}
+		observations := m.askObservers(ctx, transport.FamilyAny, &protocol.DialBack{DialAddress: address.String()})
+		if slices.ContainsFunc(observations, func(observation Observation) bool { return observation.DialError == "" }) {
+			return finding{address: address, isReached: true}
+		}
+		break
+	}
+	return finding{}
 }
 
 // askObservers returns the answers of those that replied.

@@ -3,6 +3,7 @@ package reachability
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -23,17 +24,10 @@ const (
 type attachment struct {
 	relay    protocol.PeerID
 	detach   context.CancelFunc
-	detached <-chan struct{}
+	lifetime context.Context
 }
 
-func (a *attachment) hasEnded() bool {
-	select {
-	case <-a.detached:
-		return true
-	default:
-		return false
-	}
-}
+func (a *attachment) hasEnded() bool { return a.relay != 0 && a.lifetime.Err() != nil }
 
 func (a *attachment) replaceWith(next attachment) {
 	if a.detach != nil {
@@ -46,26 +40,36 @@ func (a *attachment) replaceWith(next attachment) {
 func (m *Monitor) maintainRelays(ctx context.Context) {
 	var attachments [protocol.RelayCount]attachment
 	// After a restart others know the previous relays, so they come first.
-	previous := m.getSelf().Reachability.Relays
-	if previous == [protocol.RelayCount]protocol.PeerID{} {
+	if m.restoreAttachments(ctx, &attachments); !m.getSelf().Reachability.CanBeReached() {
 		waitForSignal(ctx, m.relayRequests, attachmentDelay)
-	}
-	for slot, relay := range previous {
-		if relay != 0 {
-			attachments[slot] = m.attachToNearest(ctx, []protocol.PeerRecord{{ID: relay}})
-		}
 	}
 	for ctx.Err() == nil {
 		delay := fullCheckInterval
-		if m.getSelf().Reachability.IsOutboundOnly {
-			delay = m.repairAttachments(ctx, &attachments)
-		} else {
+		switch {
+		case !m.getSelf().Reachability.IsOutboundOnly:
 			for slot := range attachments {
 				attachments[slot].replaceWith(attachment{})
 			}
+		case m.Identity.CheckExpiry() != nil:
+			// An expired peer cannot announce other relays.
+			m.restoreAttachments(ctx, &attachments)
+			delay = attachmentDelay
+		default:
+			delay = m.repairAttachments(ctx, &attachments)
 		}
 		waitForSignal(ctx, m.relayRequests, delay)
 	}
+}
+
+// restoreAttachments attaches to the relays of the peer's record.
+func (m *Monitor) restoreAttachments(ctx context.Context, attachments *[protocol.RelayCount]attachment) {
+	var dials sync.WaitGroup
+	for slot, relay := range m.getSelf().Reachability.Relays {
+		if attachments[slot].relay != relay || attachments[slot].hasEnded() {
+			dials.Go(func() { attachments[slot].replaceWith(m.attachTo(ctx, relay)) })
+		}
+	}
+	dials.Wait()
 }
 
 // repairAttachments returns the delay until its next call. It keeps an unsuitable relay until there is a better one.
@@ -120,8 +124,7 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 	m.Host.Run(func() {
 		for _, candidate := range candidates {
 			reactor.Call(m.Host.Reactor, candidate.ID, &protocol.Ping{}, candidateTimeout, func(_ protocol.Message, err error) {
-				// An expired peer is denied a Ping, but may attach.
-				if err != nil && protocol.GetCode(err) != protocol.CodeDenied {
+				if err != nil {
 					candidate.ID = 0
 				}
 				answers <- candidate.ID
@@ -134,16 +137,25 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 		case relay = <-answers:
 		case <-ctx.Done():
 		}
-		if relay == 0 {
-			continue
+		if attached := m.attachTo(ctx, relay); attached.relay != 0 {
+			return attached
 		}
-		lifetime, detach := context.WithCancel(ctx)
-		detached, err := m.Host.Endpoint.AttachRelay(lifetime, relay)
-		if err == nil {
-			return attachment{relay, detach, detached}
-		}
-		detach()
-		m.Logger.Debug("attaching to a relay failed", "relay", relay, "error", err)
 	}
 	return attachment{}
+}
+
+// attachTo returns the zero value if relay is zero or does not accept.
+func (m *Monitor) attachTo(ctx context.Context, relay protocol.PeerID) attachment {
+	if relay == 0 {
+		return attachment{}
+	}
+	ctx, detach := context.WithCancel(ctx)
+	lifetime, err := m.Host.Endpoint.AttachRelay(ctx, relay)
+	if err != nil {
+		detach()
+		m.Logger.Debug("attaching to a relay failed", "relay", relay, "error", err)
+		return attachment{}
+	}
+	context.AfterFunc(lifetime, func() { sendSignal(m.relayRequests) })
+	return attachment{relay, detach, lifetime}
 }
