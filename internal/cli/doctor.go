@@ -24,8 +24,8 @@ func newDoctorCommand(app *application) *cobra.Command {
 	var clearsDamage bool
 	command := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check that others can dial in, the disk, the clock and the certificate",
-		Long:  "Check that others can dial in, the disk, the clock and the certificate, and show what the peer holds.\nExits 1 if a check fails.",
+		Short: "Check the network, the disk, the clock and the certificate",
+		Long:  "Check the network, the disk, the clock and the certificate, and show what the peer holds.\nExits 1 if a check fails.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if clearsDamage {

@@ -79,7 +79,7 @@ Each document moves on after %s, unless the administrator changes that.
   network  %s up and as much down, day and night (%s each way a month)
   disk     %s written a day
 
-Other peers must be able to connect to TCP port %s of this machine. Behind a router, forward that port.
+Your router needs no setup. Forwarding TCP port %s to this machine helps the archive, but is optional.
 Delete the invitation file now: it holds this peer's key.
 
 Start the peer:  %s

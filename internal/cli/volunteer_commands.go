@@ -55,7 +55,7 @@ func (f *dataDirectoryFlag) openDirectory() (*datadir.Directory, error) {
 
 // addSettingFlags binds the flags that correspond to peer.toml, with the current values of settings as defaults.
 func addSettingFlags(flags *pflag.FlagSet, settings *datadir.Config) {
-	flags.StringVar(&settings.Listen, "listen", settings.Listen, "`address` to listen on; other peers must be able to reach its port")
+	flags.StringVar(&settings.Listen, "listen", settings.Listen, "`address` to listen on")
 	flags.StringVar(&settings.Advertise, "advertise", settings.Advertise, "`host:port` that others dial (default: this peer's address as others see it)")
 	flags.Var(&settings.MaxStorage, "max-storage", "most disk space for copies, such as 10GB; 0 means no limit")
 	flags.Var(&settings.MaxUpload, "max-upload", "upload limit, such as 20Mbit/s, which danger lifts; 0 means no limit")
