@@ -68,6 +68,8 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	sink.addFlag("disk_damaged", "1 if the disk has damaged copies, so that the peer accepts none.", status.RefusalReason == protocol.RefusalDamagedDisk)
 	sink.addFlag("disk_empty", "1 if the disk has no copy and no custody log.", status.IsEmpty)
 	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", float64(status.CertificateExpiry.GetTime().Unix()))
+	sink.addFlag("dialable", "1 if other peers can connect without a relay.", !status.Record.Reachability.IsOutboundOnly)
+	sink.addCounter("relayed_bytes_total", "Bytes forwarded for outbound-only peers.", p.host.Endpoint.GetStatistics().RelayedByteCount)
 	sink.addGauge("connections", "Open connections.", float64(status.Process.ConnectionCount))
 	sink.addCounter("network_sent_bytes_total", "Bytes sent, including TLS framing.", status.Process.NetworkSentByteCount)
 	sink.addCounter("network_received_bytes_total", "Bytes received, including TLS framing.", status.Process.NetworkReceivedByteCount)
