@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"testing"
 	"time"
 
@@ -211,5 +213,23 @@ func TestGroupGivesNoStatusOnAnObjectOfAnotherGroup(t *testing.T) {
 		reply, err := requestGroup[*protocol.CopyStatuses](c, c.startClient(protocol.RoleAdministrator), query)
 		c.assertNoError(err)
 		c.assertTrue(reply.CopyStatuses[0] == protocol.CopyStatusUnknown, "the copy status is %d, expected unknown", reply.CopyStatuses[0])
+	})
+}
+
+func TestClaimInADirectoryFileMigratesDespiteACrash(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		body := protocol.Encode(&protocol.DirectorySnapshot{OrderKey: c.archive.OrderKey, Claims: []protocol.GenerationClaim{{Generation: 1, Claimant: 1}}})
+		migrated := c.findRunningHost(c.listWitnesses()...)
+		migrated.crashPeer(false)
+		migrated.tableFile = append(binary.BigEndian.AppendUint32([]byte("CDIR\x01"), crc32.ChecksumIEEE(body)), body...)
+		migrated.startPeer()
+		migrated.restartPeer() // The first save is not yet durable.
+		c.RunFor(time.Second)
+		migrated.restartWithoutDirectory()
+		c.destroyWitnesses()
+		run := c.requirePlan()
+		run.requireFinish()
+		c.assertTrue(run.getResult().Generation == 2, "the result is %+v, expected generation 2", run.getResult())
 	})
 }
