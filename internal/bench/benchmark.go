@@ -9,6 +9,7 @@ import (
 
 	"custody/client"
 	"custody/internal/access/profile"
+	"custody/internal/base/concurrency"
 	"custody/internal/bench/testbed"
 	"custody/internal/network/session"
 	"custody/internal/operator/admin"
@@ -16,6 +17,9 @@ import (
 
 // operationTimeout is how long a read or write retries before it counts as refused.
 const operationTimeout = 6 * time.Second
+
+// absenceDuration is the time from the vanishing of the last absent peer to the first phase.
+const absenceDuration = time.Minute
 
 // benchmark is the state of one invocation.
 type benchmark struct {
@@ -63,6 +67,15 @@ func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config
 	defer cancel()
 	if err := archive.Start(startContext); err != nil {
 		return nil, fmt.Errorf("start the local archive: %w", err)
+	}
+	if config.AbsentPeerCount > 0 {
+		config.ReportProgress("letting %d peers join and vanish", config.AbsentPeerCount)
+		if err := archive.AddAbsentPeers(ctx, config.AbsentPeerCount); err != nil {
+			return nil, fmt.Errorf("add absent peers: %w", err)
+		}
+		if err := concurrency.SleepFor(ctx, absenceDuration); err != nil {
+			return nil, err
+		}
 	}
 	return (&benchmark{Config: config, admin: archive.Admin, local: archive}).runPhases(ctx, archive.GetClientProfilePath(), archive.GetCacheDirectory())
 }

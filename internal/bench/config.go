@@ -49,6 +49,9 @@ type Config struct {
 	// ExpectsFaults permits overdue objects during the run, and unreachable holders after it.
 	ExpectsFaults bool
 
+	// AbsentPeerCount peers join a local archive and vanish before the first phase.
+	AbsentPeerCount int
+
 	Scenario   ScenarioName // Empty for none.
 	ChurnRate  float64      // Percent of the peers that vanish per hour, in ScenarioChurn.
 	UplinkRate int64        // Bytes per second, in ScenarioEvacuation.

@@ -47,7 +47,7 @@ On Linux, --packet-filter cuts with nft instead, in a network namespace that thi
   ` + testbed.PacketFilterCommand
 
 // localBenchFlags apply only to an archive that bench starts.
-var localBenchFlags = append([]string{"peers", "groups", "witnesses", "epoch", "binary", "packet-filter", "dir", "scenario"}, homeNetworkFlags...)
+var localBenchFlags = append([]string{"peers", "absent", "groups", "witnesses", "epoch", "binary", "packet-filter", "dir", "scenario"}, homeNetworkFlags...)
 
 type benchOptions struct {
 	config   bench.Config
@@ -85,6 +85,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	config := &o.config
 	flags.SortFlags = false
 	flags.IntVar(&o.archive.PeerCount, "peers", 20, "peer processes of the local archive")
+	flags.IntVar(&config.AbsentPeerCount, "absent", 0, "further peers that join, and vanish a minute before the load")
 	flags.IntVar(&o.archive.GroupCount, "groups", 64, "witness groups of the local archive")
 	flags.IntVar(&o.archive.WitnessCount, "witnesses", 5, "witnesses per group of the local archive")
 	flags.DurationVar(&o.archive.Epoch, "epoch", 10*time.Second, "epoch of the local archive")
@@ -133,6 +134,9 @@ func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (e
 	}
 	if err := o.completeLinks(flags); err != nil {
 		return err
+	}
+	if config.AbsentPeerCount < 0 || config.AbsentPeerCount > 0 && flags.Changed("links") {
+		return errors.New("--absent must not be negative, and cannot be combined with --links")
 	}
 	if o.start != "" {
 		if config.Start, err = bench.ParseTime(o.start); err != nil {

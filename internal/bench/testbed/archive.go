@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -65,6 +66,8 @@ type Archive struct {
 	mutex     sync.Mutex
 	peers     []*Peer
 	hostCount int
+
+	absentListeners []net.Listener
 }
 
 // Create writes the files of an archive and starts no peer. The caller must call Close.
@@ -133,7 +136,7 @@ func (a *Archive) Start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := a.waitForJoinedPeers(ctx); err != nil {
+	if err := a.waitForListedPeers(ctx, a.GetPeers()[a.config.countBootstrapMembers():a.config.PeerCount]); err != nil {
 		return err
 	}
 	return WaitUntil(ctx, func() error {
@@ -151,6 +154,9 @@ func (a *Archive) Close() error {
 		a.Admin.Close()
 	}
 	a.launcher.KillAll()
+	for _, listener := range a.absentListeners {
+		listener.Close()
+	}
 	if a.network != nil {
 		a.network.Close()
 	}

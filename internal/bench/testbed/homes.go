@@ -36,9 +36,9 @@ func (c *Config) countBootstrapMembers() int {
 	return c.PeerCount
 }
 
-// waitForJoinedPeers waits until the directory lists every peer that Create invited.
-func (a *Archive) waitForJoinedPeers(ctx context.Context) error {
-	for _, peer := range a.GetPeers()[a.config.countBootstrapMembers():a.config.PeerCount] {
+// waitForListedPeers waits until the directory lists each of peers.
+func (a *Archive) waitForListedPeers(ctx context.Context, peers []*Peer) error {
+	for _, peer := range peers {
 		err := WaitUntil(ctx, func() error {
 			if slices.ContainsFunc(a.Admin.ListKnownPeers(), func(known admin.Peer) bool { return known.ID == peer.ID }) {
 				return nil
