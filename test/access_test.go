@@ -52,6 +52,8 @@ var accessRules = map[string]accessRule{
 	"Offer":             {roles: peerRole, path: controlPath, otherPath: dataPath},
 	"Recheck":           {roles: peerRole, path: controlPath},
 	"CopyNotification":  {roles: peerRole, path: controlPath},
+	"ProbePeer":         {roles: peerRole, path: controlPath},
+	"PeerAges":          {roles: peerRole, path: controlPath},
 	"ProbeTransfer":     {roles: peerRole, path: controlPath},
 	"SnapshotChunk":     {roles: peerRole, path: controlPath},
 	"ProbeMembership":   {roles: peerRole, path: controlPath},
@@ -71,6 +73,7 @@ var accessRules = map[string]accessRule{
 	"Abort":            {roles: peerRole | storeRoles, path: groupPath},
 	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath},
 	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath, standings: protocol.StandingRevoked},
+	"CompareParts":     {roles: peerRole | administratorRole, path: controlPath},
 	"DirectoryEntries": {roles: peerRole | administratorRole, path: controlPath},
 
 	"GetPeerStatus":    {roles: administratorRole, path: controlPath},

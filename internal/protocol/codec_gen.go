@@ -346,6 +346,59 @@ func (z Attempt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BucketPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Bucket)
+	o = msgp.AppendUint8(o, z.Part)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bucket, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Part, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BucketPart) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -846,6 +899,75 @@ func (z *CompareDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CompareDirectory) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CompareParts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o = msgp.AppendUint16(o, z.Buckets[za0001])
+	}
+	o = msgp.AppendUint8(o, z.PartBits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CompareParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets")
+			return
+		}
+		if cap(z.Buckets) >= int(zb0002) {
+			z.Buckets = (z.Buckets)[:zb0002]
+		} else {
+			z.Buckets = make([]uint16, zb0002)
+		}
+		for za0001 := range z.Buckets {
+			z.Buckets[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartBits, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartBits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CompareParts) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint16Size)) + msgp.Uint8Size
 	return
 }
 
@@ -2053,7 +2175,7 @@ func (z *DirectoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entries")
 		return
 	}
-	o = msgp.AppendInt(o, z.CompleteBucketCount)
+	o = msgp.AppendInt(o, z.CompletePartCount)
 	o = msgp.AppendInt(o, z.NextOffset)
 	return
 }
@@ -2075,9 +2197,9 @@ func (z *DirectoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CompleteBucketCount, bts, err = msgp.ReadIntBytes(bts)
+		z.CompletePartCount, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CompleteBucketCount")
+			err = msgp.WrapError(err, "CompletePartCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2112,8 +2234,8 @@ func (z *DirectoryPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.OrderKey)
 	o, err = z.Entries.MarshalMsg(o)
 	if err != nil {
@@ -2128,6 +2250,7 @@ func (z *DirectorySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.ExpiredPeers)
 	return
 }
 
@@ -2177,6 +2300,14 @@ func (z *DirectorySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredPeers, bts, err = msgp.ReadBytesBytes(bts, z.ExpiredPeers)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredPeers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2195,6 +2326,7 @@ func (z *DirectorySnapshot) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.ExpiredPeers)
 	return
 }
 
@@ -5644,8 +5776,8 @@ func (z OfferRelayLeg) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -5661,6 +5793,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.PackedPeers)
 	o = msgp.AppendBytes(o, z.UpheldOrders)
 	o = msgp.AppendBytes(o, z.SealedCredentials)
+	o = msgp.AppendBool(o, z.RemovesRecords)
 	return
 }
 
@@ -5802,6 +5935,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemovesRecords, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovesRecords")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5816,7 +5957,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials)
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize
 	return
 }
 
@@ -5964,6 +6105,50 @@ func (z *Outcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PeerAges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Ages)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PeerAges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Ages, bts, err = msgp.ReadBytesBytes(bts, z.Ages)
+		if err != nil {
+			err = msgp.WrapError(err, "Ages")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PeerAges) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Ages)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PeerCertificate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -6038,8 +6223,8 @@ func (z PeerID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PeerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Address)
@@ -6051,6 +6236,8 @@ func (z *PeerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reachability")
 		return
 	}
+	o = msgp.AppendString(o, string(z.Fault))
+	o = msgp.AppendInt64(o, int64(z.AbsentSince))
 	return
 }
 
@@ -6127,6 +6314,30 @@ func (z *PeerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 string
+			zb0004, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fault")
+				return
+			}
+			z.Fault = RefusalReason(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsentSince")
+				return
+			}
+			z.AbsentSince = Timestamp(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6141,7 +6352,7 @@ func (z *PeerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.SoftwareVersion) + z.Reachability.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.SoftwareVersion) + z.Reachability.Msgsize() + msgp.StringPrefixSize + len(string(z.Fault)) + msgp.Int64Size
 	return
 }
 
@@ -7469,6 +7680,120 @@ func (z ProbeMembership) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ProbePeer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Peer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProbePeer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peer")
+				return
+			}
+			z.Peer = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ProbePeer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ProbeResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.IsAlive)
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendInt64(o, int64(z.Time))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProbeResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsAlive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAlive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+			z.Time = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ProbeResult) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ProbeTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -7630,13 +7955,17 @@ func (z *ProcessCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PullDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o = msgp.AppendUint16(o, z.Buckets[za0001])
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0001 := range z.Parts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint16(o, z.Parts[za0001].Bucket)
+		o = msgp.AppendUint8(o, z.Parts[za0001].Part)
 	}
 	o = msgp.AppendInt(o, z.Offset)
+	o = msgp.AppendUint8(o, z.PartBits)
 	return
 }
 
@@ -7652,19 +7981,45 @@ func (z *PullDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets")
+			err = msgp.WrapError(err, "Parts")
 			return
 		}
-		if cap(z.Buckets) >= int(zb0002) {
-			z.Buckets = (z.Buckets)[:zb0002]
+		if cap(z.Parts) >= int(zb0002) {
+			z.Parts = (z.Parts)[:zb0002]
 		} else {
-			z.Buckets = make([]uint16, zb0002)
+			z.Parts = make([]BucketPart, zb0002)
 		}
-		for za0001 := range z.Buckets {
-			z.Buckets[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+		for za0001 := range z.Parts {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets", za0001)
+				err = msgp.WrapError(err, "Parts", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				z.Parts[za0001].Bucket, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001, "Bucket")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Parts[za0001].Part, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001, "Part")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7673,6 +8028,14 @@ func (z *PullDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Offset, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartBits, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartBits")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7692,7 +8055,7 @@ func (z *PullDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PullDirectory) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint16Size)) + msgp.IntSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Parts) * (13 + msgp.Uint16Size + msgp.Uint8Size)) + msgp.IntSize + msgp.Uint8Size
 	return
 }
 

@@ -28,7 +28,7 @@ var peerStateNames = map[PeerState]string{
 
 func (s PeerState) String() string { return getEnumName(peerStateNames, s) }
 
-// PeerRecord is a peer's directory entry. Only that peer changes it, and the higher Revision is newer.
+// PeerRecord is a peer's directory entry. Only that peer changes it, except for AbsentSince, and the higher Revision is newer.
 type PeerRecord struct {
 	ID              PeerID
 	Revision        uint64 // Increases at every start and every change.
@@ -37,7 +37,13 @@ type PeerRecord struct {
 	State           PeerState
 	SoftwareVersion string
 	Reachability    Reachability
+	Fault           RefusalReason // The fault of its own for which the peer accepts nothing, if any.
+	// AbsentSince is the time at which other peers found that this revision does not answer, or zero.
+	AbsentSince Timestamp
 }
+
+// IsExpired reports whether the record is that of an absent peer whose address has been dropped.
+func (r *PeerRecord) IsExpired() bool { return r.AbsentSince != 0 && r.Address == "" }
 
 // OrderKind selects the effect of an Order.
 type OrderKind uint8
@@ -74,6 +80,7 @@ type Order struct {
 	PackedPeers       []byte // Further Peers, as big-endian integers of 8 bytes in ascending order.
 	UpheldOrders      []byte // In the authority's OrderRevoke: the concatenated hashes of the revoked signers' orders that stand.
 	SealedCredentials []byte
+	RemovesRecords    bool // In OrderRevoke: every ID is that of an absent peer, and its record is removed.
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.
@@ -95,17 +102,18 @@ type DirectoryDigests struct {
 	Buckets []uint64
 }
 
-// PullDirectory asks for the entries of some buckets. The reply is DirectoryPage.
+// PullDirectory asks for the entries of some parts of buckets. The reply is DirectoryPage.
 type PullDirectory struct {
-	Buckets []uint16
-	Offset  int // Number of entries to skip in the first bucket.
+	Parts    []BucketPart
+	Offset   int   // Number of entries to skip in the first part.
+	PartBits uint8 // A peer bucket has 2^PartBits parts.
 }
 
 // DirectoryPage is one page of the reply to PullDirectory.
 type DirectoryPage struct {
-	Entries             DirectoryEntries
-	CompleteBucketCount int // Number of requested buckets that this page finishes.
-	NextOffset          int // Offset of the next page in the first unfinished bucket.
+	Entries           DirectoryEntries
+	CompletePartCount int // Number of requested parts that this page finishes.
+	NextOffset        int // Offset of the next page in the first unfinished part.
 }
 
 // DirectoryEntries is a set of directory entries. As a request it is a push, whose reply is Done.
@@ -118,7 +126,8 @@ type DirectoryEntries struct {
 
 // DirectorySnapshot is the body of a directory file.
 type DirectorySnapshot struct {
-	OrderKey []byte // Identifies the archive.
-	Entries  DirectoryEntries
-	Claims   []GenerationClaim // Those that this peer granted, in group order. They are not gossiped.
+	OrderKey     []byte // Identifies the archive.
+	Entries      DirectoryEntries
+	Claims       []GenerationClaim // Those that this peer granted, in group order. They are not gossiped.
+	ExpiredPeers []byte            // 16 bytes for each: the ID, and a word with the revision, the hour of AbsentSince and a bit for PeerLeft.
 }

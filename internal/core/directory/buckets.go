@@ -3,6 +3,8 @@ package directory
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
+	"math/rand/v2"
 
 	"custody/internal/protocol"
 )
@@ -25,13 +27,13 @@ type digest = uint64
 // bucket is the unit that anti-entropy compares and transfers.
 type bucket struct {
 	digest  digest
-	indexes []int32 // Of the entries in Table.orders, peers or routes. Peers are sorted by ID.
+	indexes []int32 // Of the entries in Table.orders or routes. Table.peers has its own buckets.
 }
 
 // entryKey names an entry of one table, whatever its current contents.
 type entryKey struct {
 	kind  ChangeKind
-	index int32
+	index uint64 // For a peer, its ID.
 }
 
 func getBucketKind(bucketIndex int) ChangeKind {
@@ -55,6 +57,42 @@ func (t *Table) getRouteBucket(group protocol.GroupID) *bucket {
 	return &t.buckets[firstRouteBucket+group%routeBucketCount]
 }
 
+// iterateKeys yields the entries of a bucket. Of a peer bucket it yields one of 2^partBits equal ranges of IDs.
+func (t *Table) iterateKeys(bucketIndex uint16, part, partBits uint8) iter.Seq[entryKey] {
+	return func(yield func(entryKey) bool) {
+		kind := getBucketKind(int(bucketIndex))
+		for _, index := range t.buckets[bucketIndex].indexes {
+			if !yield(entryKey{kind, uint64(index)}) {
+				return
+			}
+		}
+		if kind == ChangePeer {
+			for record := range t.iteratePart(bucketIndex, part, partBits) {
+				if !yield(entryKey{kind, uint64(record.ID)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *Table) iteratePart(bucketIndex uint16, part, partBits uint8) iter.Seq[protocol.PeerRecord] {
+	width := protocol.PeerID(1) << (56 - partBits)
+	first := protocol.PeerID(bucketIndex-firstPeerBucket)<<56 + protocol.PeerID(part)*width
+	return t.peers.iterateRange(first, first+width-1)
+}
+
+// computePartDigests returns the digests of the 2^partBits parts of each of some peer buckets.
+func (t *Table) computePartDigests(buckets []uint16, partBits uint8) []digest {
+	digests := make([]digest, len(buckets)<<partBits)
+	for index := range digests {
+		for record := range t.iteratePart(buckets[index>>partBits], uint8(index%(1<<partBits)), partBits) {
+			digests[index] ^= hashPeer(&record)
+		}
+	}
+	return digests
+}
+
 // replaceDigest accounts for an entry's new contents. previous is zero for a new entry.
 func (t *Table) replaceDigest(b *bucket, previous, next digest) {
 	b.digest ^= previous ^ next
@@ -64,7 +102,8 @@ func (t *Table) replaceDigest(b *bucket, previous, next digest) {
 func (t *Table) getEntryDigest(key entryKey) digest {
 	switch key.kind {
 	case ChangePeer:
-		return hashPeer(&t.peers[key.index])
+		record, _ := t.GetPeer(protocol.PeerID(key.index))
+		return hashPeer(&record)
 	case ChangeRoute:
 		return hashRoute(&t.routes[key.index])
 	default:
@@ -76,8 +115,11 @@ func (t *Table) getEntryDigest(key entryKey) digest {
 func (t *Table) appendEntry(entries *protocol.DirectoryEntries, key entryKey) int {
 	switch key.kind {
 	case ChangePeer:
-		entries.Peers = append(entries.Peers, t.peers[key.index])
-		return t.peers[key.index].Msgsize()
+		record, isKnown := t.GetPeer(protocol.PeerID(key.index))
+		if isKnown {
+			entries.Peers = append(entries.Peers, record)
+		}
+		return record.Msgsize()
 	case ChangeRoute:
 		entries.Routes = append(entries.Routes, t.routes[key.index])
 		return t.routes[key.index].Msgsize()
@@ -100,7 +142,12 @@ func visitDigests(entries *protocol.DirectoryEntries, visit func(digest)) {
 	}
 }
 
+// hashPeer covers only those fields of an absent peer that survive its expiry. That digest is cheap, because a table may have millions.
 func hashPeer(record *protocol.PeerRecord) digest {
+	if record.AbsentSince != 0 {
+		seed := rand.NewPCG(uint64(record.ID), record.Revision).Uint64()
+		return rand.NewPCG(seed, packAbsence(record)).Uint64()
+	}
 	buffer := binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(record.ID))
 	buffer = append(binary.AppendUvarint(buffer, record.Revision), byte(record.State))
 	for _, text := range [...]string{record.Address, record.Domain, record.SoftwareVersion} {
@@ -109,7 +156,7 @@ func hashPeer(record *protocol.PeerRecord) digest {
 	if record.Reachability != (protocol.Reachability{}) {
 		buffer = append(buffer, protocol.Encode(&record.Reachability)...)
 	}
-	return hashBytes(buffer)
+	return hashBytes(append(buffer, record.Fault...))
 }
 
 func hashRoute(route *protocol.Route) digest {

@@ -8,18 +8,18 @@ import (
 )
 
 // EncodeWithContacts is like Encode, but keeps only the peer records of self and of at most contactCount others.
-// It prefers eligible witnesses, because a record does not show that its peer has vanished, but a lost replica does.
+// It prefers eligible witnesses, which are dialable and run for long.
 func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byte {
 	getRank := func(record *protocol.PeerRecord) int {
 		switch {
-		case !t.isRecordEligible(record):
+		case !t.IsEligible(record.ID):
 			return 2
 		case t.GetReplicaCount(record.ID) == 0:
 			return 1
 		}
 		return 0
 	}
-	kept := slices.DeleteFunc(slices.Clone(t.peers), func(record protocol.PeerRecord) bool {
+	kept := slices.DeleteFunc(t.listUnexpiredPeers(), func(record protocol.PeerRecord) bool {
 		return record.ID == self || t.IsRetired(record.ID)
 	})
 	// The distance from self keeps the choice stable, and makes it differ between peers.
@@ -30,5 +30,5 @@ func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byt
 	if record, isKnown := t.GetPeer(self); isKnown {
 		kept = append(kept, record)
 	}
-	return t.encodeWithPeers(kept)
+	return t.encodeWithPeers(kept, nil)
 }

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -13,6 +15,11 @@ const (
 	pageSize = 128 << 10
 	// callTimeout allows for a first packet that takes seconds.
 	callTimeout = 10 * time.Second
+	// A peer bucket is compared in up to 2^maxPartBits parts of at least minPartSize entries, so that one change does not transfer it whole.
+	minPartSize = 48
+	maxPartBits = 8
+	// maxComparedPartCount bounds the work and the reply of one CompareParts.
+	maxComparedPartCount = 1024
 )
 
 // Synchronize runs one anti-entropy exchange with a peer, and then runs done.
@@ -23,7 +30,7 @@ func Synchronize(r *reactor.Reactor, t *Table, peer protocol.PeerID, done func(e
 }
 
 // exchange is the initiator's side of anti-entropy: it compares digests, pulls the
-// buckets that differ, and pushes the entries of those buckets that it did not receive.
+// parts that differ, and pushes the entries of those parts that it did not receive.
 type exchange struct {
 	reactor  *reactor.Reactor
 	table    *Table
@@ -32,8 +39,10 @@ type exchange struct {
 	merge    func(*protocol.DirectoryEntries) error
 	done     func(error)
 
-	differingBuckets []uint16
-	received         map[digest]struct{}
+	partBits          uint8
+	uncomparedBuckets []uint16              // Peer buckets that differ in parts that are not yet known.
+	differingParts    []protocol.BucketPart // Those being pulled and pushed.
+	received          map[digest]struct{}
 }
 
 func (e *exchange) compareDigests() {
@@ -47,22 +56,56 @@ func (e *exchange) compareDigests() {
 			e.done(protocol.NewError(protocol.CodeInvalid, "peer %s sent %d bucket digests, expected %d", e.peer, len(reply.Buckets), bucketCount))
 			return
 		}
+		e.partBits = uint8(min(bits.Len(uint(e.table.GetPeerCount()/peerBucketCount/minPartSize/2)), maxPartBits))
+		var parts []protocol.BucketPart
 		for index, remoteDigest := range reply.Buckets {
-			if remoteDigest != e.table.buckets[index].digest {
-				e.differingBuckets = append(e.differingBuckets, uint16(index))
+			switch {
+			case remoteDigest == e.table.buckets[index].digest:
+			case e.partBits > 0 && getBucketKind(index) == ChangePeer:
+				e.uncomparedBuckets = append(e.uncomparedBuckets, uint16(index))
+			default:
+				parts = append(parts, protocol.BucketPart{Bucket: uint16(index)})
 			}
 		}
-		e.received = map[digest]struct{}{}
-		e.pullPages(e.differingBuckets, 0)
+		e.exchangeParts(parts)
 	})
 }
 
-func (e *exchange) pullPages(buckets []uint16, offset int) {
-	if len(buckets) == 0 {
+func (e *exchange) compareParts() {
+	buckets := e.uncomparedBuckets[:min(len(e.uncomparedBuckets), maxComparedPartCount>>e.partBits)]
+	if e.uncomparedBuckets = e.uncomparedBuckets[len(buckets):]; len(buckets) == 0 {
+		e.done(nil)
+		return
+	}
+	reactor.Call(e.reactor, e.peer, &protocol.CompareParts{Buckets: buckets, PartBits: e.partBits}, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
+		if expectedCount := len(buckets) << e.partBits; err == nil && len(reply.Buckets) != expectedCount {
+			err = protocol.NewError(protocol.CodeInvalid, "peer %s sent %d part digests, expected %d", e.peer, len(reply.Buckets), expectedCount)
+		}
+		if err != nil {
+			e.done(err)
+			return
+		}
+		var parts []protocol.BucketPart
+		for index, localDigest := range e.table.computePartDigests(buckets, e.partBits) {
+			if localDigest != reply.Buckets[index] {
+				parts = append(parts, protocol.BucketPart{Bucket: buckets[index>>e.partBits], Part: uint8(index % (1 << e.partBits))})
+			}
+		}
+		e.exchangeParts(parts)
+	})
+}
+
+func (e *exchange) exchangeParts(parts []protocol.BucketPart) {
+	e.differingParts, e.received = parts, map[digest]struct{}{}
+	e.pullPages(parts, 0)
+}
+
+func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
+	if len(parts) == 0 {
 		e.pushPages(e.listUnreceivedEntries())
 		return
 	}
-	request := &protocol.PullDirectory{Buckets: buckets, Offset: offset}
+	request := &protocol.PullDirectory{Parts: parts, Offset: offset, PartBits: e.partBits}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(page *protocol.DirectoryPage, err error) {
 		if err == nil {
 			err = e.checkProgress(request, page)
@@ -75,29 +118,27 @@ func (e *exchange) pullPages(buckets []uint16, offset int) {
 			return
 		}
 		visitDigests(&page.Entries, func(entryDigest digest) { e.received[entryDigest] = struct{}{} })
-		e.pullPages(buckets[page.CompleteBucketCount:], page.NextOffset)
+		e.pullPages(parts[page.CompletePartCount:], page.NextOffset)
 	})
 }
 
 // checkProgress bounds the number of pages in an exchange.
 func (e *exchange) checkProgress(request *protocol.PullDirectory, page *protocol.DirectoryPage) error {
-	finishesBucket := page.CompleteBucketCount > 0 && page.CompleteBucketCount <= len(request.Buckets)
-	advancesOffset := page.CompleteBucketCount == 0 && page.NextOffset > request.Offset
-	if (finishesBucket || advancesOffset) && page.NextOffset <= max(MaxPeerCount, MaxOrderCount) {
+	finishesPart := page.CompletePartCount > 0 && page.CompletePartCount <= len(request.Parts)
+	advancesOffset := page.CompletePartCount == 0 && page.NextOffset > request.Offset
+	if (finishesPart || advancesOffset) && page.NextOffset <= maxIDCount {
 		return nil
 	}
-	return protocol.NewError(protocol.CodeInvalid, "peer %s answered a pull of %d buckets at offset %d with %d complete buckets and offset %d",
-		e.peer, len(request.Buckets), request.Offset, page.CompleteBucketCount, page.NextOffset)
+	return protocol.NewError(protocol.CodeInvalid, "peer %s answered a pull of %d parts at offset %d with %d complete parts and offset %d",
+		e.peer, len(request.Parts), request.Offset, page.CompletePartCount, page.NextOffset)
 }
 
 func (e *exchange) listUnreceivedEntries() (keys []entryKey) {
-	for _, bucketIndex := range e.differingBuckets {
-		kind := getBucketKind(int(bucketIndex))
-		if kind != ChangeOrder && !e.isGossip {
+	for _, part := range e.differingParts {
+		if getBucketKind(int(part.Bucket)) != ChangeOrder && !e.isGossip {
 			continue
 		}
-		for _, index := range e.table.buckets[bucketIndex].indexes {
-			key := entryKey{kind, index}
+		for key := range e.table.iterateKeys(part.Bucket, part.Part, e.partBits) {
 			if _, isReceived := e.received[e.table.getEntryDigest(key)]; !isReceived {
 				keys = append(keys, key)
 			}
@@ -108,7 +149,7 @@ func (e *exchange) listUnreceivedEntries() (keys []entryKey) {
 
 func (e *exchange) pushPages(keys []entryKey) {
 	if len(keys) == 0 {
-		e.done(nil)
+		e.compareParts()
 		return
 	}
 	entries, rest := e.table.collectPage(keys)
@@ -142,24 +183,35 @@ func (t *Table) answerCompare(request *protocol.CompareDirectory) *protocol.Dire
 	return &protocol.DirectoryDigests{Buckets: digests}
 }
 
-// answerPull returns the reply to PullDirectory. Buckets only grow, so an
-// insertion between two pages can repeat an entry but cannot hide an older one.
-func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
-	if request.Offset < 0 || len(request.Buckets) > bucketCount {
-		return protocol.NewError(protocol.CodeInvalid, "pull of %d buckets at offset %d is out of range", len(request.Buckets), request.Offset)
+// answerCompareParts returns the reply to CompareParts.
+func (t *Table) answerCompareParts(request *protocol.CompareParts) protocol.Message {
+	if request.PartBits > maxPartBits || len(request.Buckets)<<request.PartBits > maxComparedPartCount ||
+		slices.ContainsFunc(request.Buckets, func(index uint16) bool { return getBucketKind(int(index)) != ChangePeer }) {
+		return protocol.NewError(protocol.CodeInvalid, "comparison of %d buckets with PartBits %d is out of range", len(request.Buckets), request.PartBits)
 	}
-	page, size := &protocol.DirectoryPage{NextOffset: request.Offset}, 0
-	for _, bucketIndex := range request.Buckets {
-		if bucketIndex >= bucketCount {
-			return protocol.NewError(protocol.CodeInvalid, "bucket index is %d, expected less than %d", bucketIndex, bucketCount)
+	return &protocol.DirectoryDigests{Buckets: t.computePartDigests(request.Buckets, request.PartBits)}
+}
+
+// answerPull returns the reply to PullDirectory. Only a revocation shrinks a part, so
+// another change between two pages can repeat an entry but cannot hide an older one.
+func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
+	if request.Offset < 0 || len(request.Parts) > maxComparedPartCount || request.PartBits > maxPartBits {
+		return protocol.NewError(protocol.CodeInvalid, "pull of %d parts with PartBits %d at offset %d is out of range", len(request.Parts), request.PartBits, request.Offset)
+	}
+	page, size := &protocol.DirectoryPage{}, 0
+	for index, part := range request.Parts {
+		if part.Bucket >= bucketCount || part.Part>>request.PartBits != 0 {
+			return protocol.NewError(protocol.CodeInvalid, "pull names part %d of bucket %d, expected less than %d and %d", part.Part, part.Bucket, 1<<request.PartBits, bucketCount)
 		}
-		for indexes := t.buckets[bucketIndex].indexes; page.NextOffset < len(indexes); page.NextOffset++ {
+		for key := range t.iterateKeys(part.Bucket, part.Part, request.PartBits) {
 			if size >= pageSize {
 				return page
 			}
-			size += t.appendEntry(&page.Entries, entryKey{getBucketKind(int(bucketIndex)), indexes[page.NextOffset]})
+			if page.NextOffset++; index > 0 || page.NextOffset > request.Offset {
+				size += t.appendEntry(&page.Entries, key)
+			}
 		}
-		page.CompleteBucketCount++
+		page.CompletePartCount++
 		page.NextOffset = 0
 	}
 	return page

@@ -20,10 +20,20 @@ const (
 )
 
 // Encode returns every entry in the directory file format.
-func (t *Table) Encode() []byte { return t.encodeWithPeers(t.peers) }
+func (t *Table) Encode() []byte {
+	return t.encodeWithPeers(t.listUnexpiredPeers(), t.encodeExpiredPeers())
+}
 
-func (t *Table) encodeWithPeers(peers []protocol.PeerRecord) []byte {
-	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}, Claims: t.claims}
+func (t *Table) listUnexpiredPeers() []protocol.PeerRecord {
+	records := make([]protocol.PeerRecord, t.GetUnexpiredCount())
+	for index := range records {
+		records[index] = t.GetPeerAt(index)
+	}
+	return records
+}
+
+func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte) []byte {
+	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}, ExpiredPeers: expiredPeers, Claims: t.claims}
 	for _, route := range t.routes {
 		if len(route.Members) > 0 {
 			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)
@@ -62,6 +72,6 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 		return protocol.NewError(protocol.CodeInvalid, "directory file belongs to another archive: its order key is %x", snapshot.OrderKey)
 	}
 	t.claims = snapshot.Claims
-	t.peers = slices.Grow(t.peers, max(0, len(snapshot.Entries.Peers)-len(t.peers)))
+	t.mergeExpiredPeers(snapshot.ExpiredPeers)
 	return t.mergeEntries(&snapshot.Entries)
 }

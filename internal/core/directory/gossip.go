@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -29,6 +31,9 @@ func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 		}
 	})
 	reactor.Handle(r, g.handleCompare)
+	reactor.Handle(r, func(request reactor.Request, query *protocol.CompareParts) {
+		request.Reply(t.answerCompareParts(query))
+	})
 	reactor.Handle(r, func(request reactor.Request, pull *protocol.PullDirectory) { request.Reply(t.answerPull(pull)) })
 	reactor.Handle(r, func(request reactor.Request, entries *protocol.DirectoryEntries) {
 		request.Reply(g.AnswerPush(request.Caller, entries))
@@ -44,6 +49,12 @@ func (g *Gossip) ObserveFailures(observer func(peer protocol.PeerID, isDenied bo
 
 // HasNeighbor reports whether the last exchange with some peer was complete.
 func (g *Gossip) HasNeighbor() bool { return len(g.overlay.neighbors) > 0 }
+
+// ListNeighbors returns the peers whose last exchange was complete, the most recent one last.
+func (g *Gossip) ListNeighbors() []protocol.PeerID { return slices.Clone(g.overlay.neighbors) }
+
+// SynchronizePeer runs an exchange with a peer, which then becomes a neighbor.
+func (g *Gossip) SynchronizePeer(peer protocol.PeerID) { g.overlay.synchronizePeer(peer) }
 
 // GetSelf returns the record that this peer publishes.
 func (g *Gossip) GetSelf() protocol.PeerRecord { return g.self }

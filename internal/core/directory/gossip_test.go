@@ -223,9 +223,9 @@ func TestRolesLimitPullsAndPushes(t *testing.T) {
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Routes: []protocol.Route{createRoute(0, 1, 1)}}, protocol.CodeDenied},
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{SignOrder(foreignKey, revocation)}}, protocol.CodeInvalid},
 		{protocol.RoleReader, &protocol.CompareDirectory{}, protocol.CodeDenied},
-		{protocol.RoleWriter, &protocol.PullDirectory{Buckets: []uint16{firstPeerBucket}}, protocol.CodeDenied},
-		{protocol.RoleAdministrator, &protocol.PullDirectory{Buckets: []uint16{bucketCount}}, protocol.CodeInvalid},
-		{protocol.RoleAdministrator, &protocol.PullDirectory{Buckets: []uint16{0}, Offset: -1}, protocol.CodeInvalid},
+		{protocol.RoleWriter, &protocol.PullDirectory{Parts: []protocol.BucketPart{{Bucket: firstPeerBucket}}}, protocol.CodeDenied},
+		{protocol.RoleAdministrator, &protocol.PullDirectory{Parts: []protocol.BucketPart{{Bucket: bucketCount}}}, protocol.CodeInvalid},
+		{protocol.RoleAdministrator, &protocol.PullDirectory{Parts: []protocol.BucketPart{{}}, Offset: -1}, protocol.CodeInvalid},
 	} {
 		process, actual := clients[test.role].process, protocol.CodeInternal
 		process.Run(func() {
@@ -245,7 +245,8 @@ func TestRolesLimitPullsAndPushes(t *testing.T) {
 func FuzzGossipRequest(f *testing.F) {
 	for _, request := range []protocol.Message{
 		&protocol.CompareDirectory{Root: 1, Subscribe: true},
-		&protocol.PullDirectory{Buckets: []uint16{0, firstPeerBucket, bucketCount - 1}, Offset: 1},
+		&protocol.PullDirectory{Parts: []protocol.BucketPart{{}, {Bucket: firstPeerBucket, Part: 3}, {Bucket: bucketCount - 1}}, Offset: 1, PartBits: 2},
+		&protocol.CompareParts{Buckets: []uint16{firstPeerBucket}, PartBits: 2},
 		&protocol.DirectoryEntries{Peers: createRecords(2), Routes: []protocol.Route{createRoute(1, 1, 1)}},
 	} {
 		f.Add(protocol.Encode(protocol.Payload{Message: request}))

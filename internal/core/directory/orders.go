@@ -51,7 +51,7 @@ func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 	if order.Signer == protocol.SignerAuthority {
 		t.discardVoidOrders()
 	}
-	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, index}, true)
+	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, uint64(index)}, true)
 	return true, nil
 }
 
@@ -93,15 +93,15 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 	if order.ChangesSetting(protocol.SettingRotation) && t.effects.rotationRank.isLess(rank) {
 		t.effects.settings.RotationPaused, t.effects.rotationRank = order.RotationPaused, rank
 	}
-	ids := slices.Compact(slices.Sorted(slices.Values(order.Peers)))
-	t.eligibleCount -= t.countEligibleIDs(ids)
-	for _, id := range ids {
+	for _, id := range order.Peers {
 		t.effects.applyToPeer(order.Kind, rank, id)
 	}
 	if order.Kind == protocol.OrderRevoke {
 		t.applyRevocation(order, index)
 	}
-	t.eligibleCount += t.countEligibleIDs(ids)
+	for _, id := range order.Peers {
+		t.updateEligibility(id)
+	}
 	if order.Domain != "" {
 		recordAlert(t.effects.domainAlerts, order.Domain, order.Kind, rank)
 		t.recountEligiblePeers()
@@ -113,25 +113,20 @@ func (t *Table) applyRevocation(order *protocol.Order, index int32) {
 	if offset := bytes.Index(body, ids); offset >= 0 {
 		ids = body[offset:][:len(ids)] // Shares the memory of PackedPeers in the body.
 	}
-	t.effects.revoked.addList(revokedList{ids: ids, orderIndex: index})
+	t.effects.revoked.addList(revokedList{ids: ids, orderIndex: index, removesRecords: order.RemovesRecords})
+	if order.RemovesRecords {
+		for _, id := range order.Peers {
+			t.removePeer(id)
+		}
+	}
 	if order.Signer == protocol.SignerAuthority {
 		t.effects.applyAuthorityRevocation(order)
 	}
 }
 
-func (t *Table) countEligibleIDs(ids []protocol.PeerID) (count int) {
-	for _, id := range ids {
-		if t.IsEligible(id) {
-			count++
-		}
-	}
-	return count
-}
-
 func (t *Table) recountEligiblePeers() {
-	t.eligibleCount = 0
-	for index := range t.peers {
-		t.eligibleCount += t.countEligible(&t.peers[index])
+	for index := range t.GetUnexpiredCount() {
+		t.updateEligibility(t.GetPeerIDAt(index))
 	}
 }
 

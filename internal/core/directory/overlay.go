@@ -21,7 +21,7 @@ const (
 	minProbeProbability = 1.0 / 6
 	minProbesPerRound   = 32
 	// candidateScanLength bounds the records that one choice of a neighbor examines.
-	candidateScanLength = 64
+	candidateScanLength = 256
 )
 
 var (
@@ -68,7 +68,7 @@ func (o *overlay) runRound() {
 	if len(o.neighbors) > 0 {
 		o.synchronizePeer(o.neighbors[0])
 	}
-	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.GetPeerCount())) {
+	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.GetEligibleCount())) {
 		if peer, found := o.chooseCandidate(true); found {
 			o.synchronizePeer(peer)
 		}
@@ -90,17 +90,17 @@ func (o *overlay) refillNeighbors() {
 }
 
 // chooseCandidate returns a random dialable peer that is not yet a neighbor and may still run.
-func (o *overlay) chooseCandidate(allowsSuspect bool) (protocol.PeerID, bool) {
-	peerCount := o.table.GetPeerCount()
+func (o *overlay) chooseCandidate(allowsUnresponsive bool) (protocol.PeerID, bool) {
+	peerCount := o.table.GetUnexpiredCount()
 	if peerCount == 0 {
 		return 0, false
 	}
 	start := o.reactor.Random.IntN(peerCount)
 	for step := range min(peerCount, candidateScanLength) {
-		record := o.table.GetPeerAt((start + step) % peerCount)
-		id := record.ID
+		id := o.table.GetPeerIDAt((start + step) % peerCount)
+		isUnresponsive := o.reactor.IsSuspect(id) || o.table.IsReportedAbsent(id)
 		isLinked := id == o.reactor.Self || slices.Contains(o.neighbors, id) || slices.Contains(o.exchanging, id)
-		if !isLinked && !record.Reachability.IsOutboundOnly && !o.table.IsRetired(id) && (allowsSuspect || !o.reactor.IsSuspect(id)) {
+		if !isLinked && !o.table.IsOutboundOnly(id) && !o.table.IsRetired(id) && (allowsUnresponsive || !isUnresponsive) {
 			return id, true
 		}
 	}

@@ -3,14 +3,16 @@ package directory
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"custody/internal/protocol"
 )
 
 const (
-	// MaxPeerCount is the largest number of peer records in a table, including those of departed peers.
+	// MaxPeerCount is the largest number of unexpired peer records in a table.
 	MaxPeerCount = 1 << 18
+	// maxIDCount also counts expired peers. It is 12 years of 12,000 peers that lose 5% an hour, without any revocation.
+	maxIDCount   = 1 << 26
+	maxFaultSize = 32
 	// MaxAddressSize is the largest PeerRecord.Address, in bytes: a DNS name and a port.
 	MaxAddressSize = 261
 	// MaxDomainSize is the largest PeerRecord.Domain, in bytes.
@@ -39,78 +41,78 @@ func ValidatePeer(record protocol.PeerRecord) error {
 		return reject("failure domain length", uint64(len(record.Domain)), MaxDomainSize)
 	case len(record.SoftwareVersion) > MaxSoftwareVersionSize:
 		return reject("software version length", uint64(len(record.SoftwareVersion)), MaxSoftwareVersionSize)
+	case len(record.Fault) > maxFaultSize:
+		return reject("fault length", uint64(len(record.Fault)), maxFaultSize)
+	case record.AbsentSince < 0 || record.AbsentSince > maxAbsentSince:
+		return reject("start of the absence", uint64(record.AbsentSince), uint64(maxAbsentSince))
 	}
 	return nil
 }
 
-// searchBucket returns the offset in a peer bucket at which id is, or would be inserted.
-func (t *Table) searchBucket(b *bucket, id protocol.PeerID) (offset int, found bool) {
-	return slices.BinarySearchFunc(b.indexes, id, func(index int32, id protocol.PeerID) int {
-		return cmp.Compare(t.peers[index].ID, id)
-	})
+// GetPeer returns the newest known record of a peer, which may be expired.
+func (t *Table) GetPeer(id protocol.PeerID) (protocol.PeerRecord, bool) { return t.peers.getRecord(id) }
+
+// GetPeerCount returns the number of records, including those of absent, expired and retired peers.
+func (t *Table) GetPeerCount() int { return t.GetUnexpiredCount() + t.peers.expiredCounts.getTotal() }
+
+// GetUnexpiredCount returns the number of records that have not expired. They have the lowest indexes.
+func (t *Table) GetUnexpiredCount() int { return t.peers.recordCounts.getTotal() }
+
+// GetPeerIDAt returns the ID at an index below GetPeerCount. Any change of the table may change the indexes.
+func (t *Table) GetPeerIDAt(index int) protocol.PeerID { return t.peers.getIDAt(index) }
+
+// GetPeerAt returns the record of GetPeerIDAt(index).
+func (t *Table) GetPeerAt(index int) protocol.PeerRecord {
+	record, _ := t.GetPeer(t.GetPeerIDAt(index))
+	return record
 }
 
-// findPeerIndex returns the index of a peer's record in t.peers.
-func (t *Table) findPeerIndex(id protocol.PeerID) (index int32, found bool) {
-	b := t.getPeerBucket(id)
-	if offset, found := t.searchBucket(b, id); found {
-		return b.indexes[offset], true
-	}
-	return 0, false
-}
-
-// GetPeer returns the newest known record of a peer.
-func (t *Table) GetPeer(id protocol.PeerID) (protocol.PeerRecord, bool) {
-	if index, found := t.findPeerIndex(id); found {
-		return t.peers[index], true
-	}
-	return protocol.PeerRecord{}, false
-}
-
-// GetPeerCount returns the number of records, including those of revoked and departed peers.
-func (t *Table) GetPeerCount() int { return len(t.peers) }
-
-// GetPeerAt returns the record at an index below GetPeerCount. A peer's index in one Table never changes.
-func (t *Table) GetPeerAt(index int) protocol.PeerRecord { return t.peers[index] }
-
-// MergePeer stores a record if it is valid and newer than the known one, and reports whether it did.
-// Between different records of one revision, which a rolled-back disk can produce, the higher digest wins.
+// MergePeer stores a record if it is valid and newer than the known one, and reports whether it did. At one revision
+// a report of absence is newer. Between other records of one revision, which a rolled-back disk can produce, the higher digest wins.
 func (t *Table) MergePeer(record protocol.PeerRecord) bool {
-	b := t.getPeerBucket(record.ID)
-	offset, found := t.searchBucket(b, record.ID)
-	if found {
-		return t.replacePeer(b, b.indexes[offset], record)
-	}
-	if len(t.peers) == MaxPeerCount || ValidatePeer(record) != nil {
+	previous, isKnown := t.GetPeer(record.ID)
+	isFull := t.GetPeerCount() >= maxIDCount || t.GetUnexpiredCount() >= MaxPeerCount && !record.IsExpired()
+	if record.Revision < previous.Revision || record == previous || !isKnown && (isFull || t.effects.revoked.isRemoved(record.ID)) || ValidatePeer(record) != nil {
 		return false
 	}
-	index := int32(len(t.peers))
-	if index > 0 && t.peers[index-1].SoftwareVersion == record.SoftwareVersion {
-		record.SoftwareVersion = t.peers[index-1].SoftwareVersion // Shares one allocation.
+	previousDigest, nextDigest := digest(0), hashPeer(&record)
+	if isKnown {
+		previousDigest = hashPeer(&previous)
+		if cmp.Or(cmp.Compare(record.Revision, previous.Revision), cmp.Compare(getAbsenceHour(&record), getAbsenceHour(&previous)),
+			cmp.Compare(nextDigest, previousDigest)) <= 0 {
+			return false
+		}
 	}
-	t.peers = append(t.peers, record)
-	b.indexes = slices.Insert(b.indexes, offset, index)
-	t.replaceDigest(b, 0, hashPeer(&record))
-	t.eligibleCount += t.countEligible(&record)
-	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, index}, false)
+	if record.IsExpired() {
+		// The other side of a long split has expired peers that are present on this one.
+		record.Address, record.Domain, record.Reachability = previous.Address, previous.Domain, previous.Reachability
+	}
+	isDelayed := t.delaysAbsences && isKnown && !t.IsAbsent(record.ID)
+	t.storePeer(&record, record.AbsentSince != 0 && !isDelayed)
+	t.replaceDigest(t.getPeerBucket(record.ID), previousDigest, nextDigest)
+	isUrgent := isKnown && (record.State != previous.State || record.Address != previous.Address || record.Reachability != previous.Reachability ||
+		record.Fault != previous.Fault || record.AbsentSince < previous.AbsentSince)
+	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, uint64(record.ID)}, isUrgent)
 	return true
 }
 
-func (t *Table) replacePeer(b *bucket, index int32, record protocol.PeerRecord) bool {
-	previous := t.peers[index]
-	if record.Revision < previous.Revision || record == previous || ValidatePeer(record) != nil {
-		return false
+// storePeer also derives the peer's eligibility.
+func (t *Table) storePeer(record *protocol.PeerRecord, isAbsent bool) {
+	isEligible := !isAbsent && t.IsEligibleIfPresent(record)
+	if t.IsEligible(record.ID) {
+		t.eligibleCount--
 	}
-	previousDigest, nextDigest := hashPeer(&previous), hashPeer(&record)
-	if record.Revision == previous.Revision && nextDigest <= previousDigest {
-		return false
+	if isEligible {
+		t.eligibleCount++
 	}
-	t.peers[index] = record
-	t.replaceDigest(b, previousDigest, nextDigest)
-	t.eligibleCount += t.countEligible(&record) - t.countEligible(&previous)
-	isUrgent := record.State != previous.State || record.Address != previous.Address || record.Reachability != previous.Reachability
-	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, index}, isUrgent)
-	return true
+	t.peers.putRecord(record, selectFlag(flagAbsent, isAbsent)|selectFlag(flagEligible, isEligible))
+}
+
+// updateEligibility must follow each order that may affect a peer.
+func (t *Table) updateEligibility(id protocol.PeerID) {
+	if record, isKnown := t.GetPeer(id); isKnown && !t.IsAbsent(id) && t.IsEligible(id) != t.IsEligibleIfPresent(&record) {
+		t.storePeer(&record, false)
+	}
 }
 
 // IsRevoked reports whether the certificate of a peer or client was revoked.
@@ -118,8 +120,7 @@ func (t *Table) IsRevoked(id protocol.PeerID) bool { return t.effects.revoked.co
 
 // IsRetired reports whether a peer has left or was revoked, and so never serves again.
 func (t *Table) IsRetired(id protocol.PeerID) bool {
-	record, _ := t.GetPeer(id)
-	return record.State == protocol.PeerLeft || t.IsRevoked(id)
+	return protocol.PeerState(t.peers.getFlags(id)&stateMask) == protocol.PeerLeft || t.IsRevoked(id)
 }
 
 // IsDraining reports whether a drain order names a peer.
@@ -133,21 +134,20 @@ func (t *Table) IsAlerted(id protocol.PeerID) bool {
 
 // IsEvacuating reports whether a peer is in danger, leaving, left, alerted or being drained.
 func (t *Table) IsEvacuating(id protocol.PeerID) bool {
+	if t.IsEligible(id) {
+		return false
+	}
 	record, _ := t.GetPeer(id)
 	record.ID = id
 	return t.isRecordEvacuating(&record)
 }
 
-// IsEligible reports whether a peer is known, can be reached, and is neither evacuating nor revoked.
-func (t *Table) IsEligible(id protocol.PeerID) bool {
-	index, found := t.findPeerIndex(id)
-	return found && t.isRecordEligible(&t.peers[index])
-}
+// IsEligible reports whether a peer is known, is not absent, and passes IsEligibleIfPresent.
+func (t *Table) IsEligible(id protocol.PeerID) bool { return t.peers.getFlags(id).hasAny(flagEligible) }
 
 // IsOutboundOnly reports whether a peer's record says that it cannot be dialled.
 func (t *Table) IsOutboundOnly(id protocol.PeerID) bool {
-	record, _ := t.GetPeer(id)
-	return record.Reachability.IsOutboundOnly
+	return t.peers.getFlags(id).hasAny(flagOutboundOnly)
 }
 
 // GetEligibleCount returns the number of eligible peers.
@@ -157,14 +157,7 @@ func (t *Table) isRecordEvacuating(record *protocol.PeerRecord) bool {
 	return record.State != protocol.PeerActive || t.effects.draining[record.ID] || t.effects.isAlerted(record.ID, record.Domain)
 }
 
-func (t *Table) isRecordEligible(record *protocol.PeerRecord) bool {
-	return record.Reachability.CanBeReached() && !t.isRecordEvacuating(record) && !t.effects.revoked.containsID(record.ID)
-}
-
-// countEligible returns a record's contribution to the eligible count.
-func (t *Table) countEligible(record *protocol.PeerRecord) int {
-	if t.isRecordEligible(record) {
-		return 1
-	}
-	return 0
+// IsEligibleIfPresent reports whether a peer can be reached, reports no fault, and is neither evacuating nor revoked.
+func (t *Table) IsEligibleIfPresent(record *protocol.PeerRecord) bool {
+	return record.Reachability.CanBeReached() && record.Fault == protocol.RefusalNone && !t.isRecordEvacuating(record) && !t.IsRevoked(record.ID)
 }

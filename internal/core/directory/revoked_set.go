@@ -41,8 +41,9 @@ type revokedSet struct {
 }
 
 type revokedList struct {
-	ids        packedIDs
-	orderIndex int32
+	ids            packedIDs
+	orderIndex     int32
+	removesRecords bool
 }
 
 // revokedEntry splits the index into revokedSet.lists, which avoids padding.
@@ -56,14 +57,25 @@ func (s *revokedSet) locateID(id protocol.PeerID) (key, tag uint16, offset int) 
 	return key, tag, offset
 }
 
-func (s *revokedSet) findOrderIndex(id protocol.PeerID) (orderIndex int32, found bool) {
+func (s *revokedSet) findList(id protocol.PeerID, requiresRemoval bool) (revokedList, bool) {
 	key, tag, offset := s.locateID(id)
 	for entries := s.buckets[key][offset:]; len(entries) > 0 && entries[0].tag == tag; entries = entries[1:] {
-		if list := s.lists[int(entries[0].listIndexHigh)<<16|int(entries[0].listIndexLow)]; list.ids.containsID(id) {
-			return list.orderIndex, true
+		list := s.lists[int(entries[0].listIndexHigh)<<16|int(entries[0].listIndexLow)]
+		if (list.removesRecords || !requiresRemoval) && list.ids.containsID(id) {
+			return list, true
 		}
 	}
-	return 0, false
+	return revokedList{}, false
+}
+
+func (s *revokedSet) findOrderIndex(id protocol.PeerID) (orderIndex int32, found bool) {
+	list, found := s.findList(id, false)
+	return list.orderIndex, found
+}
+
+func (s *revokedSet) isRemoved(id protocol.PeerID) bool {
+	_, found := s.findList(id, true)
+	return found
 }
 
 func (s *revokedSet) containsID(id protocol.PeerID) bool {

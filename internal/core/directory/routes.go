@@ -2,7 +2,6 @@ package directory
 
 import (
 	"encoding/binary"
-	"iter"
 	"slices"
 
 	"custody/internal/protocol"
@@ -53,7 +52,7 @@ func (t *Table) MergeRoute(route protocol.Route) bool {
 	t.replaceDigest(b, previousDigest, nextDigest)
 	t.addReplicas(route, 1)
 	t.addReplicas(previous, -1)
-	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, int32(route.Group)}, false)
+	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, uint64(route.Group)}, false)
 	return true
 }
 
@@ -69,44 +68,26 @@ func (t *Table) addReplicas(route protocol.Route, delta int32) {
 	}
 }
 
-// GetMonitors returns up to count peers that keep a group's watermarks: the first
-// eligible peers outside its route on the ring of peer IDs, from a hash of the group.
-// Equal tables give equal results.
-func (t *Table) GetMonitors(group protocol.GroupID, count int) []protocol.PeerID {
+// GetMonitors returns up to count peers that keep a group's watermarks: the first eligible peers outside its route on the
+// ring of peer IDs, from a hash of the group. It adds up to formerCount peers before the last of them that only their absence
+// or a fault excludes, because the table of an earlier leader may have lacked that report. Equal tables give equal results.
+func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int) []protocol.PeerID {
 	route := t.GetRoute(group)
-	var monitors []protocol.PeerID
-	for record := range t.iterateRing(getRingStart(group)) {
-		if len(monitors) >= count {
-			break
-		}
-		if !route.HasPeer(record.ID) && t.isRecordEligible(record) {
-			monitors = append(monitors, record.ID)
+	var monitors, former []protocol.PeerID
+	for id := range t.IterateRing(getRingStart(group)) {
+		switch {
+		case len(monitors) >= count:
+			return append(monitors, former...)
+		case route.HasPeer(id):
+		case t.IsEligible(id):
+			monitors = append(monitors, id)
+		case len(former) < formerCount && !t.IsEvacuating(id) && !t.IsRevoked(id):
+			former = append(former, id)
 		}
 	}
-	return monitors
+	return append(monitors, former...)
 }
 
 func getRingStart(group protocol.GroupID) protocol.PeerID {
 	return protocol.PeerID(hashBytes(binary.BigEndian.AppendUint32(nil, uint32(group))))
-}
-
-// iterateRing yields every record once, in ID order from start and wrapping around.
-func (t *Table) iterateRing(start protocol.PeerID) iter.Seq[*protocol.PeerRecord] {
-	return func(yield func(*protocol.PeerRecord) bool) {
-		startOffset, _ := t.searchBucket(t.getPeerBucket(start), start)
-		for step := range protocol.PeerID(peerBucketCount + 1) {
-			indexes := t.getPeerBucket(start + step<<56).indexes
-			switch step {
-			case 0:
-				indexes = indexes[startOffset:]
-			case peerBucketCount:
-				indexes = indexes[:startOffset]
-			}
-			for _, index := range indexes {
-				if !yield(&t.peers[index]) {
-					return
-				}
-			}
-		}
-	}
 }

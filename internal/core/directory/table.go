@@ -46,17 +46,18 @@ type Change struct {
 	Group protocol.GroupID
 }
 
-// Table is one process's copy of the directory. Entries are added or replaced, never removed.
+// Table is one process's copy of the directory.
 type Table struct {
 	archive Archive
 
-	peers         []protocol.PeerRecord // In order of arrival.
-	eligibleCount int
-	routes        []protocol.Route // Indexed by group.
-	replicaCounts map[protocol.PeerID]int32
-	orders        []storedOrder // In order of arrival.
-	effects       orderEffects
-	claims        []protocol.GenerationClaim // In group order. They are local, and outside the digests.
+	peers          peerStore
+	delaysAbsences bool
+	eligibleCount  int
+	routes         []protocol.Route // Indexed by group.
+	replicaCounts  map[protocol.PeerID]int32
+	orders         []storedOrder // In order of arrival.
+	effects        orderEffects
+	claims         []protocol.GenerationClaim // In group order. They are local, and outside the digests.
 
 	buckets    [bucketCount]bucket
 	rootDigest digest
@@ -92,6 +93,10 @@ func (t *Table) Observe(observer func(Change)) { t.observers = append(t.observer
 
 func (t *Table) publishChange(change Change, key entryKey, isUrgent bool) {
 	t.entryObserver(key, isUrgent)
+	t.notifyObservers(change)
+}
+
+func (t *Table) notifyObservers(change Change) {
 	for _, observer := range t.observers {
 		observer(change)
 	}

@@ -10,21 +10,21 @@ import (
 const (
 	// SampleSize is the number of peers that SamplePeers returns from a large table.
 	SampleSize = 16
-	// sampledWitnessCount of them are witnesses if possible: a record does not show that its peer has vanished, but a
-	// lost replica does. The others keep the sample independent of the witnesses, which can all be lost together.
+	// sampledWitnessCount of them are witnesses if possible: they tend to run for long.
+	// The others keep the sample independent of the witnesses, which can all be lost together.
 	sampledWitnessCount = 11
 )
 
-// SamplePeers returns dialable peers that follow origin on the ring of IDs and are not retired. Equal tables give equal results.
+// SamplePeers returns dialable peers that follow origin on the ring of IDs and are neither absent nor retired. Equal tables give equal results.
 func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 	var witnesses, others []protocol.PeerID
-	for record := range t.iterateRing(origin) {
+	for id := range t.IterateRing(origin) {
 		switch {
-		case record.ID == origin || record.State == protocol.PeerLeft || t.IsRevoked(record.ID) || record.Reachability.IsOutboundOnly:
-		case len(witnesses) < sampledWitnessCount && t.GetReplicaCount(record.ID) > 0:
-			witnesses = append(witnesses, record.ID)
+		case id == origin || t.IsAbsent(id) || t.IsRetired(id) || t.IsOutboundOnly(id):
+		case len(witnesses) < sampledWitnessCount && t.GetReplicaCount(id) > 0:
+			witnesses = append(witnesses, id)
 		case len(others) < SampleSize:
-			others = append(others, record.ID)
+			others = append(others, id)
 		}
 		if len(witnesses) == sampledWitnessCount && len(witnesses)+len(others) >= SampleSize {
 			break
@@ -34,7 +34,7 @@ func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 }
 
 // AppendContacts adds what a client may learn about each known peer, unless contacts already has it: its record without
-// failure domain, state and software version. A retired peer has the state PeerLeft, no address and the highest revision.
+// failure domain, state, fault, absence and software version. A retired peer has the state PeerLeft, no address and the highest revision.
 // An outbound-only peer has no address either, and is followed by its relays.
 func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol.PeerID) []protocol.PeerRecord {
 	isListed := map[protocol.PeerID]bool{}
@@ -49,7 +49,8 @@ func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol
 		isListed[id] = true
 		if t.IsRetired(id) {
 			contacts = append(contacts, protocol.PeerRecord{ID: id, Revision: math.MaxInt64, State: protocol.PeerLeft})
-		} else if record, isKnown := t.GetPeer(id); isKnown {
+		} else if record, isKnown := t.GetPeer(id); isKnown && !record.IsExpired() {
+			record.Fault, record.AbsentSince = protocol.RefusalNone, 0
 			record.Domain, record.State, record.SoftwareVersion = "", protocol.PeerActive, ""
 			if record.Reachability.IsOutboundOnly {
 				record.Address, record.Reachability.SecondAddress = "", ""

@@ -36,6 +36,7 @@ type Leader struct {
 
 	followers          map[protocol.ReplicaID]*followerState
 	lastChangeIndex    uint64 // No later entry is a configuration change.
+	reportedMonitors   []protocol.PeerID
 	reportedWatermarks []protocol.Watermark
 }
 

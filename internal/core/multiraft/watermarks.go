@@ -93,12 +93,15 @@ func (l *Leader) reportWatermarks() {
 	isDegraded := slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
 		return !member.IsLearner && l.GetIdleDuration(member) > 2*timing.TickInterval
 	})
-	marks := l.replica.getWatermarks()
-	if !isDegraded || slices.Equal(marks, l.reportedWatermarks) {
+	if !isDegraded {
 		return
 	}
-	l.reportedWatermarks = marks
-	for _, monitor := range l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount) {
+	marks, monitors := l.replica.getWatermarks(), l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount, reportedMonitorCount)
+	if slices.Equal(marks, l.reportedWatermarks) && slices.Equal(monitors, l.reportedMonitors) {
+		return
+	}
+	l.reportedWatermarks, l.reportedMonitors = marks, monitors
+	for _, monitor := range monitors {
 		l.reactor.Notify(monitor, &protocol.RecordWatermarks{Group: l.replica.group, Watermarks: marks})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
+	"custody/internal/core/membership"
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/core/recovery"
@@ -63,6 +64,7 @@ func New(config Config) (*Node, error) {
 	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
 	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
+	membership.StartLiveness(config.Reactor, config.Table, n.Gossip)
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"custody/internal/core/directory"
+	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -25,34 +26,42 @@ func ChoosePeers(
 		id      protocol.PeerID
 		penalty int
 	}
-	candidates := make([]candidate, 0, sampleSize)
-	addCandidate := func(index int) {
-		record := table.GetPeerAt(index)
-		if route.HasPeer(record.ID) || !table.IsEligible(record.ID) || !isAllowed(record.ID) ||
-			slices.ContainsFunc(candidates, func(c candidate) bool { return c.id == record.ID }) {
-			return
-		}
-		penalty := getPenalty(record)
-		if r.IsSuspect(record.ID) {
-			penalty += suspectPenalty
-		}
-		candidates = append(candidates, candidate{record.ID, penalty})
-	}
-	peerCount := table.GetPeerCount()
-	for draw := 0; draw < 2*sampleSize && draw < 2*peerCount && len(candidates) < sampleSize; draw++ {
-		addCandidate(r.Random.IntN(peerCount))
-	}
-	if len(candidates) < sampleSize/2 && peerCount > 0 {
-		// Few peers qualify, so random draws may have missed them.
-		start := r.Random.IntN(peerCount)
-		for offset := 0; offset < peerCount && len(candidates) < sampleSize; offset++ {
-			addCandidate((start + offset) % peerCount)
+	sample := drawSample(r, table, func(id protocol.PeerID) bool { return !route.HasPeer(id) && isAllowed(id) })
+	candidates := make([]candidate, len(sample))
+	for index, id := range sample {
+		record, _ := table.GetPeer(id)
+		candidates[index] = candidate{id, getPenalty(record)}
+		if r.IsSuspect(id) || table.IsReportedAbsent(id) {
+			candidates[index].penalty += suspectPenalty
 		}
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.penalty, right.penalty) })
-	chosen := make([]protocol.PeerID, min(count, len(candidates)))
+	chosen := sample[:min(count, len(sample))]
 	for index := range chosen {
 		chosen[index] = candidates[index].id
 	}
 	return chosen
+}
+
+// drawSample returns absent peers only if no other qualifies, because a report of absence may be out of date.
+func drawSample(r *reactor.Reactor, table *directory.Table, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
+	isEligibleIfPresent := func(id protocol.PeerID) bool {
+		record, _ := table.GetPeer(id)
+		return table.IsEligibleIfPresent(&record)
+	}
+	sample := make([]protocol.PeerID, 0, sampleSize)
+	for _, isEligible := range []func(protocol.PeerID) bool{table.IsEligible, isEligibleIfPresent} {
+		for id := range membership.DrawPeers(r.Random, table) {
+			if isEligible(id) && isAllowed(id) {
+				sample = append(sample, id)
+			}
+			if len(sample) == sampleSize {
+				break
+			}
+		}
+		if len(sample) > 0 {
+			break
+		}
+	}
+	return sample
 }

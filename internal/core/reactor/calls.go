@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -107,7 +108,7 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 		return
 	}
 	if !caller.IsRestricted() {
-		delete(r.lastFailure, caller.ID)
+		r.recordSender(caller)
 	}
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
@@ -155,6 +156,23 @@ func (r *Reactor) ReportDisconnect(peer protocol.PeerID, cause error) {
 // ObserveDisconnects registers a callback that runs after each ReportDisconnect.
 func (r *Reactor) ObserveDisconnects(observer func(protocol.PeerID)) {
 	r.disconnectObservers = append(r.disconnectObservers, observer)
+}
+
+func (r *Reactor) recordSender(caller protocol.Caller) {
+	const maxRecentSenderCount = 16
+	delete(r.lastFailure, caller.ID)
+	if caller.Role == protocol.RolePeer && caller.ID != r.Self {
+		others := slices.DeleteFunc(r.recentSenders, func(id protocol.PeerID) bool { return id == caller.ID })
+		r.recentSenders = slices.Insert(others[:min(len(others), maxRecentSenderCount-1)], 0, caller.ID)
+	}
+}
+
+// ListRecentSenders returns the last few other peers from which a message arrived, the latest first.
+func (r *Reactor) ListRecentSenders() []protocol.PeerID { return slices.Clone(r.recentSenders) }
+
+// ForgetSuspects frees the failures that no longer make a peer suspect. A peer that has vanished sends nothing that would.
+func (r *Reactor) ForgetSuspects() {
+	maps.DeleteFunc(r.lastFailure, func(peer protocol.PeerID, _ Instant) bool { return !r.IsSuspect(peer) })
 }
 
 // MarkSuspect records that a peer failed to respond.

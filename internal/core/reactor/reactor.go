@@ -47,10 +47,11 @@ type Reactor struct {
 	timerSequence uint64
 	deferred      []func()
 
-	handlers    map[reflect.Type]func(Request, protocol.Message)
-	calls       map[uint64]*pendingCall
-	lastCallID  uint64
-	lastFailure map[protocol.PeerID]Instant
+	handlers      map[reflect.Type]func(Request, protocol.Message)
+	calls         map[uint64]*pendingCall
+	lastCallID    uint64
+	recentSenders []protocol.PeerID
+	lastFailure   map[protocol.PeerID]Instant
 
 	peerLatencies  []peerLatency // The latest reply first.
 	typicalLatency time.Duration

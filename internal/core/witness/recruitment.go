@@ -56,7 +56,7 @@ func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
 
 // countOutboundOnlyHolders counts the peers that can take no replica, but can rotate the group's objects among themselves.
 func (r *repairer) countOutboundOnlyHolders() (count int) {
-	for index := range r.table.GetPeerCount() {
+	for index := range r.table.GetUnexpiredCount() {
 		if record := r.table.GetPeerAt(index); record.Reachability.KeepsPorts && r.table.IsEligible(record.ID) && !r.leader.GetRoute().HasPeer(record.ID) {
 			count++
 		}

@@ -1,0 +1,25 @@
+package membership
+
+import (
+	"iter"
+	"math/rand/v2"
+
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// DrawPeers yields every unexpired peer once, in uniformly random order. Each step takes constant time.
+// The table must not change meanwhile.
+func DrawPeers(random *rand.Rand, table *directory.Table) iter.Seq[protocol.PeerID] {
+	return func(yield func(protocol.PeerID) bool) {
+		// This is a Fisher-Yates shuffle that stores only the displacement of the elements that it has moved.
+		displacements := map[int]int{}
+		for last := table.GetUnexpiredCount() - 1; last >= 0; last-- {
+			index := random.IntN(last + 1)
+			if !yield(table.GetPeerIDAt(index + displacements[index])) {
+				return
+			}
+			displacements[index] = last + displacements[last] - index
+		}
+	}
+}
