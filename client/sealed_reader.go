@@ -19,8 +19,9 @@ type sealedReader struct {
 	object  target
 	viaPeer PeerID
 
-	read  *operation.Read // Nil before the first request. It may be used only inside events.
-	steps chan readStep   // The read requests one exchange at a time.
+	read         *operation.Read // Nil before the first request. It may be used only inside events.
+	steps        chan readStep   // The read requests one exchange at a time.
+	nextExchange *exchangeHandle // Nil once RequestCopy has used it.
 	// retryCause is the reason for which the next request repeats an earlier one, or nil.
 	retryCause error
 	// startsNewCall is set if the next request is the first of a call of Reader.Read, which has a deadline of its own.
@@ -75,6 +76,10 @@ func (r *sealedReader) openBody() error {
 	if err := r.client.checkActive(r.ctx); err != nil {
 		return addContextError(r.ctx, cmp.Or(r.retryCause, err))
 	}
+	// All goroutines of the client share the event loop, so the allocations for the first exchange precede the event.
+	r.steps = make(chan readStep, 2) // A cancellation may follow a request for an exchange.
+	r.nextExchange = newExchangeHandle(r.ctx)
+	r.exchange = r.nextExchange
 	r.client.session.RunEvent(r.startRequest)
 	step := r.awaitStep()
 	for ; step.runExchange != nil; step = r.awaitStep() {
@@ -91,7 +96,6 @@ func (r *sealedReader) openBody() error {
 // startRequest must run as an event.
 func (r *sealedReader) startRequest() {
 	if timeout := r.client.getTimeout(r.ctx); r.read == nil {
-		r.steps = make(chan readStep, 2) // A cancellation may follow a request for an exchange.
 		r.read = r.client.operations.NewRead(operation.ReadOptions{Object: r.object.id, ViaPeer: r.viaPeer, Timeout: timeout, Downloader: r})
 	} else if r.startsNewCall {
 		r.read.RenewDeadline(timeout)
@@ -115,9 +119,14 @@ func (r *sealedReader) awaitStep() readStep {
 
 // RequestCopy implements operation.Downloader.
 func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) operation.Exchange {
-	exchange := newExchangeHandle(r.ctx)
+	exchange := r.nextExchange
+	if r.nextExchange = nil; exchange == nil {
+		exchange = newExchangeHandle(r.ctx)
+	}
 	r.steps <- readStep{runExchange: func() {
-		r.closeBody() // The read may have cancelled the previous exchange just as its reply arrived.
+		if r.exchange != exchange {
+			r.closeBody() // The read may have rejected the reply of the previous exchange.
+		}
 		header, body, err := r.client.requestRead(exchange.ctx, peer, request)
 		if r.body, r.exchange = body, exchange; err != nil || header.Length == 0 {
 			r.closeBody()

@@ -63,7 +63,6 @@ type Peer struct {
 	host         *eventloop.Host
 	reachability *reachability.Monitor
 	limiter      *rate.Limiter
-	reads        readService
 
 	streamedByteCount   atomic.Uint64 // Of all outgoing transfers, finished or not.
 	outgoingStreamCount atomic.Int64

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"io"
-	"sync/atomic"
 
 	"custody/internal/core/holder"
 	"custody/internal/network/stream"
@@ -63,11 +62,7 @@ func (c readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDeli
 	select {
 	case pending := <-c.answers:
 		delivery := send(pending.ReadAnswer)
-		c.peer.host.Run(func() {
-			pending.done(delivery)
-			c.peer.reads.servedCount.Store(c.peer.node.Reads.GetCounters().ServedCount)
-			c.peer.reads.refusedCount.Store(c.peer.node.Reads.GetCounters().RefusedCount)
-		})
+		c.peer.host.Run(func() { pending.done(delivery) })
 		return delivery.NeedsAnswer
 	case <-c.peer.host.GetStopSignal():
 		return false
@@ -93,5 +88,3 @@ func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer) (d
 func (p *Peer) getGroup(object protocol.ObjectID) protocol.GroupID {
 	return object.GetGroup(p.disk.Invitation.Archive.GroupCount)
 }
-
-type readService struct{ servedCount, refusedCount atomic.Uint64 }

@@ -12,15 +12,12 @@ import (
 // maxBackgroundRequestCount bounds the control requests that wait for the disk or the network.
 const maxBackgroundRequestCount = 64
 
+// registerHandlers adds the requests that concern the process itself: its status, its sockets and its certificate.
 func (p *Peer) registerHandlers() {
 	r := p.host.Reactor
-	reactor.Handle(r, p.handleDirectoryPush)
+	p.node.HandleRequests(requestDisk{p})
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleDialBack)
-	reactor.Handle(r, p.handleFindRetiredPeers)
-	reactor.Handle(r, func(request reactor.Request, query *protocol.VerifyCopies) {
-		p.answerInBackground(request, func() (protocol.Message, error) { return p.findAbsentCopies(query.Copies) })
-	})
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.GetCertificate) {
 		request.Reply(&protocol.PeerCertificate{Certificate: []byte(p.disk.Identity.GetCertificate())})
 	})
@@ -62,54 +59,33 @@ func (p *Peer) answerInBackground(request reactor.Request, answer func() (protoc
 // answerAfterSave runs answer once the directory has been written, or the write has failed.
 func (p *Peer) answerAfterSave(request reactor.Request, answer func(isSaved bool)) {
 	if p.admitSlowRequest(request) {
-		p.tableSaver.runAfterSave(func() {
+		requestDisk{p}.SaveDirectory(func(isSaved bool) {
 			p.backgroundRequestCount--
-			answer(!p.tableSaver.hasFailed)
+			answer(isSaved)
 		})
 	}
 }
 
-// confirmAfterSave replies Done once the directory is durable, or an error if it cannot be written.
-func (p *Peer) confirmAfterSave(request reactor.Request) {
-	p.answerAfterSave(request, func(isSaved bool) {
-		if isSaved {
-			request.Reply(&protocol.Done{})
-		} else {
-			request.Reply(protocol.NewError(protocol.CodeIneligible, "peer %s cannot write its directory file", p.GetID()))
-		}
-	})
+// requestDisk implements node.RequestDisk.
+type requestDisk struct{ peer *Peer }
+
+func (d requestDisk) SaveDirectory(done func(isSaved bool)) {
+	d.peer.tableSaver.runAfterSave(func() { done(!d.peer.tableSaver.hasFailed) })
 }
 
-// handleDirectoryPush replaces the handler of the gossip. The administrator's orders take effect at once, but are
-// confirmed only when they are durable. That includes one that gossip has just delivered, and that is not yet saved.
-func (p *Peer) handleDirectoryPush(request reactor.Request, entries *protocol.DirectoryEntries) {
-	reply := p.node.Gossip.AnswerPush(request.Caller, entries)
-	if _, isMerged := reply.(*protocol.Done); isMerged && request.Caller.Role == protocol.RoleAdministrator {
-		p.confirmAfterSave(request)
-	} else {
-		request.Reply(reply)
-	}
-}
-
-func (p *Peer) findAbsentCopies(refs []protocol.CopyRef) (*protocol.AbsentCopies, error) {
-	if len(refs) > protocol.MaxCopyRefCount {
-		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d copies, expected at most %d", len(refs), protocol.MaxCopyRefCount)
-	}
-	absent := &protocol.AbsentCopies{}
-	for _, ref := range refs {
-		err := p.disk.store.CopyRange(io.Discard, p.getGroup(ref.Object), ref, 0, 1)
-		if errors.Is(err, blobstore.ErrReadFailed) {
-			return nil, err // It does not show that the copy is absent.
+func (d requestDisk) ProbeCopies(refs []protocol.CopyRef, done func([]protocol.Code, error)) {
+	codes := make([]protocol.Code, len(refs))
+	d.peer.runInBackground(func() error {
+		for index, ref := range refs {
+			switch err := d.peer.disk.store.CopyRange(io.Discard, d.peer.getGroup(ref.Object), ref, 0, 1); {
+			case errors.Is(err, blobstore.ErrWiped) || errors.Is(err, blobstore.ErrMissing):
+				codes[index] = protocol.CodeMissing
+			case errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, blobstore.ErrReadFailed):
+				codes[index] = protocol.CodeCorrupt
+			case err != nil:
+				return err
+			}
 		}
-		switch protocol.GetCode(err) {
-		case protocol.CodeOK:
-		case protocol.CodeCorrupt:
-			absent.Copies, absent.Corrupt = append(absent.Copies, ref), append(absent.Corrupt, ref)
-		case protocol.CodeSuperseded, protocol.CodeMissing:
-			absent.Copies = append(absent.Copies, ref)
-		default:
-			return nil, err
-		}
-	}
-	return absent, nil
+		return nil
+	}, func(err error) { done(codes, err) })
 }

@@ -45,7 +45,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,
 			SentCount: copies.SentCount, ReceivedCount: copies.ReceivedCount, SentByteCount: copies.SentByteCount,
 			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount,
-			ReadCount: p.reads.servedCount.Load(), RefusedReadCount: p.reads.refusedCount.Load(),
+			ReadCount: p.node.Reads.GetCounters().ServedCount, RefusedReadCount: p.node.Reads.GetCounters().RefusedCount,
 		},
 	}
 	if includeHistograms {
