@@ -50,6 +50,9 @@ var accessRules = map[string]accessRule{
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
 	"Offer":             {roles: peerRole, path: controlPath, otherPath: dataPath},
+	"GetOwnRecord":      {roles: peerRole, path: controlPath},
+	"AnnounceRecord":    {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
+	"Instance":          {roles: peerRole, path: controlPath},
 	"Recheck":           {roles: peerRole, path: controlPath},
 	"CopyNotification":  {roles: peerRole, path: controlPath},
 	"ProbePeer":         {roles: peerRole, path: controlPath},
@@ -106,7 +109,7 @@ var accessRules = map[string]accessRule{
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
-	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "RejectedObjects": {}, "RecoveryProgress": {},
+	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "OwnRecord": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 	"GroupStates": {}, "ClaimGrants": {},
 }
 

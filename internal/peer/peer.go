@@ -99,7 +99,7 @@ func Start(config Config) (*Peer, error) {
 }
 
 func (p *Peer) startServices() (err error) {
-	if err := errors.Join(p.config.Settings.Validate(), p.config.Directory.Identity.CheckExpiry()); err != nil {
+	if err := p.config.Settings.Validate(); err != nil {
 		return err
 	}
 	var contents *diskContents
@@ -133,7 +133,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		Domain: cmp.Or(p.disk.Invitation.Domain, host), SoftwareVersion: version.Get(),
 		Reachability: chooseReachability(bound, p.table, p.GetID()),
 	}
-	if err := directory.ValidatePeer(self); err != nil {
+	if err := cmp.Or(directory.ValidatePeer(self), p.refuseDuplicateStart(address)); err != nil {
 		return err
 	}
 	p.limiter = rate.NewLimiter(rate.Inf, max(minUploadBurstSize, int(float64(p.config.Settings.MaxUpload)*uploadBurstPeriod.Seconds())))
@@ -142,10 +142,12 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	})
 	p.host.Run(func() {
 		p.tableSaver = p.startTableSaver()
+		p.monitorDuplicates()
 		if p.node, err = p.createNode(self, contents); err != nil {
 			return
 		}
 		p.registerHandlers()
+		p.maintainCertificate()
 		p.host.Endpoint.Serve(listener, p.serveStream)
 		p.node.Holder.ObserveHandoffs(p.recordHandoff)
 		p.table.Observe(p.handleDirectoryChange)

@@ -18,14 +18,6 @@ func (p *Peer) registerHandlers() {
 	p.node.HandleRequests(requestDisk{p})
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleDialBack)
-	reactor.Handle(r, func(request reactor.Request, _ *protocol.GetCertificate) {
-		request.Reply(&protocol.PeerCertificate{Certificate: []byte(p.disk.Identity.GetCertificate())})
-	})
-	reactor.Handle(r, func(request reactor.Request, renewal *protocol.RenewCertificate) {
-		p.answerInBackground(request, func() (protocol.Message, error) {
-			return &protocol.Done{}, p.disk.RenewCertificate(string(renewal.Certificate))
-		})
-	})
 }
 
 // admitSlowRequest counts a request in backgroundRequestCount, or refuses it.

@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/access/identity"
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	expiryCheckInterval   = time.Minute
+	expiryWarningInterval = 24 * time.Hour
+)
+
+// maintainCertificate serves renewals. An expired peer keeps running and keeps its copies, and announces where it can be renewed.
+func (p *Peer) maintainCertificate() {
+	r, subject := p.host.Reactor, p.disk.Identity
+	reactor.Handle(r, func(request reactor.Request, _ *protocol.GetCertificate) {
+		request.Reply(&protocol.PeerCertificate{Certificate: []byte(subject.GetCertificate())})
+	})
+	reactor.Handle(r, func(request reactor.Request, renewal *protocol.RenewCertificate) {
+		p.answerInBackground(request, func() (protocol.Message, error) {
+			return &protocol.Done{}, p.renewCertificate(string(renewal.Certificate))
+		})
+	})
+	reactor.Handle(r, func(request reactor.Request, announcement *protocol.AnnounceRecord) {
+		if id := announcement.Record.ID; id != request.Caller.ID {
+			request.Reply(protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", id, request.Caller.ID))
+			return
+		}
+		p.table.MergePeer(announcement.Record)
+		request.Reply(&protocol.Done{})
+	})
+	warnings := rate.Sometimes{Interval: expiryWarningInterval}
+	var timer *reactor.Timer
+	timer = r.RunAfter(0, func() {
+		timer.Reset(expiryCheckInterval)
+		certificate := identity.Description{Subject: subject.Caller, Expiry: subject.GetExpiry()}
+		if warning := certificate.GetExpiryWarning(); warning != "" {
+			warnings.Do(func() { p.logger.Warn("the certificate needs renewal", "reason", warning) })
+		}
+		if certificate.HasExpired() {
+			p.announceRecord()
+		}
+	})
+	p.table.Observe(func(change directory.Change) {
+		if change.Kind == directory.ChangePeer && change.Peer == p.GetID() {
+			timer.RunWithin(0)
+		}
+	})
+}
+
+func (p *Peer) announceRecord() {
+	r := p.host.Reactor
+	for range ownRecordFanout {
+		if record := p.table.GetPeerAt(r.Random.IntN(p.table.GetPeerCount())); record.ID != p.GetID() {
+			r.Notify(record.ID, &protocol.AnnounceRecord{Record: p.node.Gossip.GetSelf()})
+		}
+	}
+}
+
+// renewCertificate replaces the open connections, on which the other sides know only the previous certificate.
+func (p *Peer) renewCertificate(certificate string) error {
+	if err := p.disk.RenewCertificate(certificate); err != nil {
+		return err
+	}
+	p.host.Endpoint.RetireConnections()
+	p.host.Endpoint.Flush()
+	return nil
+}
