@@ -27,8 +27,9 @@ type electionClock struct {
 	timeoutTickCount int
 }
 
+// resetElectionClock adds one tick, because the first may follow the leader's message at once.
 func (r *Replica) resetElectionClock() {
-	r.electionClock = electionClock{timeoutTickCount: electionTickCount + r.host.reactor.Random.IntN(electionTickCount)}
+	r.electionClock = electionClock{timeoutTickCount: electionTickCount + 1 + r.host.reactor.Random.IntN(electionTickCount)}
 }
 
 func (r *Replica) tickElectionClock() {

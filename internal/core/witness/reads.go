@@ -22,7 +22,7 @@ func newReader(shared leaderContext) *reader {
 	return &reader{leaderContext: shared, storeDelays: map[protocol.ObjectID]*storeDelay{}}
 }
 
-func (r *reader) answerQuery(query protocol.Message, reply replyFunc) {
+func (r *reader) answerQuery(caller protocol.PeerID, query protocol.Message, reply replyFunc) {
 	switch request := query.(type) {
 	case *protocol.Locate:
 		if request.DelayStores {
@@ -32,8 +32,12 @@ func (r *reader) answerQuery(query protocol.Message, reply replyFunc) {
 		reply(location)
 	case *protocol.ConfirmRead:
 		r.answerConfirmed(reply, func() protocol.Message {
-			r.releaseStores(request.Object)
-			return selectReply(r.locateObject(request.Object))
+			location, err := r.locateObject(request.Object)
+			// A commit that preceded the delay may have replaced the caller, and then the reader needs one more attempt.
+			if err != nil || location.Holder == caller {
+				r.releaseStores(request.Object)
+			}
+			return selectReply(location, err)
 		})
 	case *protocol.GetRecord:
 		r.answerConfirmed(reply, func() protocol.Message {
