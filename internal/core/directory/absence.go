@@ -60,7 +60,7 @@ func (t *Table) ListRemovedPeers() (ids []protocol.PeerID) {
 }
 
 func (t *Table) removePeer(id protocol.PeerID) {
-	if record, isKnown := t.GetPeer(id); isKnown {
+	if record, isKnown := t.GetPeer(id); isKnown && id != t.owner {
 		t.updateEligibility(id)
 		t.peers.removeRecord(id)
 		t.replaceDigest(t.getPeerBucket(id), hashPeer(&record), 0)

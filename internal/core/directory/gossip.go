@@ -20,6 +20,7 @@ type Gossip struct {
 // Whenever the table gets a different record for self.ID, self is published again with a higher revision.
 func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	g := &Gossip{table: t, self: self}
+	t.owner = self.ID
 	g.overlay = newOverlay(r, t, func(peer protocol.PeerID, done func(error)) {
 		merge := func(entries *protocol.DirectoryEntries) error { return g.pusher.mergeFrom(peer, entries) }
 		(&exchange{reactor: r, table: t, peer: peer, isGossip: true, merge: merge, done: done}).compareDigests()

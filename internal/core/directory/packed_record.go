@@ -3,14 +3,13 @@ package directory
 import (
 	"encoding/binary"
 	"net/netip"
-	"slices"
 	"strings"
 
 	"custody/internal/protocol"
 )
 
 // A packed record is a PeerRecord without its ID, in about a quarter of the memory: peerFlags, the revision,
-// the optional fields that the flags announce, and the texts. It never leaves the process.
+// the optional fields that the flags announce, and the texts up to the last that is not empty. It never leaves the process.
 
 // peerFlags is the first byte of a packed record. Its two low bits are the protocol.PeerState.
 type peerFlags uint8
@@ -45,11 +44,27 @@ const (
 	formCount
 )
 
-// maxDictionarySize bounds the software versions that are stored only once.
-const maxDictionarySize = 256
+// The dictionary takes failure domains up to one size, and software versions up to a larger one.
+const (
+	maxDomainDictionarySize = 768
+	maxDictionarySize       = 896
+)
 
 // recordCodec packs and unpacks the records of one table.
-type recordCodec struct{ dictionary []string }
+type recordCodec struct {
+	dictionary []string
+	indexes    map[string]int // Into dictionary.
+}
+
+func (c *recordCodec) addToDictionary(text string, maxSize int) {
+	if c.indexes == nil {
+		c.indexes = map[string]int{}
+	}
+	if _, exists := c.indexes[text]; !exists && len(c.dictionary) < maxSize {
+		c.indexes[text] = len(c.dictionary)
+		c.dictionary = append(c.dictionary, text)
+	}
+}
 
 func (c *recordCodec) packRecord(packed []byte, record *protocol.PeerRecord, flags peerFlags) []byte {
 	reachability := &record.Reachability
@@ -64,11 +79,16 @@ func (c *recordCodec) packRecord(packed []byte, record *protocol.PeerRecord, fla
 			packed = binary.BigEndian.AppendUint64(packed, uint64(relay))
 		}
 	}
-	if len(c.dictionary) < maxDictionarySize && !slices.Contains(c.dictionary, record.SoftwareVersion) {
-		c.dictionary = append(c.dictionary, record.SoftwareVersion)
+	c.addToDictionary(record.SoftwareVersion, maxDictionarySize)
+	if !strings.HasPrefix(record.Address, record.Domain) {
+		c.addToDictionary(record.Domain, maxDomainDictionarySize)
 	}
 	packed = c.packText(packed, record.Address, "")
-	for _, text := range [...]string{reachability.SecondAddress, record.Domain, record.SoftwareVersion, string(record.Fault)} {
+	texts := []string{record.Domain, record.SoftwareVersion, reachability.SecondAddress, string(record.Fault)}
+	for len(texts) > 0 && texts[len(texts)-1] == "" {
+		texts = texts[:len(texts)-1]
+	}
+	for _, text := range texts {
 		packed = c.packText(packed, text, record.Address)
 	}
 	return packed
@@ -81,7 +101,7 @@ func (c *recordCodec) packText(packed []byte, text, address string) []byte {
 	if strings.HasPrefix(address, text) {
 		return appendHeader(formAddressPrefix, len(text))
 	}
-	if index := slices.Index(c.dictionary, text); index >= 0 {
+	if index, exists := c.indexes[text]; exists {
 		return appendHeader(formDictionary, index)
 	}
 	if parsed, err := netip.ParseAddrPort(text); err == nil && parsed.String() == text {
@@ -115,6 +135,9 @@ func (c *recordCodec) unpackRecord(id protocol.PeerID, packed []byte) protocol.P
 		}
 	}
 	takeText := func() string {
+		if len(packed) == 0 {
+			return ""
+		}
 		header := textForm(takeVarint())
 		switch value := int(header / formCount); header % formCount {
 		case formAddressPrefix:
@@ -130,7 +153,7 @@ func (c *recordCodec) unpackRecord(id protocol.PeerID, packed []byte) protocol.P
 		}
 	}
 	record.Address = takeText()
-	record.Reachability.SecondAddress, record.Domain, record.SoftwareVersion = takeText(), takeText(), takeText()
+	record.Domain, record.SoftwareVersion, record.Reachability.SecondAddress = takeText(), takeText(), takeText()
 	record.Fault = protocol.RefusalReason(takeText())
 	return record
 }

@@ -61,6 +61,10 @@ func (b *peerBucket) getOffset(index int) int {
 	return int(b.offsets[index])
 }
 
+func (b *peerBucket) getPacked(index int) []byte {
+	return b.packed[b.offsets[index]:b.getOffset(index+1)]
+}
+
 func (b *peerBucket) replacePacked(index int, packed []byte) {
 	start, end := b.getOffset(index), b.getOffset(index+1)
 	b.packed = replaceElements(b.packed, start, end, packed...)
@@ -88,7 +92,7 @@ func (s *peerStore) getFlags(id protocol.PeerID) peerFlags {
 func (s *peerStore) getRecord(id protocol.PeerID) (protocol.PeerRecord, bool) {
 	b := &s.buckets[getHighByte(id)]
 	if index, found := slices.BinarySearch(b.ids, id); found {
-		return s.codec.unpackRecord(id, b.packed[b.offsets[index]:]), true
+		return s.codec.unpackRecord(id, b.getPacked(index)), true
 	}
 	if index, found := b.searchExpired(id); found {
 		return b.expired[index].getRecord(getHighByte(id)), true
@@ -150,7 +154,7 @@ func (s *peerStore) iterateRange(first, last protocol.PeerID) iter.Seq[protocol.
 				record = b.expired[expiredIndex].getRecord(highByte)
 				expiredIndex++
 			} else {
-				record = s.codec.unpackRecord(b.ids[index], b.packed[b.offsets[index]:])
+				record = s.codec.unpackRecord(b.ids[index], b.getPacked(index))
 				index++
 			}
 			if record.ID > last || !yield(record) {

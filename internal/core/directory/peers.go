@@ -72,7 +72,7 @@ func (t *Table) GetPeerAt(index int) protocol.PeerRecord {
 func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 	previous, isKnown := t.GetPeer(record.ID)
 	isFull := t.GetPeerCount() >= maxIDCount || t.GetUnexpiredCount() >= MaxPeerCount && !record.IsExpired()
-	if record.Revision < previous.Revision || record == previous || !isKnown && (isFull || t.effects.revoked.isRemoved(record.ID)) || ValidatePeer(record) != nil {
+	if record.Revision < previous.Revision || record == previous || !isKnown && (isFull || record.ID != t.owner && t.effects.revoked.isRemoved(record.ID)) || ValidatePeer(record) != nil {
 		return false
 	}
 	previousDigest, nextDigest := digest(0), hashPeer(&record)

@@ -51,6 +51,7 @@ type Table struct {
 	archive Archive
 
 	peers          peerStore
+	owner          protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
 	delaysAbsences bool
 	eligibleCount  int
 	routes         []protocol.Route // Indexed by group.

@@ -26,10 +26,8 @@ type testPeer struct {
 // testCluster runs gossip and liveness, without holders or witnesses.
 type testCluster struct {
 	*simnet.World
-	t                       *testing.T
-	peers                   []*testPeer
-	startDesign             func(peerContext)
-	messageCount, byteCount int
+	t     *testing.T
+	peers []*testPeer
 }
 
 func createRecord(random *rand.Rand) protocol.PeerRecord {
@@ -39,15 +37,10 @@ func createRecord(random *rand.Rand) protocol.PeerRecord {
 	}
 }
 
-func startShippedDesign(c peerContext) { StartLiveness(c.reactor, c.table, c.gossip) }
-
 // startCluster starts peerCount peers that know each other, and lets their overlay form.
-func startCluster(t *testing.T, peerCount int, startDesign func(peerContext)) *testCluster {
-	c := &testCluster{World: simnet.NewWorld(1), t: t, startDesign: startDesign}
+func startCluster(t *testing.T, peerCount int) *testCluster {
+	c := &testCluster{World: simnet.NewWorld(1), t: t}
 	c.Conditions.MaxLatency = 80 * time.Millisecond
-	c.ObserveSend = func(_ *simnet.Process, _ protocol.PeerID, _ protocol.Envelope, size int) {
-		c.messageCount, c.byteCount = c.messageCount+1, c.byteCount+size
-	}
 	initial := directory.NewTable(testArchive)
 	records := make([]protocol.PeerRecord, peerCount)
 	for index := range records {
@@ -74,7 +67,7 @@ func (c *testCluster) startPeer(self protocol.PeerRecord, tableFile []byte) *tes
 	peer := &testPeer{process: process}
 	process.Run(func() {
 		peer.peerContext = peerContext{process.Reactor, table, directory.NewGossip(process.Reactor, table, self)}
-		c.startDesign(peer.peerContext)
+		StartLiveness(peer.reactor, table, peer.gossip)
 	})
 	return peer
 }

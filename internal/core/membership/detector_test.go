@@ -12,7 +12,7 @@ import (
 
 func TestVanishedPeersBecomeAbsentAndReturn(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 376, startShippedDesign)
+	c := startCluster(t, 376)
 	crashPeers(c.peers[375:])
 	t.Log("one peer:", c.waitForEligiblePeers(35*time.Second, c.peers[:375]))
 	crashPeers(c.peers[40:375])
@@ -26,7 +26,7 @@ func TestVanishedPeersBecomeAbsentAndReturn(t *testing.T) {
 
 func TestPausedPeerRefutesItsAbsence(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 20, startShippedDesign)
+	c := startCluster(t, 20)
 	c.peers[19].process.Pause()
 	c.waitForEligiblePeers(time.Minute, c.peers[:19])
 	c.peers[19].process.Resume()
@@ -45,7 +45,7 @@ func (c *testCluster) failOnReport(isExpected func(protocol.PeerID) bool) {
 
 func TestOneBrokenLinkCausesNoReport(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 20, startShippedDesign)
+	c := startCluster(t, 20)
 	ring := slices.Collect(c.peers[0].table.IterateRing(0))
 	c.IsCut = func(from, to protocol.PeerID) bool { return from^to == ring[0]^ring[1] }
 	c.failOnReport(func(protocol.PeerID) bool { return false })
@@ -54,7 +54,7 @@ func TestOneBrokenLinkCausesNoReport(t *testing.T) {
 
 func TestIsolatedPeerReportsNobody(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 20, startShippedDesign)
+	c := startCluster(t, 20)
 	c.failOnReport(func(id protocol.PeerID) bool { return id == c.peers[0].reactor.Self })
 	c.splitNetwork(1)
 	c.RunFor(10 * time.Minute)
@@ -65,7 +65,7 @@ func TestIsolatedPeerReportsNobody(t *testing.T) {
 
 func TestHealOfSplitMakesNoPeerAbsentOnItsOwnSide(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 200, startShippedDesign)
+	c := startCluster(t, 200)
 	c.splitNetwork(80)
 	c.waitForEligiblePeers(2*time.Minute, c.peers[:80])
 	c.waitForEligiblePeers(time.Minute, c.peers[80:])
