@@ -86,7 +86,6 @@ var custodyRegistrations = []registration{
 	register[Member](69, noRoles),
 	register[RecoverGroup](70, RoleAdministrator),
 	register[Route](71, noRoles),
-	register[GenerationClaim](72, RoleAdministrator),
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(

@@ -152,10 +152,7 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	isFinish := false
 	switch command := command.(type) {
 	case *protocol.Delete:
-		if since := command.Token.Since; since > l.applied {
-			return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least %d", l.route.Group, l.applied, since)
-		}
-		return nil
+		return l.checkToken(command.Token)
 	case *protocol.Adopt:
 		expected = command.Generation
 	case *protocol.RecordProgress:
@@ -174,6 +171,17 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	case isFinish && l.recovery.isClosed:
 		// The caller could read no header, so the adopted objects would stay nameless.
 		return newInvalidError("group %d is closed, expected RecordProgress to open it before FinishRecovery", l.route.Group)
+	default:
+		return nil
+	}
+}
+
+func (l *Ledger) checkToken(token protocol.WriteToken) *protocol.Error {
+	switch {
+	case token.Since.GetGeneration() > l.applied.GetGeneration():
+		return newInvalidError("the token is from generation %d, expected at most %d", token.Since.GetGeneration(), l.applied.GetGeneration())
+	case token.Since > l.applied:
+		return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least %d", l.route.Group, l.applied, token.Since)
 	default:
 		return nil
 	}
