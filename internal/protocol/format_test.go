@@ -26,7 +26,7 @@ type structFixture struct {
 
 // createEncodedStructs returns a zero value of each type that is a whole message or disk record.
 func createEncodedStructs() []Message {
-	return append(CreateEmptyMessages(), &Envelope{}, &LogEntry{}, &LedgerSnapshot{}, &WitnessRecord{}, &DirectorySnapshot{}, &GenerationClaim{}, &SavedGenerations{}, &Order{})
+	return append(CreateEmptyMessages(), &Envelope{}, &LogEntry{}, &LedgerSnapshot{}, &WitnessRecord{}, &DirectorySnapshot{}, &SavedGenerations{}, &Order{})
 }
 
 // fillFields sets the fields of value from a counter.
