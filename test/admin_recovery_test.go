@@ -270,7 +270,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 		testassert.RequireNoError(t, err)
 		for _, match := range regexp.MustCompile(`starting a new generation.*generation\D+(\d+)`).FindAllStringSubmatch(string(log), -1) {
 			if earlier, isFounded := bootstrapMembers[match[1]]; isFounded {
-				t.Fatalf("peers %s and %s both founded generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
+				t.Fatalf("peers %s and %s both started generation %s; the exit codes are %v", earlier, peer.ID, match[1], exitCodes)
 			}
 			bootstrapMembers[match[1]] = peer.ID
 		}

@@ -29,7 +29,7 @@ type adminAction func(ctx context.Context, archive *admin.Admin, arguments []str
 // setAdminAction makes command connect and run action within --timeout. A defaultTimeout of zero sets no limit.
 func (a *application) setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action adminAction) *cobra.Command {
 	replyTimeout := command.Flags().Duration("reply-timeout", admin.DefaultReplyTimeout,
-		"silence after which a peer counts as unreachable, and a group as having no majority")
+		"time without a reply after which a peer counts as unreachable, and a group as having no majority")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *replyTimeout <= 0 {
 			return newUsageError("--reply-timeout is %s, expected a positive duration", *replyTimeout)
@@ -59,7 +59,7 @@ func openAdmin(ctx context.Context, operator *profile.Profile, options admin.Opt
 	return admin.Open(ctx, operator, options)
 }
 
-// explainOrderError keeps the placement hints about a document's write from following an order whose outcome is unknown.
+// explainOrderError keeps the guidance about a document's write from following an order whose outcome is unknown.
 func explainOrderError(err error) error {
 	if code := protocol.GetCode(err); code == protocol.CodeOutcomeUnknown {
 		return newExitError(exitOutcomeUnknown, errorCode(code.String()), "%w", err)

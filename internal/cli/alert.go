@@ -32,7 +32,7 @@ func newAlertCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "alert (--peers FILE | --domain NAME) [--clear | --wait]",
 		Short: "Put peers in danger, so that they hand off everything at once",
-		Long: `Put peers in danger, so that they hand off their objects and witness seats at once and accept no more.
+		Long: `Put peers in danger, so that they hand off their objects and witness replicas at once and accept no more.
 
 Each line of FILE starts with a peer's ID or its host:port. An alert on a domain also covers peers that join
 it later. Only 'custody alert --clear' ends an alert. With --wait the exit code is 0 once every alerted

@@ -38,7 +38,7 @@ func newHostCommand(app *application) *cobra.Command {
 a line that starts with "ready", and runs until it is interrupted. It does not restart a peer that exits.
 
 With --bundle it first creates the data directories that have never existed here. The bundle holds the
-private key of every founding peer, so delete it from the machine afterwards; later runs need only --dir.`,
+private key of every bootstrap peer, so delete it from the machine afterwards; later runs need only --dir.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() == 0 {
 				return nil

@@ -41,7 +41,7 @@ func newInitCommand(app *application) *cobra.Command {
 		Short: "Create an archive: keys, profiles and the bootstrap peers' data directories",
 		Long: `Create an archive in DIR, which must be absent or empty.
 
-FILE has one founding peer a line: "host:port [failure_domain]". The default domain is the host. Blank
+FILE has one bootstrap peer a line: "host:port [failure_domain]". The default domain is the host. Blank
 lines and comments, which start with #, are ignored. An archive needs at least --witnesses + 2 peers.
 
 DIR receives admin.toml, client.toml (a writer), ca.key, credentials.jsonl, and the data directory peers/N

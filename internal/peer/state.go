@@ -72,7 +72,7 @@ func (p *Peer) logEvacuation() {
 		p.evacuationTimer.Stop()
 		return
 	}
-	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "seat_count", p.node.Witness.GetStatus().ReplicaCount)
+	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "replica_count", p.node.Witness.GetStatus().ReplicaCount)
 	p.evacuationTimer = p.host.Reactor.RunAfter(0, func() {
 		switch {
 		case p.tableSaver.isReductionDue():

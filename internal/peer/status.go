@@ -25,7 +25,7 @@ func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetP
 
 // collectStatus returns the part of the status that is in memory. It must be called inside an event.
 func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
-	copies, memberships := p.node.Holder.GetStatus(), p.node.Witness.GetStatus()
+	copies, replicas := p.node.Holder.GetStatus(), p.node.Witness.GetStatus()
 	status := protocol.PeerStatus{
 		Record:            p.node.Gossip.GetSelf(),
 		IsEvacuating:      p.node.IsEvacuating(),
@@ -35,8 +35,8 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		Time:              p.host.Reactor.Clock.GetWallTime(),
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
 		Witness: protocol.WitnessCounters{
-			ReplicaCount: memberships.ReplicaCount, LeaderCount: memberships.LeaderCount,
-			ElectionCount: memberships.ElectionCount, ReplacementCount: memberships.ReplacementCount, RetiredCount: memberships.RetiredCount,
+			ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount,
+			ElectionCount: replicas.ElectionCount, ReplacementCount: replicas.ReplacementCount, RetiredCount: replicas.RetiredCount,
 		},
 		Holder: protocol.HolderCounters{
 			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),

@@ -119,7 +119,7 @@ type CopyStatuses struct {
 // GetPlacementHints asks the leader for PlacementHints.
 type GetPlacementHints struct{}
 
-// PlacementHints holds hints that keep batches large and load even.
+// PlacementHints holds values that keep batches large and load even.
 type PlacementHints struct {
 	FairLoad   int // Estimated mean number of objects per peer.
 	BatchLimit int // Preferred maximum number of objects in one transfer.

@@ -228,7 +228,7 @@ func checkAddresses(history *record) []string {
 	return violations
 }
 
-// hold duration is a period for which one peer provably held an object.
+// holdDuration is a period for which one peer provably held an object.
 type holdDuration struct {
 	interval
 	object client.ObjectID

@@ -175,7 +175,7 @@ func (p *recoveryPhase) newLastWriteStep(connection *client.Client) func(context
 	}
 }
 
-// rebuildGroups founds the new generation without the absent holder, and finishes it after that holder's return.
+// rebuildGroups starts the new generation without the absent holder, and finishes it after that holder's return.
 func (p *recoveryPhase) rebuildGroups(ctx context.Context) error {
 	deadline := time.Now().Add(rotationGracePeriod)
 	for round, isFounded := 0, false; (round < minClosedRoundCount || !isFounded) && time.Now().Before(deadline); round++ {

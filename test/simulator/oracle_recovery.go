@@ -66,7 +66,7 @@ func getCopyStatus(state *ledger.Ledger, ref protocol.CopyRef) protocol.CopyStat
 	return state.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0]
 }
 
-// checkBootstrapMember checks that a generation is founded only once.
+// checkBootstrapMember checks that a generation is started only once.
 func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
 	generation := route.Position.GetGeneration()
 	if generation == 0 || route.Position.GetIndex() != 1 {
@@ -78,7 +78,7 @@ func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
 	state.bootstrapMembers[generation] = route.Members[0]
 }
 
-// watchSurvivor returns a check that the generation which a host founds next inherits each copy status "obsolete" of its replica,
+// watchSurvivor returns a check that the generation which a host starts next inherits each copy status "obsolete" of its replica,
 // except on the copies of a recorded version, which are all alike.
 func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	survivor := h.node.Witness.GetLedger(0)

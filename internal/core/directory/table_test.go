@@ -186,11 +186,11 @@ func checkFoldedOrders(t *testing.T, table *Table) {
 		predicate func(protocol.PeerID) bool
 		expected  []protocol.PeerID
 	}{
-		"IsAlerted":  {table.IsAlerted, []protocol.PeerID{2, 3, 5}},
-		"IsDraining": {table.IsDraining, []protocol.PeerID{6}},
-		"IsFleeing":  {table.IsEvacuating, []protocol.PeerID{2, 3, 5, 6}},
-		"IsRevoked":  {table.IsRevoked, []protocol.PeerID{7, 99}},
-		"IsEligible": {table.IsEligible, []protocol.PeerID{1, 4}},
+		"IsAlerted":    {table.IsAlerted, []protocol.PeerID{2, 3, 5}},
+		"IsDraining":   {table.IsDraining, []protocol.PeerID{6}},
+		"IsEvacuating": {table.IsEvacuating, []protocol.PeerID{2, 3, 5, 6}},
+		"IsRevoked":    {table.IsRevoked, []protocol.PeerID{7, 99}},
+		"IsEligible":   {table.IsEligible, []protocol.PeerID{1, 4}},
 	} {
 		for id := range protocol.PeerID(100) {
 			if actual := test.predicate(id); actual != slices.Contains(test.expected, id) {

@@ -112,7 +112,7 @@ func getBatches(copies []*heldCopy) []*batch {
 	return batches
 }
 
-// addBatch records copies that are, or may be, on the disk. They are due after hold duration.
+// addBatch records copies that are, or may be, on the disk. They are due after holdDuration.
 func (h *Holder) addBatch(id protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label, holdDuration time.Duration) *batch {
 	owner := h.inventory.groups[id]
 	if owner == nil {

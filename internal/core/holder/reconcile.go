@@ -28,7 +28,7 @@ func (h *Holder) scheduleSweep() {
 	})
 }
 
-// requestCheck makes the holder ask for copy statuses on a batch within delay.
+// requestCheck makes the holder ask for the statuses of a batch's copies within delay.
 func (h *Holder) requestCheck(b *batch, delay time.Duration) {
 	if checkAt := h.reactor.GetNow() + delay; !b.needsCheck || checkAt < b.checkAt {
 		b.needsCheck, b.checkAt = true, checkAt

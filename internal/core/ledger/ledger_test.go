@@ -136,7 +136,7 @@ func (f *fixture) expectCopyStatus(name string, transfer, version protocol.Trans
 	f.t.Helper()
 	ref := protocol.CopyRef{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
 	if copyStatus := f.CheckCopies([]protocol.CopyRef{ref}).CopyStatuses[0]; copyStatus != expected {
-		f.t.Fatalf("copy status on %q of transfer %d is %d, expected %d", name, transfer, copyStatus, expected)
+		f.t.Fatalf("status of %q of transfer %d is %d, expected %d", name, transfer, copyStatus, expected)
 	}
 }
 

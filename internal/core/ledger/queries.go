@@ -73,7 +73,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	}
 }
 
-// CheckCopies returns the copy status on each copy.
+// CheckCopies returns the status of each copy.
 func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
 	statuses := make([]protocol.CopyStatus, len(copies))
 	cursor := objectCursor{ledger: l}

@@ -12,7 +12,7 @@ import (
 const (
 	// attachmentProbeInterval is far below the time after which a router forgets an idle connection.
 	attachmentProbeInterval = 5 * time.Second
-	// attachmentTimeout is the silence after which either side ends an attachment.
+	// attachmentTimeout is the time without a reply after which either side ends an attachment.
 	attachmentTimeout = 3 * attachmentProbeInterval
 )
 

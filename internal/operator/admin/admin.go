@@ -27,7 +27,7 @@ const (
 
 // Options configures an Admin. The zero value selects the defaults.
 type Options struct {
-	// ReplyTimeout is the silence after which a peer counts as unreachable, and a group as having no majority.
+	// ReplyTimeout is the time without a reply after which a peer counts as unreachable, and a group as having no majority.
 	ReplyTimeout time.Duration
 	// CacheDirectory is passed to the session.
 	CacheDirectory string
@@ -87,7 +87,7 @@ func (a *Admin) copyWithTimeoutFactor(factor int) *Admin {
 	return extended
 }
 
-// checkAdministrator fails early for an operation in which each peer's denial would otherwise look like its silence.
+// checkAdministrator fails early for an operation in which each peer's denial would otherwise look like a timeout.
 func (a *Admin) checkAdministrator() error {
 	if role := a.session.GetSelf().Role; role != protocol.RoleAdministrator {
 		return protocol.NewError(protocol.CodeDenied, "the profile has role %s, expected administrator", role)

@@ -102,7 +102,7 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 	return suspects, err
 }
 
-// getCopyStatuses returns the group's copy statuses on copies that a peer has. A copy status ignores where a copy is, so a clone of
+// getCopyStatuses returns the group's statuses of copies that a peer has. A copy status ignores where a copy is, so a clone of
 // another peer's current copy would pass. A transfer has one receiver, so one record per transfer exposes such clones.
 func (r *audit) getCopyStatuses(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.CopyStatus, error) {
 	reply, err := callGroup[*protocol.CopyStatuses](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
@@ -110,7 +110,7 @@ func (r *audit) getCopyStatuses(ctx context.Context, group protocol.GroupID, pee
 		return nil, err
 	}
 	if len(reply.CopyStatuses) != len(copies) {
-		return nil, protocol.NewError(protocol.CodeInternal, "group %d gave %d copy statuses on %d copies", group, len(reply.CopyStatuses), len(copies))
+		return nil, protocol.NewError(protocol.CodeInternal, "group %d gave %d statuses for %d copies", group, len(reply.CopyStatuses), len(copies))
 	}
 	isClone := map[protocol.TransferID]bool{}
 	for index, ref := range copies {

@@ -15,7 +15,7 @@ const (
 	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
 	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply, or its disk failed a read.
 	FindingLost      FindingKind = "lost"      // The recognized holder was revoked or has left.
-	FindingUndecided FindingKind = "undecided" // The copy's group has no copy status on it, as during a recovery.
+	FindingUndecided FindingKind = "undecided" // The copy's group has no status for it, as during a recovery.
 )
 
 // Finding is one copy that an audit reports.

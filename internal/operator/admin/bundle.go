@@ -191,9 +191,9 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	if len(indexes) == 0 {
 		return nil
 	}
-	memberships := map[protocol.PeerID][]protocol.Route{}
+	routesByMember := map[protocol.PeerID][]protocol.Route{}
 	if includesReplicas {
-		memberships = b.indexRoutesByMember()
+		routesByMember = b.indexRoutesByMember()
 	}
 	createDirectory := func(index int, sibling *datadir.Directory) (*datadir.Directory, error) {
 		record := b.getRecord(index)
@@ -201,7 +201,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: b.contents.getMembership(index)},
 			Table:          b.contents.Table,
 			Config:         datadir.NewBootstrapConfig(record.Address),
-			WitnessRecords: witness.CreateBootstrapRecords(record.ID, memberships[record.ID]),
+			WitnessRecords: witness.CreateBootstrapRecords(record.ID, routesByMember[record.ID]),
 			Sibling:        sibling,
 		})
 	}

@@ -23,7 +23,7 @@ func TestObjectIsOverdueOnlyWhileRotationIsOn(t *testing.T) {
 	settings := Settings{Rotation: RotationOn}
 	testassert.RequireNoError(t, settings.ApplyAssignment("epoch=10s"))
 	if settings.isOverdue(70*time.Second) || !settings.isOverdue(71*time.Second) {
-		t.Error("with an epoch of 10 s, the longest hold duration that is not overdue is not 70 s")
+		t.Error("with an epoch of 10 s, the longest hold duration before a copy is overdue differs from 70 s")
 	}
 	if settings.Rotation = RotationPaused; settings.isOverdue(time.Hour) {
 		t.Error("an object is overdue during a pause")

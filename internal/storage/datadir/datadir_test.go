@@ -111,7 +111,7 @@ func TestDamagedTableFallsBackToContacts(t *testing.T) {
 
 func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	invitation, _ := createInvitation(t, protocol.RolePeer)
-	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1"}, Table: []byte("founding")}
+	spec := Spec{Invitation: invitation, Config: Config{Listen: ":1"}, Table: []byte("bootstrap")}
 	var err error
 	spec.Sibling, err = Create(filepath.Join(t.TempDir(), "0"), spec)
 	testassert.RequireNoError(t, err)
@@ -121,7 +121,7 @@ func TestSavingASharedTableLeavesTheSiblingUnchanged(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	defer locked.Close()
 	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("changed")}))
-	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(tableFileName)); string(contents) != "founding" {
+	if contents, _ := os.ReadFile(spec.Sibling.getFilePath(tableFileName)); string(contents) != "bootstrap" {
 		t.Errorf("the sibling's table is %q, expected the bootstrap one", contents)
 	}
 }

@@ -29,7 +29,7 @@ const tableDefinitions = {
       Peer: (peer) => createID(peer.id),
       Progress: createEvacuationProgress,
       Objects: (peer) => formatCount(peer.object_count),
-      Seats: (peer) => formatCount(peer.seat_count),
+      Replicas: (peer) => formatCount(peer.seat_count),
     },
   },
   stranded: {
