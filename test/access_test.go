@@ -61,7 +61,7 @@ var accessRules = map[string]accessRule{
 	"SnapshotChunk":     {roles: peerRole, path: controlPath},
 	"ProbeMembership":   {roles: peerRole, path: controlPath},
 	"CreateReplica":     {roles: peerRole, path: controlPath},
-	"DialBack":          {roles: peerRole, path: controlPath},
+	"DialBack":          {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
 	"Introduce":         {roles: peerRole, path: dataPath},
 	"AttachRelay":       {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
 	"OfferRelayLeg":     {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},

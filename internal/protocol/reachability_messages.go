@@ -4,7 +4,7 @@ import "strings"
 
 // reachabilityRegistrations uses kinds 150 to 169. An expired peer keeps its relays, so that it can be renewed.
 var reachabilityRegistrations = []registration{
-	register[DialBack](150, RolePeer),
+	register[DialBack](150, RolePeer).admitRestricted(StandingExpired),
 	register[DialBackResult](151, noRoles),
 	register[AttachRelay](152, RolePeer).admitRestricted(StandingExpired),
 	register[OfferRelayLeg](153, RolePeer).admitRestricted(StandingExpired),

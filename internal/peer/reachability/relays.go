@@ -124,7 +124,7 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 	m.Host.Run(func() {
 		for _, candidate := range candidates {
 			reactor.Call(m.Host.Reactor, candidate.ID, &protocol.Ping{}, candidateTimeout, func(_ protocol.Message, err error) {
-				if err != nil {
+				if err != nil && protocol.GetCode(err) != protocol.CodeDenied { // An expired peer may attach, but not ping.
 					candidate.ID = 0
 				}
 				answers <- candidate.ID
