@@ -258,6 +258,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return fmt.Sprintf("The disk refuses writes (%s). Free space, or repair the disk; the peer keeps trying.", progress.WriteError)
 	case progress.Obstacle == volunteer.ObstacleReadError:
 		return "The disk returns read errors. Check it and its cable; the peer keeps trying."
+	case progress.Obstacle == volunteer.ObstacleRevoked:
+		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", e.directory.Identity.ID)
 	case progress.Obstacle == volunteer.ObstacleUndecided:
 		return "The witnesses cannot yet tell whether some documents are current. Ask the administrator to finish `custody recover-group`."
 	case progress.Obstacle == volunteer.ObstacleStalled && progress.CopyCount == len(progress.Damaged):

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// urgentSaveDelay applies to orders, so that an alert or a revocation survives a restart, and to the peer's own address.
+	// urgentSaveDelay applies to orders, so that an alert or a revocation survives a restart,
+	// to new generations, and to the peer's own address.
 	urgentSaveDelay = 50 * time.Millisecond
 	// Other changes are hints. Their delay grows with the table, which bounds the write rate at about 2 KB/s,
 	// and as much again for the erasure of the replaced file.
@@ -23,17 +24,18 @@ type tableSaver struct {
 	peer  *Peer
 	timer *reactor.Timer
 
-	self      protocol.PeerRecord
-	retention datadir.Retention // Of the last save, even if it failed. RetainAll before the first.
-	isDirty   bool              // Whether the disk may lack a change.
-	isSaving  bool
-	hasFailed bool
-	waiters   []func() // They wait for the next save.
+	self        protocol.PeerRecord
+	generations map[protocol.GroupID]protocol.Generation // Those that a change has shown since the start.
+	retention   datadir.Retention                        // Of the last save, even if it failed. RetainAll before the first.
+	isDirty     bool                                     // Whether the disk may lack a change.
+	isSaving    bool
+	hasFailed   bool
+	waiters     []func() // They wait for the next save.
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
 	self, _ := p.table.GetPeer(p.GetID())
-	s := &tableSaver{peer: p, self: self}
+	s := &tableSaver{peer: p, self: self, generations: map[protocol.GroupID]protocol.Generation{}}
 	s.timer = p.host.Reactor.NewTimer(s.saveTable)
 	p.table.Observe(s.handleChange)
 	return s
@@ -44,6 +46,9 @@ func (s *tableSaver) handleChange(change directory.Change) {
 	if change.Kind == directory.ChangePeer && change.Peer == s.peer.GetID() {
 		self, _ := s.peer.table.GetPeer(change.Peer)
 		isUrgent, s.self = self.Address != s.self.Address || self.Reachability != s.self.Reachability, self
+	}
+	if generation := s.peer.table.GetRoute(change.Group).Position.GetGeneration(); change.Kind == directory.ChangeRoute && generation > s.generations[change.Group] {
+		isUrgent, s.generations[change.Group] = true, generation
 	}
 	s.isDirty = true
 	if isUrgent || s.retention != datadir.RetainAll && s.getDueRetention() != s.retention {
@@ -65,6 +70,9 @@ func (s *tableSaver) runAfterSave(done func()) {
 func (s *tableSaver) getDueRetention() datadir.Retention {
 	if node := s.peer.node; node.IsEvacuating() && node.IsEmpty() {
 		return datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
+	}
+	if s.peer.table.IsRevoked(s.peer.GetID()) {
+		return datadir.RetainContacts
 	}
 	return datadir.RetainAll
 }

@@ -150,5 +150,3 @@ func (cl *client) runDeletion(op *operation, deletion *clientcore.Deletion, mayR
 		finish()
 	}))
 }
-
-func (cl *client) refreshDirectory() { cl.router.RefreshSoon(nil) }

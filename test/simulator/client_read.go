@@ -95,8 +95,6 @@ func (r *readCall) RequestCopy(peer protocol.PeerID, request *protocol.ReadReque
 				})
 			})
 		})
-	} else {
-		r.refreshDirectory()
 	}
 	return started
 }

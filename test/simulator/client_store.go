@@ -80,9 +80,6 @@ func (cl *client) SendObjects(receiver protocol.PeerID, header *protocol.StreamH
 		return states[index] == bodySent
 	}
 	opened := c.openStream(cl.process, receiver, *header, readSource, func(reply protocol.Message, err error) {
-		if err != nil {
-			cl.refreshDirectory()
-		}
 		done(protocol.CastReply[*protocol.Outcome](reply, err))
 	})
 	if c.DrawChance(c.Conditions.DuplicateProbability) {

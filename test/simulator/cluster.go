@@ -125,6 +125,7 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 // startProcess starts a process that dials the addresses in table.
 func (c *cluster) startProcess(caller protocol.Caller, address string, table *directory.Table) *simnet.Process {
 	process := c.StartProcess(caller, address)
+	process.IsRevoked = table.IsRevoked
 	process.ResolveAddress = func(id protocol.PeerID) string {
 		record, _ := table.GetPeer(id)
 		return record.Address

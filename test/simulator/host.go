@@ -33,6 +33,8 @@ type host struct {
 	// hasFixedAddress holds for every second host, so that peers that move can still find each other.
 	hasFixedAddress bool
 	isDestroyed     bool
+	// isGivenUp is set once a recovery has gone ahead without the host, which may then still run the superseded generation.
+	isGivenUp bool
 
 	// The current or last run of the peer.
 	process *simnet.Process

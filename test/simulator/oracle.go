@@ -208,10 +208,22 @@ func (o *oracle) getGroupState(object protocol.ObjectID) *groupState {
 	return o.groups[o.cluster.getGroup(object)]
 }
 
-func (o *oracle) recordDurableCopy(h *host, key copyKey) { o.durableCopies[key] = h }
+func (o *oracle) recordDurableCopy(h *host, key copyKey) {
+	if o.durableCopies[key] = h; h.isUninformed() {
+		o.lostCopies[key] = true
+	}
+}
+
+// isUninformed reports whether a host was given up, and does not know it. The clients' history judges what it does.
+func (h *host) isUninformed() bool {
+	return h.isGivenUp && !h.table.IsRevoked(h.record.ID) && h.table.GetRoute(0).Position.GetGeneration() == 0
+}
 
 // checkWipe checks that a copy is neither current nor pending, and can never become either.
 func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
+	if h.isUninformed() {
+		return
+	}
 	if _, exists := h.disk.copies[getCopyKey(ref)]; !exists && (len(h.disk.writes) == 0 || o.lostCopies[getCopyKey(ref)]) {
 		return
 	}
@@ -241,6 +253,9 @@ func includesObject(transfer *protocol.PendingTransfer, object protocol.ObjectID
 
 // checkStream checks that a committed entry permits every object of a handoff stream to leave.
 func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
+	if h.isUninformed() {
+		return
+	}
 	prepared := o.groups[outgoing.Header.Group].prepared[outgoing.Header.Transfer]
 	for _, source := range outgoing.Sources {
 		if !includesObject(&prepared, source.Object) || prepared.Sender != h.record.ID || prepared.Receiver != outgoing.Receiver {
@@ -253,7 +268,7 @@ func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
 // checkServedCopy checks that a copy was current at some time since its read request arrived.
 func (o *oracle) checkServedCopy(h *host, ref protocol.CopyRef, arrivedAt time.Duration) {
 	key, object := getCopyKey(ref), o.objects[ref.Object]
-	if isCurrent := object != nil && object.exists && object.getCopyKey() == key; !isCurrent && o.replacedAt[key] < arrivedAt {
+	if isCurrent := object != nil && object.exists && object.getCopyKey() == key; !isCurrent && o.replacedAt[key] < arrivedAt && !h.isUninformed() {
 		o.cluster.failRun("I4: peer %s serves %+v, which was not current when the request arrived at %s or later", h, ref, arrivedAt)
 	}
 }

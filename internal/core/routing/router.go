@@ -116,8 +116,8 @@ func (c *groupCall) sendNext() {
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	// However slow earlier replies were, one unresponsive witness must not use up the caller's deadline.
-	inFlightCount := time.Duration(len(c.inFlight))
-	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*inFlightCount, max(hedgeDelay*inFlightCount, remaining/2), remaining))
+	inFlightCount := len(c.inFlight)
+	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*time.Duration(inFlightCount), max(hedgeDelay*time.Duration(inFlightCount), remaining/2), remaining))
 	request := c.request
 	request.KnownRoute, request.MayProxy = c.router.table.GetRoute(request.Group).Position, isProxy
 	request.Timeout = max(remaining, hedgeDelay)

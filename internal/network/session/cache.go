@@ -23,10 +23,10 @@ const (
 // cache keeps a client's learned contacts on disk, so that a profile outlives its own. An administrator's has the
 // whole directory instead. A failure to read or write it is ignored, because the session can learn it all again.
 type cache struct {
-	path            string // Empty if the user has no cache directory.
-	releasedPath    string
-	table           *directory.Table
-	isAdministrator bool
+	path                       string // Empty if the user has no cache directory.
+	contactsPath, releasedPath string
+	table                      *directory.Table
+	isAdministrator            bool
 
 	contacts   []protocol.PeerRecord
 	hasChanges bool
@@ -44,7 +44,7 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 		cacheDirectory = filepath.Join(base, "custody")
 	}
 	stem := filepath.Join(cacheDirectory, fingerprint)
-	c.path, c.releasedPath = stem+contactsSuffix, stem+releasedSuffix
+	c.path, c.contactsPath, c.releasedPath = stem+contactsSuffix, stem+contactsSuffix, stem+releasedSuffix
 	if isAdministrator {
 		c.path = stem + administratorSuffix
 	}
@@ -54,19 +54,17 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 // loadContacts returns the stored contacts, and merges an administrator's directory into the table.
 // It replaces the file of an earlier release at once, whether or not the archive can be reached.
 func (c *cache) loadContacts(self protocol.PeerID) []protocol.PeerRecord {
-	stored := c.table
-	if !c.isAdministrator {
-		stored = directory.NewTable(c.table.GetArchive())
+	learned, whole := directory.NewTable(c.table.GetArchive()), directory.NewTable(c.table.GetArchive())
+	mergeFile(learned, c.contactsPath)
+	for index := range learned.GetPeerCount() {
+		c.contacts = append(c.contacts, learned.GetPeerAt(index))
 	}
-	mergeFile(stored, c.path)
-	hasReleasedFile := mergeFile(stored, c.releasedPath)
-	if c.isAdministrator || hasReleasedFile {
-		c.contacts = stored.AppendContacts(nil, stored.SamplePeers(self)...)
-	} else {
-		for index := range stored.GetPeerCount() {
-			c.contacts = append(c.contacts, stored.GetPeerAt(index))
-		}
+	if c.isAdministrator {
+		whole = c.table
+		mergeFile(whole, c.path)
 	}
+	hasReleasedFile := mergeFile(whole, c.releasedPath)
+	c.contacts = whole.AppendContacts(c.contacts, whole.SamplePeers(self)...)
 	if hasReleasedFile {
 		c.writeFile(c.encodeFile())
 		_ = fsutil.WriteFileErasingPrevious(c.releasedPath, nil, 0o600)

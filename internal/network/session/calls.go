@@ -48,6 +48,9 @@ func CallGroup[Reply protocol.Message](ctx context.Context, s *Session, group pr
 
 // OpenStream starts an exchange with a peer on a data connection, which is aborted when ctx ends.
 func (s *Session) OpenStream(ctx context.Context, peer protocol.PeerID) (*transport.Stream, error) {
+	if s.self.Role != protocol.RoleAdministrator {
+		return s.host.Endpoint.OpenStream(ctx, peer)
+	}
 	err := s.awaitCompletion(ctx, func(done func(error)) { s.ensurePeerIsKnown(peer, func() { done(nil) }) })
 	if err != nil {
 		return nil, err

@@ -86,8 +86,12 @@ func checkUnresponsivePeer(obstacle Obstacle, err error) Check {
 
 func checkState(report *control.Report) Check {
 	switch state := report.Status.Record.State; {
-	case report.IsRevoked:
+	case report.IsRevoked && report.Status.Holder.CopyCount == 0:
 		return newCheck("peer", VerdictFailed, "revoked by the administrator: ask for a new invitation")
+	case report.IsRevoked:
+		return newCheck("peer", VerdictFailed,
+			"revoked by the administrator, and its %d documents may be the only copies: keep it running, and ask the administrator to run 'custody salvage %s'",
+			report.Status.Holder.CopyCount, report.Status.Record.ID)
 	case report.IsAlerted:
 		return newCheck("peer", VerdictWarning, "evacuating on the administrator's alert: follow it with 'custody danger --wait'")
 	case state == protocol.PeerDanger:

@@ -36,6 +36,7 @@ const (
 	ObstacleUnresponsive Obstacle = "peer_unresponsive"
 	ObstacleWriteError   Obstacle = "write_error"
 	ObstacleReadError    Obstacle = "read_error"
+	ObstacleRevoked      Obstacle = "revoked"
 	ObstacleNoMajority   Obstacle = "no_majority"
 	ObstacleNoReceiver   Obstacle = "no_receiver"
 	ObstacleUndecided    Obstacle = "undecided" // The witnesses answer, but give no copy status.
@@ -111,6 +112,8 @@ func convertReport(report *control.Report) Progress {
 	case status.IsEmpty:
 	case report.WriteError != "":
 		progress.Obstacle = ObstacleWriteError
+	case report.IsRevoked && status.Holder.ActiveHandoffCount == 0:
+		progress.Obstacle = ObstacleRevoked
 	case status.Holder.BlockedGroupCount > 0:
 		progress.Obstacle = ObstacleNoMajority
 	case report.OtherPeerCount == 0 || status.Holder.LacksReceiver && progress.CopyCount > len(progress.Damaged):

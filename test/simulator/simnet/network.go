@@ -38,11 +38,23 @@ func (w *World) DrawDelay(from, to protocol.PeerID) time.Duration {
 
 // Dial returns the running process of a peer, or nil if there is none at the address that p knows.
 func (p *Process) Dial(peer protocol.PeerID) *Process {
+	if p.IsRevoked != nil && p.IsRevoked(peer) {
+		return nil
+	}
 	target := p.world.processes[peer]
 	if target == nil || p.isConnected[target] || p.ResolveAddress == nil || p.ResolveAddress(peer) == target.Address {
 		return target
 	}
 	return nil
+}
+
+// AuthenticateCaller returns the identity with which p sees a process that has connected to it.
+func (p *Process) AuthenticateCaller(remote *Process) protocol.Caller {
+	caller := remote.Caller
+	if p.IsRevoked != nil && p.IsRevoked(caller.ID) {
+		caller.Standing = protocol.StandingRevoked
+	}
+	return caller
 }
 
 // Send implements reactor.Network. Messages pass through the production codec.
@@ -86,7 +98,7 @@ func (p *Process) deliverEnvelope(target *Process, encoded []byte) {
 		if err := protocol.Decode(encoded, &envelope); err != nil {
 			panic(fmt.Sprintf("message from %s does not decode: %v", p.Caller.ID, err))
 		}
-		target.Reactor.Deliver(p.Caller, envelope, func(reply protocol.Envelope) { target.transmitEnvelope(p.Caller.ID, p, reply) })
+		target.Reactor.Deliver(target.AuthenticateCaller(p), envelope, func(reply protocol.Envelope) { target.transmitEnvelope(p.Caller.ID, p, reply) })
 	})
 }
 
