@@ -215,7 +215,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "absent copy awaits its adoption", file: "core/holder/reconcile.go", tests: "UnrecoveredLostCopy",
-		original: "if held.isAbsent && protocol", replacement: "if false && protocol",
+		original: "h.removeCopies(unrecoverable)", replacement: "",
 	},
 	{
 		name: "damaged copies never read again", file: "core/holder/reconcile.go", tests: "TransientReadError",

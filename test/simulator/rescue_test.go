@@ -94,3 +94,36 @@ func TestUndecidedCopiesDoNotStarveOtherChecks(t *testing.T) {
 		c.waitForCondition(time.Minute, "the obsolete copy is wiped", func() bool { return len(stale.disk.copies) == 2*protocol.MaxCopyRefCount })
 	})
 }
+
+// TestRescueSeeds corrupts newly committed copies while their senders are down, under load and other faults.
+func TestRescueSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawShape, func(c *cluster) {
+			c.loadObjects(smallObjectSize)
+			load, faults := c.startWorkload(4*time.Second), c.startFaults(16*time.Second)
+			observeStep := c.observeStep
+			c.observeStep = func(reached step, h *host) {
+				observeStep(reached, h)
+				if reached == stepCommitSent && c.DrawChance(0.3) {
+					c.Schedule(0, func() { faults.corruptHandoffs(h) })
+				}
+			}
+			c.RunFor(30 * time.Second)
+			faults.stopFaults()
+			load.stopWorkload()
+			c.checkConvergence()
+		})
+	})
+}
+
+func (i *injector) corruptHandoffs(receiver *host) {
+	for _, key := range receiver.disk.listCopyKeys() {
+		state := i.oracle.getGroupState(key.object)
+		if sender := i.hostsByID[state.prepared[key.transfer].Sender]; sender != nil && state.ledger.IsPending(key.transfer) && !i.isStopped {
+			i.recordEvent("corrupt handoff", "sender", sender, "receiver", receiver)
+			i.crashPeer(sender)
+			receiver.disk.corruptCopy(key)
+		}
+	}
+}
