@@ -98,10 +98,11 @@ func TestSlowdownThatHasEndedDelaysNoHandoff(t *testing.T) {
 	runScript(t, minimalShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		sender := c.getHolder(c.objects[0])
-		peer := c.listWitnesses()[0].record.ID
 		sender.process.Run(func() {
 			for range 20 {
-				reactor.Call(sender.process.Reactor, peer, &protocol.Ping{}, time.Minute, func(*protocol.Done, error) {})
+				for _, peer := range c.hosts {
+					reactor.Call(sender.process.Reactor, peer.record.ID, &protocol.PollReplica{}, time.Minute, func(protocol.Message, error) {})
+				}
 			}
 		})
 		// The replies wait for the end of the pause, so they look slow. The offer to the only candidate is then lost.

@@ -35,13 +35,14 @@ type Host struct {
 	table   *directory.Table
 	writer  *logWriter
 
-	replicas   map[protocol.GroupID]*Replica
-	ordered    []*Replica // The same replicas, for deterministic iteration.
-	tickTimer  *reactor.Timer
-	dirty      []*Replica // Replicas that may have a Raft Ready.
-	outbox     []outgoingBatch
-	monitored  map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
-	isStopping bool
+	replicas               map[protocol.GroupID]*Replica
+	ordered                []*Replica // The same replicas, for deterministic iteration.
+	tickTimer              *reactor.Timer
+	dirty                  []*Replica // Replicas that may have a Raft Ready.
+	outbox                 []outgoingBatch
+	monitored              map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
+	isStopping             bool
+	campaignsDeferredUntil reactor.Instant
 
 	beginLeadership    func(*Leader) LeaderObserver
 	handleLeaderChange func(*Replica)

@@ -37,6 +37,7 @@ type leadership struct {
 	supervisor *supervisor
 	notifier   *notifier
 	repairer   *repairer
+	link       *linkMonitor
 }
 
 func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
@@ -52,6 +53,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		notifier:      newNotifier(shared, s.peerChanges),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
 	}
+	l.link = &linkMonitor{leaderContext: shared, host: s.host, prober: s.prober, transferLeadership: l.repairer.transferLeadershipTo}
 	s.leaderships[shared.group] = l
 	return l
 }
@@ -60,6 +62,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 func (l *leadership) HandleTick() {
 	l.checker.finishChecks()
 	l.repairer.repairGroup()
+	l.link.checkLink()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.events.expireEvents()

@@ -177,22 +177,26 @@ func (r *repairer) handleConfigurationChange() {
 	r.reactor.Defer(r.repairGroup)
 }
 
-// transferLeadership reports whether it asked a healthy voter to take over.
+func (r *repairer) canLead(member protocol.Member) bool {
+	return !member.IsLearner && member.Replica != r.leader.GetReplicaID() &&
+		r.getRemovalReason(member) == removalReasonNone && r.leader.GetIdleDuration(member) <= 2*timing.TickInterval
+}
+
+// transferLeadership reports whether it asked a healthy voter to take over. It prefers the longest log.
 func (r *repairer) transferLeadership() bool {
-	now := r.reactor.GetNow()
-	if now < r.nextTransferTime {
-		return false
-	}
 	var successor protocol.Member
 	for _, member := range r.leader.GetRoute().Members {
-		if member.IsLearner || member.Replica == r.leader.GetReplicaID() || r.getRemovalReason(member) != removalReasonNone || r.leader.GetIdleDuration(member) > 2*timing.TickInterval {
-			continue
-		}
-		if successor.Replica == 0 || r.leader.GetMatchIndex(member) > r.leader.GetMatchIndex(successor) {
+		if r.canLead(member) && (successor.Replica == 0 || r.leader.GetMatchIndex(member) > r.leader.GetMatchIndex(successor)) {
 			successor = member
 		}
 	}
-	if successor.Replica == 0 {
+	return successor.Replica != 0 && r.transferLeadershipTo(successor)
+}
+
+// transferLeadershipTo reports whether it asked successor to take over.
+func (r *repairer) transferLeadershipTo(successor protocol.Member) bool {
+	now := r.reactor.GetNow()
+	if now < r.nextTransferTime || !r.canLead(successor) {
 		return false
 	}
 	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout

@@ -21,6 +21,7 @@ type Service struct {
 	table     *directory.Table
 	host      *multiraft.Host
 	forwarder *forwarder
+	prober    *linkProber
 
 	leaderships      map[protocol.GroupID]*leadership
 	peerChanges      peerChanges
@@ -37,6 +38,7 @@ type Status struct {
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
+		prober:      &linkProber{reactor: r, probes: map[protocol.PeerID]*linkProbe{}},
 		leaderships: map[protocol.GroupID]*leadership{}, peerChanges: peerChanges{},
 	}
 	var err error
@@ -50,6 +52,7 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	reactor.Handle(r, s.handleGroupRequest)
 	reactor.Handle(r, s.handleProbeMembership)
 	reactor.Handle(r, s.handleCreateReplica)
+	reactor.Handle(r, s.handleMeasureMajorityDelay)
 	table.Observe(s.handleDirectoryChange)
 	return s, nil
 }
