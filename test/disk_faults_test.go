@@ -305,3 +305,21 @@ func TestDangerEndsAfterARecoveryFindsALabelWithoutBytes(t *testing.T) {
 	expectOutputText(t, runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(1).Stdout, lost.Label.Object.String())
 	runOnPeerDirectory(cluster, holder, "danger", "--discard-damaged").ExpectExitCode(0)
 }
+
+func TestRecoveryWaitsForAPeerWithADamagedLabel(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startRecoveryCluster(t)
+	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(current)))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(current), bytes.Repeat([]byte{0xff}, len(labels)), 0o600))
+	cluster.StartPeer(stale)
+	cluster.StartPeer(current)
+	expectOutputText(t, cluster.RunCommand("recover-group", "0").ExpectExitCode(4).Stderr, current.ID.String(), "damaged labels")
+	cluster.RunCommand("get", "papers/0", "-", "--timeout", "2s").ExpectExitCode(4)
+
+	current.Kill()
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(current), labels, 0o600))
+	cluster.StartPeer(current)
+	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}

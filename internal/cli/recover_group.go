@@ -74,6 +74,11 @@ func describeObstacle(result recovery.Result) error {
 		return newExitError(exitFailure, errorGroupIsAlive, "%w", result.Err)
 	case result.Err != nil || result.IsFinished || result.IsDryRun:
 		return result.Err
+	case len(result.DamagedPeers) > 0 && len(result.UnreachablePeers) > 0:
+		return newExitError(exitRefused, errorIncomplete,
+			"the recovery of group %d waits for %d peers. The peers %v have damaged labels, which may hide its newest copies: "+
+				"repeat the command after their volunteers have repaired the disks, or have given those copies up with 'custody doctor --clear-damage'",
+			result.Group, len(result.UnreachablePeers), result.DamagedPeers)
 	case len(result.UnreachablePeers) == 0 && len(result.LostHolders) > 0:
 		return newExitError(exitRefused, errorIncomplete,
 			"group %d serves the copies that were found, but confirms no absence and no listing, because nothing records what %d revoked peers held: "+

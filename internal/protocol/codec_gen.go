@@ -1290,8 +1290,8 @@ func (z *CopyNotification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 3
@@ -1315,6 +1315,7 @@ func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.SupersededGroups[za0002]))
 	}
 	o = msgp.AppendBool(o, z.HasUnsavedFences)
+	o = msgp.AppendBool(o, z.HasDamagedLabels)
 	return
 }
 
@@ -1431,6 +1432,14 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDamagedLabels, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDamagedLabels")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1449,7 +1458,7 @@ func (z *CopyPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
-	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize
+	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -113,6 +113,8 @@ type CopyPage struct {
 	SupersededGroups []GroupID
 	// HasUnsavedFences means that the peer cannot write, so a restart could make it forget the fences.
 	HasUnsavedFences bool
+	// HasDamagedLabels means that the disk may have further copies, which the volunteer has not given up.
+	HasDamagedLabels bool
 }
 
 // VerifyCopies asks which of at most MaxCopyRefCount copies are absent from a peer's disk.

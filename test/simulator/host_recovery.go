@@ -1,6 +1,10 @@
 package simulator
 
-import "custody/internal/protocol"
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
 
 // SaveGenerations implements recovery.Disk.
 func (h *host) SaveGenerations(saved *protocol.SavedGenerations, done func(error)) {
@@ -12,7 +16,12 @@ func (h *host) ListCopies(after protocol.CopyRef, limit int, done func([]protoco
 	h.process.Post(0, func() {
 		var listed []protocol.ListedCopy
 		for _, key := range h.disk.listCopyKeys() {
-			if compareCopyKeys(key, getCopyKey(after)) > 0 && len(listed) < limit {
+			if h.disk.isLabelHidden(key) {
+				// A recovery waits neither for a label that reads as free, nor for one that the volunteer has given up.
+				if slices.Contains(h.disk.readAsFree, key) || len(h.disk.setAside) <= h.disk.damageRecord.ClearedLabelCount {
+					h.cluster.oracle.lostCopies[key] = true
+				}
+			} else if compareCopyKeys(key, getCopyKey(after)) > 0 && len(listed) < limit {
 				listed = append(listed, protocol.ListedCopy{Label: h.disk.copies[key].label, HasBytes: true})
 			}
 		}

@@ -36,6 +36,11 @@ func (h *Holder) GetRefusalReason() protocol.RefusalReason {
 
 func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h.damage.labelCount) }
 
+// HasUnclearedLabels reports whether the disk has damaged labels that the volunteer has neither cleared nor discarded.
+func (h *Holder) HasUnclearedLabels() bool {
+	return h.damage.labelCount > h.damage.record.ClearedLabelCount
+}
+
 // ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.
 func (h *Holder) ReportDamagedWrite() { h.addFaults(1) }
 

@@ -62,7 +62,7 @@ func (r *Run) listCandidates(done func()) {
 		slices.Sort(r.listedPeers)
 		unlisted := excludePeers(r.listUnretiredPeers(), r.listedPeers)
 		for _, g := range groups {
-			g.FoundObjectCount, g.UnreachablePeers = len(g.candidates), unlisted
+			g.FoundObjectCount, g.UnreachablePeers, g.DamagedPeers = len(g.candidates), unlisted, r.damagedPeers
 			for _, copies := range g.candidates {
 				slices.SortFunc(copies, compareCandidates)
 				if len(unlisted) > 0 {
@@ -96,7 +96,9 @@ func (r *Run) listPages(peer protocol.PeerID, query protocol.ListCopies, done fu
 			r.listPages(peer, query, done)
 			return
 		}
-		if !page.HasUnsavedFences {
+		if page.HasDamagedLabels {
+			r.damagedPeers = append(r.damagedPeers, peer)
+		} else if !page.HasUnsavedFences {
 			r.listedPeers = append(r.listedPeers, peer)
 		}
 		done(nil)

@@ -31,6 +31,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 	s.runAfterSave(func(err error) {
 		// A peer with a full disk lists its copies too, because they could otherwise never be adopted or leave.
 		page.HasUnsavedFences = err != nil
+		page.HasDamagedLabels = s.config.Holder.HasUnclearedLabels()
 		s.config.Disk.ListCopies(s.findPageStart(query), protocol.MaxCopyRefCount, func(listed []protocol.ListedCopy, err error) {
 			if err != nil {
 				reply(protocol.ConvertError(err))

@@ -55,6 +55,8 @@ type Report struct {
 	NamelessCount    int64 `json:"nameless_count"`    // Adopted objects whose header could not be read.
 	// UnreachablePeers may hold copies of the group, and no run has asked them. Recovery finishes once each has answered a run or is revoked.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
+	// DamagedPeers answered, but do not count as asked, because a damaged label may hide the newest copy of an object.
+	DamagedPeers []protocol.PeerID `json:"damaged_peers,omitempty"`
 	// LostHolders were revoked unasked, and no survivor records what they held. Only AcceptsLoss finishes such a recovery.
 	LostHolders []protocol.PeerID `json:"lost_holders"`
 }
@@ -96,6 +98,7 @@ type Run struct {
 	// unresponsivePeers are asked only once, so that each costs one timeout.
 	unresponsivePeers map[protocol.PeerID]bool
 	listedPeers       []protocol.PeerID // They have saved the fences, and have listed all their copies.
+	damagedPeers      []protocol.PeerID
 }
 
 // groupRun is the state of a Run for one group.

@@ -23,7 +23,7 @@ func confirmFromFiles(directory *datadir.Directory, progress *Progress) error {
 		if index < 0 {
 			progress.CopyCount++
 		} else if progress.Damaged[index].Damage != protocol.CodeUnrecovered {
-			progress.Damaged = slices.Delete(progress.Damaged, index, index+1)
+			progress.Damaged, progress.Obstacle = slices.Delete(progress.Damaged, index, index+1), ObstacleReadError
 		}
 	}
 	progress.DamagedLabelCount = scan.DamagedLabelCount
