@@ -36,6 +36,7 @@ type accessRule struct {
 	otherPath      requestPath // Empty if there is only one.
 	isNotification bool
 	standings      protocol.Standing // The restricted standings that may send it too.
+	isForSalvage   bool              // A revoked peer may send it only during a salvage, which its handler checks.
 }
 
 // accessRules repeats the registry's rules on purpose, so that a change of either needs a change of the other.
@@ -49,7 +50,7 @@ var accessRules = map[string]accessRule{
 	"Splice":           {roles: allRoles, path: dataPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
-	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath},
+	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath, isForSalvage: true},
 	"GetOwnRecord":     {roles: peerRole, path: controlPath},
 	"AnnounceRecord":   {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
 	"Instance":         {roles: peerRole, path: controlPath},
@@ -71,13 +72,13 @@ var accessRules = map[string]accessRule{
 	"RaftBatch":         {roles: peerRole, path: controlPath, isNotification: true},
 	"ReplicaGone":       {roles: peerRole, path: controlPath, isNotification: true},
 	"RecordWatermarks":  {roles: peerRole, path: controlPath, isNotification: true},
-	"PrepareHandoff":    {roles: peerRole, path: groupPath},
+	"PrepareHandoff":    {roles: peerRole, path: groupPath, isForSalvage: true},
 	"Commit":            {roles: peerRole, path: groupPath},
-	"ReportDamage":      {roles: peerRole, path: groupPath},
-	"GetPlacementHints": {roles: peerRole, path: groupPath},
+	"ReportDamage":      {roles: peerRole, path: groupPath, standings: protocol.StandingRevoked},
+	"GetPlacementHints": {roles: peerRole, path: groupPath, isForSalvage: true},
 
-	"Abort":            {roles: peerRole | storeRoles, path: groupPath},
-	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath},
+	"Abort":            {roles: peerRole | storeRoles, path: groupPath, isForSalvage: true},
+	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath, isForSalvage: true},
 	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath, standings: protocol.StandingRevoked},
 	"CompareParts":     {roles: peerRole | administratorRole, path: controlPath},
 	"DirectoryEntries": {roles: peerRole | administratorRole, path: controlPath},
@@ -108,6 +109,9 @@ var accessRules = map[string]accessRule{
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
+	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.StandingRevoked},
+	"GetSalvageReport": {roles: administratorRole, path: controlPath},
+
 	"View": {}, "Revocation": {},
 	"ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
@@ -279,7 +283,11 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 				continue
 			}
 			for _, path := range listPaths(message) {
-				caller.expectCode(target, path, message, protocol.CodeDenied)
+				expected, rule := protocol.CodeDenied, accessRules[protocol.GetMessageName(message)]
+				if rule.isForSalvage && caller.Role == peerRole && standing == protocol.StandingRevoked && path != rule.path && path != rule.otherPath && path != groupPath {
+					expected = protocol.CodeInvalid
+				}
+				caller.expectCode(target, path, message, expected)
 			}
 		}
 	}

@@ -56,11 +56,12 @@ const (
 	OrderDrain                            // Makes Peers evacuate permanently.
 	OrderRevoke                           // Revokes the certificates of Peers, which may be clients, permanently.
 	OrderCredentials                      // Has no effect on peers. It carries SealedCredentials to the other administrators.
+	OrderSalvage                          // Lets the revoked peer Peers[0] hand its current copies to Peers[1], or no longer if that is zero.
 )
 
 var orderKindNames = map[OrderKind]string{
 	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
-	OrderCredentials: "credentials",
+	OrderCredentials: "credentials", OrderSalvage: "salvage",
 }
 
 func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }

@@ -11,6 +11,7 @@ const (
 	PurposeEvacuation
 	PurposeStore
 	PurposeBacklog // A rotation that is late by more than half an epoch.
+	PurposeSalvage // From a revoked peer. It has only one receiver, so that may be a witness of the group.
 )
 
 // Offer asks a peer to reserve capacity for a handoff. The reply is Done or a refusal.

@@ -7,6 +7,8 @@ var viewRegistrations = []registration{
 	register[GetView](105, allRoles).admitRestricted(StandingRevoked),
 	register[View](106, noRoles),
 	register[Revocation](107, noRoles),
+	register[SalvageReport](108, RolePeer).admitRestricted(StandingRevoked),
+	register[GetSalvageReport](109, RoleAdministrator),
 }
 
 const (

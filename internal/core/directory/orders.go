@@ -96,6 +96,7 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 	for _, id := range order.Peers {
 		t.effects.applyToPeer(order.Kind, rank, id)
 	}
+	t.effects.applySalvage(order, t.orders[index].signed, rank)
 	if order.Kind == protocol.OrderRevoke {
 		t.applyRevocation(order, index)
 	}
@@ -155,6 +156,7 @@ type orderEffects struct {
 	rotationRank orderRank
 	peerAlerts   map[protocol.PeerID]alertRegister
 	domainAlerts map[string]alertRegister
+	salvages     map[protocol.PeerID]Salvage
 	draining     map[protocol.PeerID]bool
 	revoked      revokedSet
 
@@ -167,6 +169,7 @@ func newOrderEffects(settings Settings) orderEffects {
 		settings:     settings,
 		peerAlerts:   map[protocol.PeerID]alertRegister{},
 		domainAlerts: map[string]alertRegister{},
+		salvages:     map[protocol.PeerID]Salvage{},
 		draining:     map[protocol.PeerID]bool{},
 		revoked:      revokedSet{buckets: map[uint16][]revokedEntry{}},
 

@@ -2,11 +2,46 @@ package directory
 
 import "custody/internal/protocol"
 
-// AuthorizeGroupRequest returns a CodeDenied error unless caller may send body to a group.
-// A revoked peer may only ask about copies.
+// Salvage is the newest OrderSalvage about one revoked peer.
+type Salvage struct {
+	Receiver protocol.PeerID // Zero if there is no order, or if it ends the salvage.
+	Serial   uint64
+	Order    protocol.SignedOrder
+	rank     orderRank
+}
+
+// GetSalvage returns the order about a revoked peer, or zero.
+func (t *Table) GetSalvage(source protocol.PeerID) Salvage { return t.effects.salvages[source] }
+
+func (e *orderEffects) applySalvage(order *protocol.Order, signed protocol.SignedOrder, rank orderRank) {
+	if order.Kind == protocol.OrderSalvage && len(order.Peers) == 2 && e.salvages[order.Peers[0]].rank.isLess(rank) {
+		e.salvages[order.Peers[0]] = Salvage{Receiver: order.Peers[1], Serial: order.Serial, Order: signed, rank: rank}
+	}
+}
+
+// AuthorizeGroupRequest returns a CodeDenied error unless caller may send body to a group. A revoked
+// peer may only ask about copies, and hand them to the receiver of a running salvage.
 func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Message) *protocol.Error {
 	if t.IsCallerRevoked(caller) {
 		caller.Standing = protocol.StandingRevoked
 	}
-	return protocol.Authorize(caller, body)
+	if denial := protocol.Authorize(caller, body); denial != nil {
+		return denial
+	}
+	switch body := body.(type) {
+	case *protocol.CheckCopies, *protocol.ReportDamage:
+		return nil
+	case *protocol.PrepareHandoff:
+		return t.AuthorizeTransfer(caller, body.Receiver)
+	default:
+		return t.AuthorizeTransfer(caller, t.GetSalvage(caller.ID).Receiver)
+	}
+}
+
+// AuthorizeTransfer returns a CodeDenied error if sender is restricted, and no running salvage names receiver.
+func (t *Table) AuthorizeTransfer(sender protocol.Caller, receiver protocol.PeerID) *protocol.Error {
+	if sender.IsRestricted() && (receiver == 0 || receiver != t.GetSalvage(sender.ID).Receiver) {
+		return protocol.NewStandingDenial(sender)
+	}
+	return nil
 }

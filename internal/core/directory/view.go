@@ -15,12 +15,13 @@ const (
 	sampledWitnessCount = 11
 )
 
-// SamplePeers returns dialable peers that follow origin on the ring of IDs and are neither absent nor retired. Equal tables give equal results.
+// SamplePeers returns dialable peers that follow origin on the ring of IDs and are neither expired nor retired. Equal tables give
+// equal results. Absent peers count, because a few peers that are cut off report all others as absent.
 func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 	var witnesses, others []protocol.PeerID
 	for id := range t.IterateRing(origin) {
 		switch {
-		case id == origin || t.IsAbsent(id) || t.IsRetired(id) || t.IsOutboundOnly(id):
+		case id == origin || t.IsRetired(id) || t.IsOutboundOnly(id) || t.isExpired(id):
 		case len(witnesses) < sampledWitnessCount && t.GetReplicaCount(id) > 0:
 			witnesses = append(witnesses, id)
 		case len(others) < SampleSize:
@@ -31,6 +32,14 @@ func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 		}
 	}
 	return append(witnesses, others[:min(len(others), SampleSize-len(witnesses))]...)
+}
+
+func (t *Table) isExpired(id protocol.PeerID) bool {
+	if !t.IsAbsent(id) {
+		return false
+	}
+	record, _ := t.GetPeer(id)
+	return record.IsExpired()
 }
 
 // AppendContacts adds what a client may learn about each known peer, unless contacts already has it: its record without
@@ -80,7 +89,7 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 	}
 	view := &protocol.View{Epoch: t.GetSettings().Epoch, RotationPaused: t.GetSettings().RotationPaused}
 	if caller.Role != protocol.RolePeer {
-		view.Contacts = t.AppendContacts(nil, t.SamplePeers(caller.ID)...)
+		view.Contacts = t.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.IsAbsent)...)
 	}
 	for index := range t.routes {
 		if generation := t.routes[index].Position.GetGeneration(); generation > 0 {

@@ -18,6 +18,7 @@ const (
 // A busy peer therefore refuses rotation first, and clients last.
 var maxIncomingCounts = map[protocol.Purpose]int{
 	protocol.PurposeRotation: 24, protocol.PurposeBacklog: 24, protocol.PurposeEvacuation: 64, protocol.PurposeStore: 256,
+	protocol.PurposeSalvage: 64,
 }
 
 type transferKey struct {
@@ -98,12 +99,12 @@ func (a *admission) releaseReservation(sender protocol.PeerID, id protocol.Group
 }
 
 // checkEligibility returns the reason why this peer may hold no copy of a group, or nil.
-func (h *Holder) checkEligibility(id protocol.GroupID) *protocol.Error {
+func (h *Holder) checkEligibility(id protocol.GroupID, purpose protocol.Purpose) *protocol.Error {
 	switch reason := h.GetRefusalReason(); {
 	// checkCapacity covers space, which a transfer that has arrived may itself have used up.
 	case reason != protocol.RefusalNone && reason != protocol.RefusalNoSpace:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s accepts no transfer: %s", h.reactor.Self, reason)
-	case h.isWitness(id):
+	case h.isWitness(id) && purpose != protocol.PurposeSalvage:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is a witness of group %d", h.reactor.Self, id)
 	default:
 		return nil
@@ -115,7 +116,7 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 	if offer.ObjectCount < 1 || offer.ObjectCount > protocol.MaxBatchCount || offer.ByteCount < 0 || offer.ByteCount > protocol.MaxObjectSize {
 		return protocol.NewError(protocol.CodeInvalid, "a transfer of %d objects and %d bytes exceeds the limits", offer.ObjectCount, offer.ByteCount)
 	}
-	if err := h.checkEligibility(offer.Group); err != nil {
+	if err := h.checkEligibility(offer.Group, offer.Purpose); err != nil {
 		return err
 	}
 	now, self := h.reactor.GetNow(), h.reactor.Self

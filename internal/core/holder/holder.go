@@ -53,6 +53,7 @@ type Holder struct {
 	inventory inventory
 	admission admission
 	scheduler scheduler
+	salvage   salvageState
 	dialQueue *reactor.CallQueue
 	uplink    uplinkEstimate
 	damage    damageState
@@ -86,6 +87,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	reactor.Handle(h.reactor, h.handleProbeTransfer)
 	reactor.Handle(h.reactor, h.handleRecheck)
 	reactor.Handle(h.reactor, h.handleCopyNotification)
+	h.registerSalvageHandlers()
 	h.table.Observe(h.handleDirectoryChange)
 	return h
 }
@@ -98,7 +100,7 @@ func (h *Holder) BeginStop() {
 }
 
 func (h *Holder) isEvacuating() bool {
-	return h.isStopping || h.isDiskDamaging() || h.table.IsEvacuating(h.reactor.Self)
+	return h.isStopping || h.isDiskDamaging() || h.table.IsEvacuating(h.reactor.Self) || h.table.IsRevoked(h.reactor.Self)
 }
 
 func (h *Holder) isWitness(id protocol.GroupID) bool {

@@ -28,6 +28,7 @@ type heldCopy struct {
 
 	damage     protocol.Code // CodeMissing, CodeCorrupt, or CodeUnrecovered for an orphaned copy.
 	isReported bool          // The group has recorded the damage, or keeps the copy although it is not the current one.
+	isUnknown  bool          // The last copy status was protocol.CopyStatusUnknown.
 	isRetained bool          // isReported was set for a copy that was not the current one, so its record does not show the damage.
 	isAbsent   bool          // The group lists the copy on this peer, but the disk has no label for it.
 

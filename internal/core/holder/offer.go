@@ -17,6 +17,10 @@ const (
 
 // findReceiver passes a peer that has reserved capacity for the handoff to done, or zero.
 func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints, done func(receiver protocol.PeerID)) {
+	if h.table.IsRevoked(h.reactor.Self) {
+		h.offerSalvage(outgoing, done)
+		return
+	}
 	self, _ := h.table.GetPeer(h.reactor.Self)
 	previousHolder := outgoing.copies[0].batch.sender
 	canReceive := func(id protocol.PeerID) bool {

@@ -33,7 +33,7 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		if err == nil && len(verified) == 0 {
 			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", incoming.transfer)
 		}
-		if refusal := h.checkEligibility(incoming.group); err == nil && refusal != nil {
+		if refusal := h.checkEligibility(incoming.group, incoming.purpose); err == nil && refusal != nil {
 			err = refusal
 		}
 		if err != nil {
@@ -51,6 +51,9 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 	if err := protocol.Authorize(caller, header); err != nil {
 		return load{}, err
 	}
+	if err := h.table.AuthorizeTransfer(caller, h.reactor.Self); err != nil {
+		return load{}, err
+	}
 	if (header.Purpose == protocol.PurposeStore) == (caller.Role == protocol.RolePeer) {
 		return load{}, protocol.NewError(protocol.CodeDenied, "role %s may not send a transfer with purpose %d", caller.Role, header.Purpose)
 	}
@@ -66,7 +69,7 @@ func (h *Holder) admitStream(caller protocol.Caller, header *protocol.StreamHead
 		h.admission.releaseAssignment(header.Group)
 	}
 	if h.admission.releaseReservation(caller.ID, header.Group, claimed.byteCount) {
-		return claimed, h.checkEligibility(header.Group)
+		return claimed, h.checkEligibility(header.Group, header.Purpose)
 	}
 	return claimed, h.checkCapacity(&protocol.Offer{
 		Group: header.Group, Purpose: header.Purpose, ObjectCount: claimed.objectCount, ByteCount: claimed.byteCount,

@@ -106,6 +106,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			continue
 		}
 		copyStatus := statuses[index]
+		held.isUnknown = copyStatus == protocol.CopyStatusUnknown
 		if held.isOrphaned() && copyStatus != protocol.CopyStatusOrphaned {
 			held.setState(stateUnconfirmed)
 			held.damage, held.isReported, held.isRetained = protocol.CodeOK, false, false

@@ -73,6 +73,9 @@ func (h *Holder) expediteBatch(b *batch) {
 func (h *Holder) requestScheduling() { h.scheduler.timer.RunWithin(0) }
 
 func (h *Holder) hasFreeSlot() bool {
+	if !h.maySend() {
+		return false
+	}
 	count, minCount, maxBytes := h.scheduler.handoffCount, minHandoffCount, int64(maxHandoffBytes)
 	if h.isEvacuating() {
 		minCount, maxBytes = minEvacuationCount, min(maxBytes, int64(evacuationRate*h.reactor.GetLatency().Seconds()))

@@ -73,6 +73,7 @@ func New(config Config) (*Node, error) {
 		Reactor: config.Reactor, Table: config.Table, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,
 	}, config.Generations)
 	n.Reads = holder.NewReadServer(n.Holder)
+	n.watchRevocation()
 	return n, nil
 }
 
@@ -82,7 +83,7 @@ func (n *Node) SetState(state protocol.PeerState) {
 }
 
 // IsEvacuating reports whether the peer is evacuating, on its own report or the administrator's order.
-func (n *Node) IsEvacuating() bool { return n.table.IsEvacuating(n.reactor.Self) }
+func (n *Node) IsEvacuating() bool { return n.table.IsEvacuating(n.reactor.Self) || n.IsRevoked() }
 
 // IsEmpty reports whether the disk has no copy and no custody log.
 func (n *Node) IsEmpty() bool { return n.Holder.IsEmpty() && n.Witness.IsEmpty() }
@@ -97,5 +98,5 @@ func (n *Node) BeginStop() {
 // IsStopComplete reports whether a stopping peer has nothing to gain by waiting.
 func (n *Node) IsStopComplete() bool {
 	hasWaited := n.reactor.GetNow()-n.stopStartedAt >= leaderTransferTimeout
-	return n.Holder.IsDrained() && (hasWaited || n.Witness.GetStatus().LeaderCount == 0)
+	return n.IsRevoked() || n.Holder.IsDrained() && (hasWaited || n.Witness.GetStatus().LeaderCount == 0)
 }

@@ -14,7 +14,10 @@ const (
 	// pollHedgeDelay is the wait before a poll doubles the number of peers that it is asking.
 	pollHedgeDelay = 250 * time.Millisecond
 	// pollGracePeriod is how long a poll waits after its first view for the views that it requires.
-	pollGracePeriod = 1500 * time.Millisecond
+	pollGracePeriod    = 1500 * time.Millisecond
+	maxPollGracePeriod = 5 * time.Second
+	// pollRepeatInterval is the wait before a poll asks the silent peers again, because a partition may have dropped its requests.
+	pollRepeatInterval = 3 * time.Second
 	// maxAskedCount bounds the peers that one poll asks at once.
 	maxAskedCount = 32
 	// maxDenialCount is the number of denials after which a poll without a view tries no further peer.
@@ -37,10 +40,10 @@ type viewPoll struct {
 	// done gets the views of the peers that no view shows as retired, in the order of arrival. It is nil afterwards.
 	done func([]peerView, error)
 
-	untried                []Contact
-	asking                 []protocol.PeerID
-	views                  []peerView
-	hedgeTimer, graceTimer *reactor.Timer
+	untried                             []Contact
+	asking                              []Contact
+	views                               []peerView
+	hedgeTimer, repeatTimer, graceTimer *reactor.Timer
 
 	failureCount, denialCount int
 	lastError, lastDenial     error
@@ -54,35 +57,48 @@ func (p *viewPoll) startPoll(askedCount int) {
 		p.hedgeTimer.Reset(pollHedgeDelay)
 		p.askCandidates(len(p.asking))
 	})
+	p.repeatTimer = r.RunAfter(pollRepeatInterval, func() {
+		p.repeatTimer.Reset(pollRepeatInterval)
+		for _, candidate := range p.asking {
+			p.sendRequest(candidate)
+		}
+	})
 	p.askCandidates(askedCount)
 }
 
 // askCandidates asks up to count more. The addresses of one peer are tried one after another.
 func (p *viewPoll) askCandidates(count int) {
 	for range min(count, maxAskedCount-len(p.asking)) {
-		index := slices.IndexFunc(p.untried, func(c Contact) bool { return !slices.Contains(p.asking, c.ID) && !p.viewer.isRetired(c.ID) })
+		index := slices.IndexFunc(p.untried, func(c Contact) bool {
+			return !p.viewer.isRetired(c.ID) && !slices.ContainsFunc(p.asking, func(asked Contact) bool { return asked.ID == c.ID }) &&
+				!slices.ContainsFunc(p.views, func(view peerView) bool { return view.contact.ID == c.ID })
+		})
 		if index < 0 || p.denialCount >= maxDenialCount && len(p.views) == 0 {
 			break
 		}
 		candidate := p.untried[index]
-		p.untried, p.asking = slices.Delete(p.untried, index, index+1), append(p.asking, candidate.ID)
+		p.untried, p.asking = slices.Delete(p.untried, index, index+1), append(p.asking, candidate)
 		p.viewer.beginDial(candidate)
-		reactor.Call(p.viewer.reactor, candidate.ID, p.request, viewTimeout, func(view *protocol.View, err error) {
-			if p.done != nil {
-				p.handleReply(peerView{candidate, view}, err)
-			} else if err == nil {
-				p.viewer.mergeView(peerView{candidate, view})
-			}
-		})
+		p.sendRequest(candidate)
 	}
 	if len(p.asking) == 0 {
 		p.graceTimer.Reset(0)
 	}
 }
 
+func (p *viewPoll) sendRequest(candidate Contact) {
+	reactor.Call(p.viewer.reactor, candidate.ID, p.request, viewTimeout, func(view *protocol.View, err error) {
+		if p.done != nil && slices.Contains(p.asking, candidate) {
+			p.handleReply(peerView{candidate, view}, err)
+		} else if err == nil {
+			p.viewer.mergeView(peerView{candidate, view})
+		}
+	})
+}
+
 func (p *viewPoll) handleReply(view peerView, err error) {
 	p.viewer.endDial(view.contact.ID)
-	p.asking = slices.DeleteFunc(p.asking, func(peer protocol.PeerID) bool { return peer == view.contact.ID })
+	p.asking = slices.DeleteFunc(p.asking, func(asked Contact) bool { return asked == view.contact })
 	if err != nil {
 		p.failureCount, p.lastError = p.failureCount+1, err
 		if protocol.GetCode(err) == protocol.CodeDenied {
@@ -93,7 +109,7 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	}
 	p.viewer.mergeView(view)
 	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
-	p.graceTimer.RunWithin(p.viewer.reactor.ScaleTimeout(pollGracePeriod))
+	p.graceTimer.RunWithin(min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod))
 	connectedCount := 0
 	for _, v := range p.views {
 		if v.IsConnected {
@@ -114,8 +130,8 @@ func (p *viewPoll) finishPoll() {
 	p.done = nil
 	p.hedgeTimer.Stop()
 	p.graceTimer.Stop()
-	for _, peer := range p.asking {
-		p.viewer.endDial(peer)
+	for _, candidate := range p.asking {
+		p.viewer.endDial(candidate.ID)
 	}
 	if len(p.views) > 0 {
 		done(p.views, nil)

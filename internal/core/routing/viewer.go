@@ -307,7 +307,7 @@ func (v *viewer) listCandidates() []Contact {
 			add(v.ProfileContacts[profileOrder[index]])
 		}
 	}
-	peerCount := v.table.GetPeerCount()
+	peerCount := v.table.GetUnexpiredCount()
 	start := random.IntN(peerCount + 1)
 	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
 		addRecord(v.table.GetPeerAt((start + offset) % peerCount))

@@ -37,7 +37,11 @@ func (m *Monitor) getRevocation(caller protocol.Caller) protocol.Message {
 	if caller.Role != protocol.RolePeer || !isRevoked {
 		return protocol.NewStandingDenial(caller)
 	}
-	return &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
+	revocation := &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
+	if salvage := m.table.GetSalvage(caller.ID); salvage.Serial != 0 {
+		revocation.Orders, revocation.Contacts = append(revocation.Orders, salvage.Order), m.table.AppendContacts(nil, salvage.Receiver)
+	}
+	return revocation
 }
 
 func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {

@@ -44,6 +44,7 @@ func (c *copyChecker) getCopyStatuses(copies []protocol.CopyRef) *protocol.CopyS
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}
+	c.retainLastCopies(copies, reply.CopyStatuses)
 	return reply
 }
 

@@ -1,0 +1,29 @@
+package witness
+
+import "custody/internal/protocol"
+
+// BeginRevocation deletes the replicas of a revoked peer. No group and no recovery would ever use them.
+func (s *Service) BeginRevocation() { s.host.DeleteReplicas() }
+
+// retainLastCopies keeps the last copy of a version whose recognized holder is revoked. That holder may never
+// report anything, so the leader records its copy as missing, after which the ledger calls the other one a spare.
+func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []protocol.CopyStatus) {
+	lost := copiesByHolder{}
+	for index, ref := range copies {
+		if statuses[index] != protocol.CopyStatusObsolete {
+			continue
+		}
+		if record, err := c.leader.GetLedger().GetRecord(ref.Object); err == nil && record.Label.Version == ref.Version && c.table.IsRevoked(record.GetHolder()) {
+			statuses[index] = protocol.CopyStatusSpare
+			lost[record.GetHolder()] = append(lost[record.GetHolder()], record.Label.GetRef())
+		}
+	}
+	lost.forEachChunk(func(holder protocol.PeerID, refs []protocol.CopyRef) {
+		c.reactor.Defer(func() {
+			if c.leader.IsCurrent() {
+				report := &protocol.ReportDamage{Damage: protocol.CodeMissing, Copies: refs}
+				c.leader.ProposeCommand(protocol.Caller{ID: holder, Role: protocol.RolePeer}, report, maxPrepareProposalCount, func(protocol.Message) {})
+			}
+		})
+	})
+}

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// SalvageResult reports a completed SalvagePeer.
+type SalvageResult struct {
+	ID            protocol.PeerID `json:"id"`
+	Receiver      protocol.PeerID `json:"receiver"`
+	SalvagedCount uint64          `json:"salvaged_count"`
+	// AdoptedCount of the salvaged copies had no record. They have no name until their groups' recovery runs again.
+	AdoptedCount int `json:"adopted_count"`
+	// KeptCount copies stay on the revoked peer, because they are damaged or their groups cannot judge them.
+	KeptCount int `json:"kept_count"`
+}
+
+// SalvagePeer lets a revoked peer hand its current copies to receiver, or to any suitable peer if that is zero, and waits for it.
+// The revoked peer makes every connection, so it need not be dialable. If ctx ends first, the salvage continues.
+func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerID) (result SalvageResult, err error) {
+	if err := a.checkAdministrator(); err != nil {
+		return result, err
+	}
+	if !readTable(a, func(table *directory.Table) bool { return table.IsRevoked(source) }) {
+		return result, protocol.NewError(protocol.CodeInvalid, "%s is not revoked, expected the ID of a revoked peer", source)
+	}
+	if receiver, err = a.chooseSalvageReceiver(ctx, receiver); err != nil {
+		return result, err
+	}
+	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, receiver}}); err != nil {
+		return result, err
+	}
+	result = SalvageResult{ID: source, Receiver: receiver}
+	if err := a.awaitSalvage(ctx, &result); err != nil {
+		return result, err
+	}
+	return result, a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}})
+}
+
+// chooseSalvageReceiver returns a dialable peer that accepts transfers. Unless requested is zero, only that peer qualifies.
+func (a *Admin) chooseSalvageReceiver(ctx context.Context, requested protocol.PeerID) (protocol.PeerID, error) {
+	for _, peer := range a.listShuffledPeers() {
+		if requested != 0 && peer.ID != requested || !peer.IsDialable {
+			continue
+		}
+		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil && status.RefusalReason == protocol.RefusalNone {
+			return peer.ID, nil
+		}
+	}
+	if requested != 0 {
+		return 0, protocol.NewError(protocol.CodeNoReceiver, "receiver %s is not a dialable peer that answers and accepts documents: see 'custody peers'", requested)
+	}
+	return 0, protocol.NewError(protocol.CodeNoReceiver, "no dialable peer answers and accepts documents: see 'custody peers'")
+}
+
+func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult) error {
+	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
+	obstacle, isAdopted := "has not reported to the receiver, so check that it runs", map[protocol.CopyRef]bool{}
+	err := pollUntil(ctx, func() (isDone bool, _ error) {
+		report, _ := callPeer[*protocol.SalvageReport](ctx, a, result.Receiver, &protocol.GetSalvageReport{Source: result.ID})
+		if report == nil || report.Serial < serial {
+			return false, nil
+		}
+		result.SalvagedCount, result.KeptCount = report.SentCount, report.KeptCount
+		obstacle = fmt.Sprintf("has handed off %d copies and still has %d", report.SentCount, report.PendingCount+report.KeptCount)
+		result.AdoptedCount += a.offerUnrecordedCopies(ctx, result.ID, report.Unrecorded, isAdopted)
+		for _, label := range report.Unrecorded {
+			if wasAdopted, wasOffered := isAdopted[label.GetRef()]; wasAdopted || !wasOffered {
+				return false, nil
+			}
+		}
+		return report.PendingCount == 0, nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return protocol.NewError(protocol.CodeUnreachable, "peer %s %s: the salvage continues, and repeating the command is safe", result.ID, obstacle)
+	}
+	return err
+}
+
+// offerUnrecordedCopies does for a revoked holder what a recovery does for the others. It adds each
+// copy that its group has adopted or refused to isAdopted, and returns the number of new adoptions.
+func (a *Admin) offerUnrecordedCopies(ctx context.Context, holder protocol.PeerID, labels []protocol.Label, isAdopted map[protocol.CopyRef]bool) (count int) {
+	byGroup := map[protocol.GroupID][]protocol.Label{}
+	for _, label := range labels {
+		if _, wasOffered := isAdopted[label.GetRef()]; !wasOffered {
+			group := label.Object.GetGroup(a.GetArchive().GroupCount)
+			byGroup[group] = append(byGroup[group], label)
+		}
+	}
+	for group, offered := range byGroup {
+		generation := readTable(a, func(table *directory.Table) protocol.Generation {
+			return table.GetRoute(group).Position.GetGeneration()
+		})
+		outcome, err := callGroup[*protocol.Outcome](ctx, a, group, &protocol.Adopt{Holder: holder, Labels: offered, Generation: generation})
+		if protocol.GetCode(err) == protocol.CodeNoMajority {
+			continue
+		}
+		for index, label := range offered {
+			isAdopted[label.GetRef()] = err == nil && index < len(outcome.Codes) && outcome.Codes[index] == protocol.CodeOK
+			count += countIf(isAdopted[label.GetRef()])
+		}
+	}
+	return count
+}
