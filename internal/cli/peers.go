@@ -12,7 +12,8 @@ func newPeersCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "peers",
 		Short: "List the peers",
-		Long: `List every peer that has ever run. The state is active, unreachable, danger, leaving, left or revoked.
+		Long: `List every peer that has ever run, except those revoked for their absence. The state is active, unreachable,
+absent, danger, leaving, left or revoked. The reason tells why a peer accepts nothing.
 Object counts come from the custody records, so they are also known for an unreachable peer.`,
 		Args: cobra.NoArgs,
 	}

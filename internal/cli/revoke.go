@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +21,14 @@ const (
 type revokeOptions struct {
 	issuerFlags
 	listPath             string
+	absenceDuration      time.Duration
 	isDraining, isForced bool
 }
 
 func newRevokeCommand(app *application) *cobra.Command {
 	var options revokeOptions
 	command := &cobra.Command{
-		Use:   "revoke (ID... | --peers FILE)",
+		Use:   "revoke (ID... | --peers FILE | --absent-for DURATION)",
 		Short: "Permanently revoke peers or clients, and close their connections",
 		Long: `Permanently revoke peers or clients, and close their connections. If one ID is refused, none is revoked.
 
@@ -34,10 +36,17 @@ A peer is revoked once it reports an empty disk. One that holds objects or is un
 --drain or --force is given. An ID that neither 'custody credentials' nor 'custody peers' lists needs --force.
 An administrator needs the CA key. Its earlier orders stand, and its later ones are refused.
 
-Each line of FILE starts with an ID, or with a peer's host:port.`,
-		Args: func(_ *cobra.Command, arguments []string) error {
-			if len(arguments) == 0 && options.listPath == "" {
-				return errors.New("expected an ID or --peers FILE")
+Each line of FILE starts with an ID, or with a peer's host:port.
+
+--absent-for selects every peer that has not answered for that long. Until it is revoked, an absent peer can return
+with its documents, and counts in the quorum of 'custody recover-group'.`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			selectsAbsent := command.Flags().Changed("absent-for")
+			if selectsAbsent == (len(arguments) > 0 || options.listPath != "") {
+				return errors.New("expected an ID or --peers FILE, or else --absent-for DURATION")
+			}
+			if selectsAbsent && options.absenceDuration <= 0 {
+				return fmt.Errorf("--absent-for is %s, expected a positive duration such as 720h", options.absenceDuration)
 			}
 			return nil
 		},
@@ -45,9 +54,11 @@ Each line of FILE starts with an ID, or with a peer's host:port.`,
 	options.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.listPath, "peers", "", "`file` with one ID or host:port a line")
+	flags.DurationVar(&options.absenceDuration, "absent-for", 0, "revoke every peer that has been absent for this long, such as 720h")
 	flags.BoolVar(&options.isDraining, "drain", false, "first wait until the peers have handed off their objects and witness replicas")
 	flags.BoolVar(&options.isForced, "force", false, "revoke at once, also an unknown ID; a peer's objects become unreadable")
 	command.MarkFlagsMutuallyExclusive("drain", "force")
+	command.MarkFlagsMutuallyExclusive("drain", "absent-for")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
 		ids, err := options.resolveIDs(app, archive, arguments)
 		if err != nil {
@@ -97,7 +108,13 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 	} else if options.isForced {
 		parameters.Mode = admin.RevokeForced
 	}
-	revocations, err := archive.RevokeIDs(ctx, parameters, ids...)
+	var revocations []admin.Revocation
+	var err error
+	if options.absenceDuration == 0 {
+		revocations, err = archive.RevokeIDs(ctx, parameters, ids...)
+	} else if revocations, err = archive.RevokeAbsentPeers(ctx, options.absenceDuration, options.isForced); err == nil && len(revocations) == 0 {
+		app.printNotice("No peer has been absent for %s.", options.absenceDuration)
+	}
 	if errors.Is(err, admin.ErrPeerInUse) {
 		return newExitError(exitRefused, errorPeerInUse, "%w", err)
 	}

@@ -37,9 +37,11 @@ func (r *Run) listUnretiredPeers() []protocol.PeerID {
 
 // listRevokedPeers omits the peers that left with an empty disk.
 func (r *Run) listRevokedPeers() []protocol.PeerID {
-	return r.listPeers(func(record protocol.PeerRecord) bool {
+	peers := append(r.config.Table.ListRemovedPeers(), r.listPeers(func(record protocol.PeerRecord) bool {
 		return r.config.Table.IsRevoked(record.ID) && record.State != protocol.PeerLeft
-	})
+	})...)
+	slices.Sort(peers)
+	return slices.Compact(peers)
 }
 
 func (r *Run) listResponsivePeers() []protocol.PeerID {

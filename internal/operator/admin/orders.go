@@ -93,12 +93,13 @@ func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed prot
 	return err
 }
 
-// listShuffledPeers returns the peers that are not retired in random order, with the evacuating ones last.
+// listShuffledPeers returns the peers that are not retired in random order, with the evacuating and then the absent ones last.
+// It omits those whose address has expired.
 func (a *Admin) listShuffledPeers() []Peer {
-	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool { return peer.State.IsRetired() })
+	peers := slices.DeleteFunc(a.ListKnownPeers(), func(peer Peer) bool { return peer.State.IsRetired() || peer.Address == "" })
 	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
 	slices.SortStableFunc(peers, func(left, right Peer) int {
-		return countIf(left.State.IsEvacuating()) - countIf(right.State.IsEvacuating())
+		return cmp.Or(countIf(right.AbsentSince.IsZero())-countIf(left.AbsentSince.IsZero()), countIf(left.State.IsEvacuating())-countIf(right.State.IsEvacuating()))
 	})
 	return peers
 }

@@ -63,6 +63,7 @@ type PeerState string
 const (
 	StateActive      PeerState = "active"
 	StateUnreachable PeerState = "unreachable"
+	StateAbsent      PeerState = "absent"  // The other peers cannot reach it either, and give it no work.
 	StateDanger      PeerState = "danger"  // By its own report or by an alert.
 	StateLeaving     PeerState = "leaving" // By its own decision or by a drain order.
 	StateLeft        PeerState = "left"
@@ -77,21 +78,24 @@ func (s PeerState) IsEvacuating() bool { return s == StateDanger || s == StateLe
 
 // Peer describes one peer. Its object counts come from the custody records, so they are known even if it is unreachable.
 type Peer struct {
-	ID                protocol.PeerID `json:"id"`
-	Address           string          `json:"address"`
-	Domain            string          `json:"domain"`
-	State             PeerState       `json:"state"`
-	IsReachable       bool            `json:"is_reachable"`
-	IsDialable        bool            `json:"is_dialable"`
-	IsAlerted         bool            `json:"is_alerted" table:"-"`
-	IsEmpty           bool            `json:"is_empty" table:"-"` // It replied that its disk has no copy and no custody log.
-	ObjectCount       int64           `json:"object_count"`
-	ByteCount         int64           `json:"byte_count" table:"size"`
-	OverdueCount      int64           `json:"overdue_count" table:"-"`
-	DamagedCount      int64           `json:"damaged_count" table:"-"`
-	ReplicaCount      int             `json:"seat_count"`
-	SoftwareVersion   string          `json:"software_version"`
-	CertificateExpiry time.Time       `json:"certificate_expiry,omitzero" table:"-"`
+	ID                protocol.PeerID        `json:"id"`
+	Address           string                 `json:"address"`
+	Domain            string                 `json:"domain"`
+	State             PeerState              `json:"state"`
+	IsReachable       bool                   `json:"is_reachable"`
+	IsDialable        bool                   `json:"is_dialable"`
+	IsAccepting       bool                   `json:"is_accepting"`
+	Reason            protocol.RefusalReason `json:"reason"` // Why it accepts nothing: its own report, or else its State.
+	AbsentSince       time.Time              `json:"absent_since,omitzero" table:"-"`
+	IsAlerted         bool                   `json:"is_alerted" table:"-"`
+	IsEmpty           bool                   `json:"is_empty" table:"-"` // It replied that its disk has no copy and no custody log.
+	ObjectCount       int64                  `json:"object_count"`
+	ByteCount         int64                  `json:"byte_count" table:"size"`
+	OverdueCount      int64                  `json:"overdue_count" table:"-"`
+	DamagedCount      int64                  `json:"damaged_count" table:"-"`
+	ReplicaCount      int                    `json:"seat_count"`
+	SoftwareVersion   string                 `json:"software_version"`
+	CertificateExpiry time.Time              `json:"certificate_expiry,omitzero" table:"-"`
 
 	isUnpolled bool
 }

@@ -104,7 +104,7 @@ func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count
 }
 
 // ListKnownPeers returns the peers of the local directory in ID order, without contacting any.
-// It sets only ID, Address, Domain, State, IsAlerted, ReplicaCount and SoftwareVersion.
+// It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount and SoftwareVersion.
 func (a *Admin) ListKnownPeers() []Peer {
 	peers := readTable(a, func(table *directory.Table) []Peer {
 		peers := make([]Peer, table.GetPeerCount())
@@ -131,6 +131,11 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 		peer.State = StateLeaving
 	case table.IsEvacuating(record.ID):
 		peer.State = StateDanger
+	case record.AbsentSince != 0:
+		peer.State = StateAbsent
+	}
+	if record.AbsentSince != 0 {
+		peer.AbsentSince = record.AbsentSince.GetTime()
 	}
 	return peer
 }
@@ -141,7 +146,8 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Dur
 	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
 	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
 		peer := peers[index]
-		if peer.State.IsRetired() {
+		if peer.State.IsRetired() || peer.Address == "" {
+			peers[index].Reason = protocol.RefusalReason(peer.State)
 			return nil
 		}
 		if time.Since(startedAt) >= pollPeriod {
@@ -151,8 +157,12 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Dur
 		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
 			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
 			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
-		} else if peer.State == StateActive {
-			peer.State = StateUnreachable
+			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
+		} else {
+			if peer.State == StateActive {
+				peer.State = StateUnreachable
+			}
+			peer.Reason = protocol.RefusalReason(peer.State)
 		}
 		peers[index] = peer
 		return nil
