@@ -218,8 +218,24 @@ var mutations = []mutation{
 		original: "h.removeCopies(unrecoverable)", replacement: "",
 	},
 	{
-		name: "damaged copies never read again", file: "core/holder/reconcile.go", tests: "TransientReadError",
-		original: "h.verifyDamagedCopies()", replacement: "",
+		name: "damaged copies never read again", file: "core/holder/damage.go", tests: "TransientReadError",
+		original: "h.scheduleVerification()", replacement: "",
+	},
+	{
+		name: "rejected copy counts as damaged without a second read", file: "core/holder/damage.go", tests: "BadMemory",
+		original: "h.applyVerification(copies, readable)", replacement: "h.applyVerification(copies, nil)",
+	},
+	{
+		name: "damaging disk keeps accepting", file: "core/holder/disk_health.go", tests: "CorruptingDisk",
+		original: "return r.FaultCount > 0 || ", replacement: "return ",
+	},
+	{
+		name: "replica of a damaged log votes", file: "core/multiraft/restart.go", tests: "DamagedLogs",
+		original: `replica.retireReplica("the witness log is damaged")`, replacement: "_ = replica",
+	},
+	{
+		name: "failed append blocks the last checkpoint", file: "core/multiraft/log_writer.go", tests: "FullDisk",
+		original: "if !w.needsCheckpoint {", replacement: "if true {",
 	},
 	{
 		name: "failed wipe repeated without a new copy status", file: "core/holder/reconcile.go", tests: "FailedWipe",
