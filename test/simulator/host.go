@@ -97,6 +97,7 @@ func (h *host) startPeer() {
 		})
 		c.assertNoError(err)
 		h.node = started
+		started.HandleRequests(h)
 		c.oracle.watchReplicas(h)
 	})
 }

@@ -51,9 +51,10 @@ func (s *Session) OpenStream(ctx context.Context, peer protocol.PeerID) (*transp
 	if s.self.Role != protocol.RoleAdministrator {
 		return s.host.Endpoint.OpenStream(ctx, peer)
 	}
-	err := s.awaitCompletion(ctx, func(done func(error)) { s.ensurePeerIsKnown(peer, func() { done(nil) }) })
-	if err != nil {
-		return nil, err
+	if s.self.Role == protocol.RoleAdministrator {
+		if err := s.awaitCompletion(ctx, func(done func(error)) { s.ensurePeerIsKnown(peer, func() { done(nil) }) }); err != nil {
+			return nil, err
+		}
 	}
 	stream, err := s.host.Endpoint.OpenStream(ctx, peer)
 	if err != nil {

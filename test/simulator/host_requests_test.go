@@ -1,0 +1,56 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// callAsAdministrator sends one request to a host, and runs check at the moment at which the host replies.
+func callAsAdministrator[Reply protocol.Message](c *cluster, h *host, request protocol.Message, check func(Reply)) {
+	administrator, isAnswered := c.startClient(protocol.RoleAdministrator).process, false
+	c.holdMessages(func(from, to *host, message protocol.Message) bool {
+		if reply, isReply := message.(Reply); isReply && from == h && to == nil {
+			isAnswered = true
+			check(reply)
+		}
+		return false
+	})
+	administrator.Run(func() {
+		reactor.Call(administrator.Reactor, h.record.ID, request, time.Second, func(_ Reply, err error) { c.assertNoError(err) })
+	})
+	c.waitForCondition(time.Second, "the host has replied", func() bool { return isAnswered })
+	c.passMessages()
+}
+
+func TestOrderIsDurableBeforeItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		h := c.hosts[0]
+		order := c.signOrder(protocol.Order{Kind: protocol.OrderAlert, Peers: []protocol.PeerID{h.record.ID}})
+		callAsAdministrator(c, h, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}, func(*protocol.Done) {
+			saved := c.createTable(h.contacts)
+			c.assertTrue(saved.MergeEncoded(h.tableFile) == nil && saved.IsAlerted(h.record.ID), "the directory file lacks the confirmed order")
+		})
+	})
+}
+
+func TestVerifyCopiesTellsCorruptFromMissing(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		h, held := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		refs := []protocol.CopyRef{held, {Object: held.Object, Transfer: held.Transfer + 1}}
+		expectReply := func(absent, corrupt []protocol.CopyRef) {
+			callAsAdministrator(c, h, &protocol.VerifyCopies{Copies: refs}, func(reply *protocol.AbsentCopies) {
+				c.assertTrue(slices.Equal(reply.Copies, absent) && slices.Equal(reply.Corrupt, corrupt), "reply is %+v, expected %v and %v", reply, absent, corrupt)
+			})
+		}
+		expectReply(refs[1:], nil)
+		h.disk.corruptCopy(getCopyKey(held))
+		expectReply(refs, refs[:1])
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
