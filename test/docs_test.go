@@ -40,11 +40,13 @@ func TestCodeMapNamesExistingFunctions(t *testing.T) {
 func TestCodeMapListsEveryPackage(t *testing.T) {
 	page, err := os.ReadFile(codeMapPath)
 	testassert.RequireNoError(t, err)
-	entries, err := os.ReadDir("../internal")
-	testassert.RequireNoError(t, err)
-	for _, entry := range entries {
-		if entry.IsDir() && !strings.Contains(string(page), "`"+entry.Name()+"`") {
-			t.Errorf("%s does not list the package internal/%s", codeMapPath, entry.Name())
+	for _, pattern := range []string{"../internal/*/*.go", "../internal/*/*/*.go", "../internal/*/*/*/*.go"} {
+		paths, err := filepath.Glob(pattern)
+		testassert.RequireNoError(t, err)
+		for _, path := range paths {
+			if directory := filepath.Dir(path); !strings.Contains(string(page), "`"+filepath.Base(directory)+"`") {
+				t.Fatalf("%s does not list the package %s", codeMapPath, directory)
+			}
 		}
 	}
 }

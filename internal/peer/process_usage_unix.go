@@ -22,7 +22,7 @@ func getProcessUsage() (counters protocol.ProcessCounters) {
 		return counters
 	}
 	if stat, err := process.Stat(); err == nil {
-		counters.ResidentByteCount, counters.ThreadCount = int64(stat.ResidentMemory()), stat.NumThreads
+		counters.ResidentByteCount = int64(stat.ResidentMemory())
 	}
 	if accounting, err := process.IO(); err == nil {
 		counters.DiskWrittenByteCount = accounting.WriteBytes

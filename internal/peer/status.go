@@ -32,7 +32,6 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		IsEmpty:           p.node.IsEmpty(),
 		RefusalReason:     p.node.Holder.GetRefusalReason(),
 		StartedAt:         p.startedAt,
-		Time:              p.host.Reactor.Clock.GetWallTime(),
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
 		Witness: protocol.WitnessCounters{
 			ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount,

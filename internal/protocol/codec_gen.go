@@ -6783,8 +6783,8 @@ func (z PeerState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -6793,7 +6793,6 @@ func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsEvacuating)
 	o = msgp.AppendBool(o, z.IsEmpty)
 	o = msgp.AppendInt64(o, int64(z.StartedAt))
-	o = msgp.AppendInt64(o, int64(z.Time))
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiry))
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
@@ -6877,22 +6876,10 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 int64
 			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Time")
-				return
-			}
-			z.Time = Timestamp(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 int64
-			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
 				err = msgp.WrapError(err, "CertificateExpiry")
 				return
 			}
-			z.CertificateExpiry = Timestamp(zb0004)
+			z.CertificateExpiry = Timestamp(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6921,23 +6908,23 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HoldDuration")
 			return
 		}
-		for zb0005 > 0 {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for zb0004 > 0 {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HoldDuration", "Counts")
 				return
 			}
-			if cap(z.HoldDuration.Counts) >= int(zb0006) {
-				z.HoldDuration.Counts = (z.HoldDuration.Counts)[:zb0006]
+			if cap(z.HoldDuration.Counts) >= int(zb0005) {
+				z.HoldDuration.Counts = (z.HoldDuration.Counts)[:zb0005]
 			} else {
-				z.HoldDuration.Counts = make([]uint64, zb0006)
+				z.HoldDuration.Counts = make([]uint64, zb0005)
 			}
 			for za0001 := range z.HoldDuration.Counts {
 				z.HoldDuration.Counts[za0001], bts, err = msgp.ReadUint64Bytes(bts)
@@ -6946,7 +6933,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			z.HoldDuration.Sum, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -6954,10 +6941,10 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HoldDuration", "Sum")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0005 > 0; zb0005-- {
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -6968,23 +6955,23 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Overlap")
 			return
 		}
-		for zb0007 > 0 {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for zb0006 > 0 {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Overlap", "Counts")
 				return
 			}
-			if cap(z.Overlap.Counts) >= int(zb0008) {
-				z.Overlap.Counts = (z.Overlap.Counts)[:zb0008]
+			if cap(z.Overlap.Counts) >= int(zb0007) {
+				z.Overlap.Counts = (z.Overlap.Counts)[:zb0007]
 			} else {
-				z.Overlap.Counts = make([]uint64, zb0008)
+				z.Overlap.Counts = make([]uint64, zb0007)
 			}
 			for za0002 := range z.Overlap.Counts {
 				z.Overlap.Counts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
@@ -6993,7 +6980,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
 			z.Overlap.Sum, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -7001,10 +6988,10 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Overlap", "Sum")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0006 > 0; zb0006-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -7016,13 +7003,13 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0009 string
-			zb0009, bts, err = msgp.ReadStringBytes(bts)
+			var zb0008 string
+			zb0008, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusalReason")
 				return
 			}
-			z.RefusalReason = RefusalReason(zb0009)
+			z.RefusalReason = RefusalReason(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7041,7 +7028,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerStatus) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason))
+	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason))
 	return
 }
 
@@ -8253,10 +8240,9 @@ func (z ProbeTransfer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProcessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.ResidentByteCount)
-	o = msgp.AppendInt(o, z.ThreadCount)
 	o = msgp.AppendInt(o, z.ConnectionCount)
 	o = msgp.AppendDuration(o, z.CPUTime)
 	o = msgp.AppendUint64(o, z.NetworkSentByteCount)
@@ -8277,14 +8263,6 @@ func (z *ProcessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.ResidentByteCount, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ResidentByteCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ThreadCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ThreadCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -8344,7 +8322,7 @@ func (z *ProcessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProcessCounters) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

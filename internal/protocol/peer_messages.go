@@ -29,7 +29,6 @@ type PeerStatus struct {
 	IsEvacuating      bool // Evacuating for any reason, including an alert or a drain.
 	IsEmpty           bool // The disk has no copy and no custody log.
 	StartedAt         Timestamp
-	Time              Timestamp // The peer's clock.
 	CertificateExpiry Timestamp
 	Holder            HolderCounters
 	Witness           WitnessCounters
@@ -78,7 +77,6 @@ type WitnessCounters struct {
 // ProcessCounters describes a peer's use of its machine. A value that the platform does not report is zero.
 type ProcessCounters struct {
 	ResidentByteCount        int64
-	ThreadCount              int
 	ConnectionCount          int
 	CPUTime                  time.Duration // User plus system. Cumulative, as are all following fields.
 	NetworkSentByteCount     uint64        // Including TLS framing.
