@@ -57,7 +57,6 @@ var accessRules = map[string]accessRule{
 	"Recheck":          {roles: peerRole, path: controlPath},
 	"CopyNotification": {roles: peerRole, path: controlPath},
 	"ProbePeer":        {roles: peerRole, path: controlPath},
-	"PeerAges":         {roles: peerRole, path: controlPath},
 	"ProbeTransfer":    {roles: peerRole, path: controlPath},
 	"SnapshotChunk":    {roles: peerRole, path: controlPath},
 	"ProbeMembership":  {roles: peerRole, path: controlPath},

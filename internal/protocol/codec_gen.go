@@ -6501,50 +6501,6 @@ func (z *OwnRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PeerAges) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendBytes(o, z.Ages)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PeerAges) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Ages, bts, err = msgp.ReadBytesBytes(bts, z.Ages)
-		if err != nil {
-			err = msgp.WrapError(err, "Ages")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PeerAges) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Ages)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *PeerCertificate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

@@ -5,7 +5,6 @@ var membershipRegistrations = []registration{
 	register[ProbePeer](170, RolePeer),
 	register[ProbeResult](171, noRoles),
 	register[CompareParts](172, RolePeer|RoleAdministrator),
-	register[PeerAges](173, RolePeer),
 }
 
 // ProbePeer asks a peer to ping another that the caller could not reach. The reply is ProbeResult.
@@ -30,9 +29,4 @@ type CompareParts struct {
 type BucketPart struct {
 	Bucket uint16
 	Part   uint8
-}
-
-// PeerAges has, for each peer in ID order, the number of rounds since it was known to be alive. The reply is PeerAges too.
-type PeerAges struct {
-	Ages []byte
 }
