@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -89,12 +90,26 @@ func startEvacuation(app *application, flag *dataDirectoryFlag, state protocol.P
 		app.printNotice("Leaving replaces the danger report, so the upload limit applies again.")
 		fallthrough
 	case previous != protocol.PeerLeft:
-		err = directory.WriteState(state)
+		err = recordState(app, directory, state)
 	}
 	return &evacuation{
 		app: app, flag: flag, directory: directory, monitor: volunteer.NewMonitor(directory), isLeaving: state == protocol.PeerLeaving,
 		listedLines: map[string]bool{},
 	}, err
+}
+
+// recordState explains a disk that hangs or refuses the write.
+func recordState(app *application, directory *datadir.Directory, state protocol.PeerState) error {
+	const noticeDelay = 5 * time.Second
+	notice := time.AfterFunc(noticeDelay, func() {
+		app.printNotice("NOT RECORDED yet, and no document can be erased, because %s.", protocol.RefusalHungDisk.DescribeFault())
+	})
+	defer notice.Stop()
+	err := directory.WriteState(state)
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("NOT RECORDED, and no document can be erased, because %s (%w)", protocol.RefusalUnwritableDisk.DescribeFault(), err)
+	}
+	return err
 }
 
 // printMessage prints text that is not part of the result. With --json it goes to stderr.
@@ -254,6 +269,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return fmt.Sprintf("The peer is NOT RUNNING, so nothing can be sent. Start it with `%s`.", e.flag.formatCommand("peer"))
 	case progress.Obstacle == volunteer.ObstacleUnresponsive:
 		return fmt.Sprintf("The peer does not respond. If that lasts, stop it and start it again with `%s`.", e.flag.formatCommand("peer"))
+	case protocol.RefusalReason(progress.Obstacle).DescribeFault() != "":
+		return fmt.Sprintf("Nothing can leave, because %s. The peer keeps trying.", protocol.RefusalReason(progress.Obstacle).DescribeFault())
 	case progress.Obstacle == volunteer.ObstacleWriteError:
 		return fmt.Sprintf("The disk refuses writes (%s). Free space, or repair the disk; the peer keeps trying.", progress.WriteError)
 	case progress.Obstacle == volunteer.ObstacleReadError:

@@ -46,6 +46,10 @@ func newCheck(name string, verdict Verdict, format string, arguments ...any) Che
 	return Check{Name: name, Verdict: verdict, Detail: fmt.Sprintf(format, arguments...)}
 }
 
+func newFaultCheck(name string, fault protocol.RefusalReason) Check {
+	return newCheck(name, VerdictFailed, "this peer accepts nothing, because %s", fault.DescribeFault())
+}
+
 // Diagnosis is the result of Diagnose.
 type Diagnosis struct {
 	Progress Progress
@@ -104,6 +108,9 @@ func checkState(report *control.Report) Check {
 
 // checkNetwork is given the peer's record, and what its address resolves to.
 func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observations []control.Observation) Check {
+	if record.Fault == protocol.RefusalCannotDial || record.Fault == protocol.RefusalFailingHandoffs {
+		return newFaultCheck("network", record.Fault)
+	}
 	if len(observations) == 0 {
 		return newCheck("network", VerdictFailed,
 			"no other peer answers: check the internet connection and the clock, and ask the administrator whether this peer was revoked")
@@ -164,6 +171,8 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 	case report == nil && record.IsDiskDamaging(damagedLabelCount), report != nil && report.Status.RefusalReason == protocol.RefusalDamagedDisk:
 		return newCheck("disk", VerdictFailed,
 			"it has damaged documents, so this peer accepts none: test or replace the disk, then run 'custody doctor --clear-damage'")
+	case report != nil && (report.Status.Record.Fault == protocol.RefusalHungDisk || report.Status.Record.Fault == protocol.RefusalUnwritableDisk):
+		return newFaultCheck("disk", report.Status.Record.Fault)
 	case report != nil && report.WriteError != "":
 		return newCheck("disk", VerdictFailed, "writes fail: free space, or repair the disk (%s)", report.WriteError)
 	}

@@ -26,7 +26,7 @@ const (
 	stallTimeout = 10 * time.Second
 )
 
-// Obstacle is a reason why an evacuation may not be advancing.
+// Obstacle is a reason why an evacuation may not be advancing: one of the following, or the fault in the peer's record.
 type Obstacle string
 
 // The obstacles, most severe first.
@@ -114,6 +114,8 @@ func convertReport(report *control.Report) Progress {
 		progress.Obstacle = ObstacleWriteError
 	case report.IsRevoked && status.Holder.ActiveHandoffCount == 0:
 		progress.Obstacle = ObstacleRevoked
+	case status.Record.Fault != protocol.RefusalNone && status.Record.Fault != protocol.RefusalDamagedDisk:
+		progress.Obstacle = Obstacle(status.Record.Fault)
 	case status.Holder.BlockedGroupCount > 0:
 		progress.Obstacle = ObstacleNoMajority
 	case report.OtherPeerCount == 0 || status.Holder.LacksReceiver && progress.CopyCount > len(progress.Damaged):
