@@ -116,11 +116,12 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 			connectedCount++
 		}
 	}
-	if connectedCount >= p.requiredCount && len(p.views) > 0 {
+	switch {
+	case connectedCount >= p.requiredCount && len(p.views) > 0:
 		p.finishPoll()
-	} else if view.IsConnected {
+	case view.IsConnected:
 		p.askCandidates(p.requiredCount - connectedCount - len(p.asking))
-	} else {
+	default:
 		p.askCandidates(2)
 	}
 }

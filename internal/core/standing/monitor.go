@@ -16,16 +16,16 @@ import (
 )
 
 const (
-	// CheckPeriod is how long a check waits for the peers that neither answer nor fail.
-	CheckPeriod = 2 * time.Second
-	// callTimeout allows for a first packet that takes seconds. An answer after CheckPeriod still counts.
+	// checkPeriod is how long a check waits for the peers that neither answer nor fail.
+	checkPeriod = 2 * time.Second
+	// callTimeout allows for a first packet that takes seconds. An answer after checkPeriod still counts.
 	callTimeout = 10 * time.Second
 	// minCheckInterval limits the rate of the checks that broken gossip links cause.
 	minCheckInterval = 5 * time.Second
 
-	// A peer that has run no tick for MinPauseDuration was paused or suspended.
+	// A peer that has run no tick for minPauseDuration was paused or suspended.
 	tickInterval     = 2 * time.Second
-	MinPauseDuration = 4 * time.Second
+	minPauseDuration = 4 * time.Second
 )
 
 // checkBackoff is the pause between the checks of a peer that is not connected.
@@ -83,7 +83,7 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 // detectPause also reads the wall clock, because the monotonic one may stop while the machine is suspended.
 func (m *Monitor) detectPause() {
 	now, wallTime := m.reactor.GetNow(), m.reactor.Clock.GetWallTime()
-	if max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime)) >= MinPauseDuration {
+	if max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime)) >= minPauseDuration {
 		m.isAdmitted, m.isConnected, m.retryCount = false, false, 0
 		m.startCheck()
 	}
@@ -113,7 +113,7 @@ func (m *Monitor) startCheck() {
 		}
 	}
 	round := &check{startedAt: m.reactor.GetNow(), askedCount: len(sample), pendingCount: len(sample)}
-	m.current, round.timer = round, m.reactor.RunAfter(CheckPeriod, m.finishCheck)
+	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.finishCheck)
 	m.checkTimer.Stop()
 	for _, peer := range sample {
 		m.askPeer(peer, func(reply protocol.Message) {

@@ -24,6 +24,9 @@ type AlertResult struct {
 
 // ResolvePeers returns the IDs of the referenced peers. An address denotes every peer that is not retired and last had it.
 func (a *Admin) ResolvePeers(references []roster.PeerReference) ([]protocol.PeerID, error) {
+	if err := a.checkAdministrator(); err != nil {
+		return nil, err
+	}
 	matches := map[roster.PeerReference][]protocol.PeerID{}
 	for _, peer := range a.ListKnownPeers() {
 		matches[roster.PeerReference{ID: peer.ID}] = []protocol.PeerID{peer.ID}
