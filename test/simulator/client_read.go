@@ -34,8 +34,15 @@ func (cl *client) readObject(object protocol.ObjectID, done func()) *operation {
 		call.rangeCount = 2
 	}
 	call.openFirstRange(nil)
-	cl.scheduleInterruption(call.read.Cancel)
+	cl.scheduleInterruption(call.cancelRead)
 	return op
+}
+
+func (r *readCall) cancelRead() {
+	wasRunning := r.op.result == resultUnknown
+	if r.read.Cancel(); wasRunning && r.op.result != resultRefused {
+		r.cluster.failRun("a cancelled read has the result %q, expected %q", r.op.result, resultRefused)
+	}
 }
 
 func (r *readCall) openFirstRange(cause error) {

@@ -69,7 +69,7 @@ type Read struct {
 	enteredAt reactor.Instant
 	peer      protocol.PeerID // The latest peer that was chosen.
 	monitor   *monitor        // Nil unless an exchange is running.
-	lastError error           // Why the previous attempt failed, or nil.
+	lastError error           // Why the previous attempt failed, or nil. A timeout may report it, so it is always a refusal.
 
 	missCount      int
 	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
@@ -246,8 +246,10 @@ func (r *Read) followRedirect(holder protocol.PeerID) {
 // handleFailure asks the group whether the peer that failed is the holder. Only then does the failure count.
 func (r *Read) handleFailure(cause error) {
 	code := protocol.GetCode(cause)
-	// A peer's "not found" does not show which generation gave it, so only the group's own counts.
-	if code != protocol.CodeNotFound && (r.options.ViaPeer != 0 || isFinalReadCode(code)) {
+	if code == protocol.CodeNotFound {
+		// A peer's "not found" does not show which generation gave it, so only the group's own counts, also after a timeout.
+		cause = protocol.NewError(protocol.CodeNoMajority, "group %d has not confirmed the absence that peer %s reports", r.group, r.peer)
+	} else if r.options.ViaPeer != 0 || isFinalReadCode(code) {
 		r.failOpen(cause)
 		return
 	}
