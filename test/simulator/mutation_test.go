@@ -302,6 +302,10 @@ var mutations = []mutation{
 		original: "s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})", replacement: "_ = group",
 	},
 	{
+		name: "order confirmed before it is saved", file: "core/node/requests.go", tests: "OrderIsDurable",
+		original: "request.Caller.Role != protocol.RoleAdministrator", replacement: "true",
+	},
+	{
 		name: "depositor has the rights of a writer", file: "core/ledger/deposits.go", tests: "Depositor",
 		original: "role != protocol.RoleDepositor", replacement: "true",
 	},
