@@ -123,6 +123,11 @@ func TestStoredVersion1StructsDecodeToTheSameFields(t *testing.T) {
 	expectFixturesDecode(t, storedFixturePath)
 }
 
+// The fixtures of version 1 lack the fields that were appended later. -update-fixtures does not rewrite this file either.
+func TestAppendedFieldsOfStoredStructsKeepTheirOrder(t *testing.T) {
+	expectFixturesDecode(t, "testdata/stored_structs.json")
+}
+
 func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {
 	if *updatesFixtures {
 		writeCurrentFixtures(t)

@@ -22,7 +22,11 @@ type recoveryRun struct {
 
 // startRecovery starts an administrator that has revoked the destroyed hosts, and has tried to pull the directory from contact.
 func (c *cluster) startRecovery(contact *host, options recovery.Options) *recoveryRun {
-	r := &recoveryRun{client: c.startClient(protocol.RoleAdministrator), isRunningStep: true}
+	return c.startRecoveryOn(c.startClient(protocol.RoleAdministrator), contact, options)
+}
+
+func (c *cluster) startRecoveryOn(administrator *client, contact *host, options recovery.Options) *recoveryRun {
+	r := &recoveryRun{client: administrator, isRunningStep: true}
 	r.table.MergePeer(contact.record)
 	r.process.Run(func() {
 		directory.Synchronize(r.process.Reactor, r.table, contact.record.ID, func(error) { r.isRunningStep = false })

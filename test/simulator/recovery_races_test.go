@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"custody/internal/core/directory"
+	"custody/internal/core/recovery"
+	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
@@ -94,6 +96,9 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 		survivor.process.Resume()
 		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.GetRoute(0).Position.GetGeneration() == 1 })
 		c.recoverGroup(survivor)
+		// Generation 1 could also have adopted the copy of an aborted store, which no record makes a spare one.
+		aborted := protocol.CopyRef{Object: protocol.ObjectID{1}, Transfer: 2, Version: 2}
+		c.assertTrue(!isObsolete(c.oracle.groups[0].ledger, aborted), "generation 2 orders the wipe of %+v on the knowledge of generation 0", aborted)
 		c.resumeRecovery(receiver)
 		c.assertFirstObjectIs(1)
 	})
@@ -112,7 +117,8 @@ func TestRecoveryDoesNotAdoptCopyWhoseWipeHasBegun(t *testing.T) {
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(sender))
-		c.listCandidates(sender).finishRun()
+		result := c.listCandidates(sender).requireThrough(recovery.StepFinish).getResult()
+		c.assertTrue(result.AdoptedCount == 0, "the recovery adopted a copy whose wipe has begun")
 		receiver.startPeer()
 		c.resumeRecovery(receiver)
 		c.RunFor(wipeTime)
@@ -207,7 +213,11 @@ func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(contact, sender, joiner))
 		c.assertTrue(!isKnownPeer(contact.table, joiner), "peer %s knows the joiner", contact)
-		c.resumeRecovery(contact)
+		// This router refreshes nothing, so only the run itself pulls the directory from other peers than contact.
+		table := c.createTable(c.bootstrapMembers)
+		process := c.startProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleAdministrator}, "", table)
+		administrator := &client{cluster: c, process: process, table: table, router: routing.New(process.Reactor, table)}
+		c.startRecoveryOn(administrator, contact, recovery.Options{AcceptsLoss: true}).requireFinish()
 		c.assertFirstObjectIs(1)
 	})
 }

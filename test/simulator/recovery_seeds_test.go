@@ -220,6 +220,12 @@ func (s *recoveryScenario) markHistory() (restartHistory func()) {
 	}
 	for _, object := range s.group.objects {
 		label := object.record.Label
+		for _, cl := range s.clients {
+			// The history names a version by its value, but a recovery may adopt another attempt of the same store.
+			if seen := cl.lastSeen[label.Object]; seen.value == getValue(label.Digest) {
+				cl.lastSeen[label.Object] = versionedValue{label.Version, seen.value}
+			}
+		}
 		initial = append(initial, &operation{kind: kindStore, object: label.Object, value: getValue(label.Digest), result: resultOK, callTick: -2, returnTick: -1})
 	}
 	return func() { s.history.operations = slices.Concat(initial, open, s.history.operations[earlierCount:]) }

@@ -127,3 +127,25 @@ func (i *injector) corruptHandoffs(receiver *host) {
 		}
 	}
 }
+
+func TestOrphanedCopyDoesNotStopTheRotationOfItsBatch(t *testing.T) {
+	t.Parallel()
+	size := getRecoveryShape()
+	size.objectCount = 2
+	runPausedScript(t, size, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		c.assertTrue(len(holder.disk.copies) == 2, "the objects were not stored in one batch")
+		key := holder.disk.listCopyKeys()[0]
+		hidden := holder.disk.copies[key]
+		delete(holder.disk.copies, key)
+		c.oracle.lostCopies[key] = true
+		c.destroyWitnesses()
+		c.requirePlan().requireFinish()
+		holder.disk.copies[key] = hidden
+		holder.restartPeer()
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the current copy has left", func() bool { return len(holder.disk.copies) == 1 && c.getHolder(c.objects[1]) != holder })
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.waitUntilEmpty(holder)
+	})
+}

@@ -99,7 +99,7 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 
 // applyCopyStatuses is the only code that decides to wipe a copy, apart from the volunteer's DiscardDamaged.
 func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
-	var obsolete, undecided, pending, unreported, unrecoverable, spares []*heldCopy
+	var obsolete, undecided, pending, unreported, unrecoverable, spares, retained []*heldCopy
 	generation := h.table.GetRoute(g.id).Position.GetGeneration()
 	for index, held := range copies {
 		if held.isObsolete() {
@@ -136,6 +136,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			case held.state == stateSending:
 			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned:
 				h.retainCopy(held)
+				retained = append(retained, held)
 			case copyStatus == protocol.CopyStatusSpare || h.isHandoffDue(held.batch):
 				spares, undecided = append(spares, held), append(undecided, held)
 			default:
@@ -152,6 +153,9 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 	}
 	for _, b := range getBatches(undecided) {
 		h.requestCheck(b, recheckInterval)
+	}
+	for _, b := range getBatches(retained) {
+		h.requestCheck(b, retainedCheckInterval)
 	}
 	for _, b := range getBatches(pending) {
 		// This peer's Commit was lost or never sent. Aborting decides the transfer one way or the other.

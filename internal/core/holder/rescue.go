@@ -17,7 +17,6 @@ func (h *Holder) retainCopy(held *heldCopy) {
 		held.damage = protocol.CodeUnrecovered
 	}
 	held.isReported, held.isRetained = true, true
-	h.requestCheck(held.batch, retainedCheckInterval)
 }
 
 func (h *Holder) isHandoffDue(b *batch) bool {

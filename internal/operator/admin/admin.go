@@ -115,7 +115,3 @@ func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Va
 func (a *Admin) getRoute(group protocol.GroupID) protocol.Route {
 	return readTable(a, func(table *directory.Table) protocol.Route { return table.GetRoute(group) })
 }
-
-func (a *Admin) mergeRoute(route protocol.Route) {
-	a.session.AccessTable(func(table *directory.Table) { table.MergeRoute(route) })
-}

@@ -22,18 +22,6 @@ func (s *concurrentSet[Element]) addElement(element Element) {
 	s.elements[element] = true
 }
 
-func (s *concurrentSet[Element]) removeElement(element Element) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.elements, element)
-}
-
-func (s *concurrentSet[Element]) hasElement(element Element) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.elements[element]
-}
-
 func (s *concurrentSet[Element]) listSorted() []Element {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
