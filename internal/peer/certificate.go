@@ -44,12 +44,12 @@ func (p *Peer) maintainCertificate() {
 			warnings.Do(func() { p.logger.Warn("the certificate needs renewal", "reason", warning) })
 		}
 		if certificate.HasExpired() {
-			p.announceRecord()
+			p.node.Gossip.UpdateSelf(func(*protocol.PeerRecord) {}) // The higher revision replaces a report of absence, which loses the address.
 		}
 	})
 	p.table.Observe(func(change directory.Change) {
-		if change.Kind == directory.ChangePeer && change.Peer == p.GetID() {
-			timer.RunWithin(0)
+		if change.Kind == directory.ChangePeer && change.Peer == p.GetID() && subject.CheckExpiry() != nil {
+			p.announceRecord()
 		}
 	})
 }

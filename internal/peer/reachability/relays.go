@@ -50,10 +50,6 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 			for slot := range attachments {
 				attachments[slot].replaceWith(attachment{})
 			}
-		case m.Identity.CheckExpiry() != nil:
-			// An expired peer cannot announce other relays.
-			m.restoreAttachments(ctx, &attachments)
-			delay = attachmentDelay
 		default:
 			delay = m.repairAttachments(ctx, &attachments)
 		}
@@ -124,7 +120,7 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 	m.Host.Run(func() {
 		for _, candidate := range candidates {
 			reactor.Call(m.Host.Reactor, candidate.ID, &protocol.Ping{}, candidateTimeout, func(_ protocol.Message, err error) {
-				if err != nil && protocol.GetCode(err) != protocol.CodeDenied { // An expired peer may attach, but not ping.
+				if err != nil && m.Identity.CheckExpiry() == nil { // An expired peer can attach, also to an expired relay, but its Ping fails.
 					candidate.ID = 0
 				}
 				answers <- candidate.ID
