@@ -66,6 +66,11 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	sink.addFlag("rotation_paused", "1 if the administrator has paused rotation.", isPaused)
 	sink.addFlag("evacuating", "1 in danger, under an alert, or while leaving.", status.IsEvacuating)
 	sink.addFlag("disk_damaged", "1 if the disk has damaged copies, so that the peer accepts none.", status.RefusalReason == protocol.RefusalDamagedDisk)
+	sink.addFlag("accepting", "1 if the peer accepts transfers.", status.RefusalReason == protocol.RefusalNone)
+	if status.RefusalReason != protocol.RefusalNone {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("custody_refusal_info", "Why the peer accepts no transfer.", []string{"reason"}, nil),
+			prometheus.GaugeValue, 1, string(status.RefusalReason))
+	}
 	sink.addFlag("disk_empty", "1 if the disk has no copy and no custody log.", status.IsEmpty)
 	sink.addGauge("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", float64(status.CertificateExpiry.GetTime().Unix()))
 	sink.addFlag("dialable", "1 if other peers can connect without a relay.", !status.Record.Reachability.IsOutboundOnly)

@@ -50,6 +50,7 @@ type disk struct {
 	host         *host
 	maxWriteTime time.Duration
 	isFailing    bool         // Writes fail after some of their effects.
+	isHung       bool         // Writes wait until it is cleared.
 	isReadOnly   bool         // Writes fail without effect.
 	isFull       bool         // Writes that need space fail without effect.
 	wasRestored  bool         // It was rolled back or emptied, or its witness log was damaged, at some time.
@@ -68,7 +69,7 @@ func newDisk(h *host) *disk {
 func (d *disk) startWrite(effects []func(), done func(error)) {
 	write := &diskWrite{effects}
 	d.writes = append(d.writes, write)
-	d.host.process.Post(d.host.cluster.DrawDuration(d.maxWriteTime/8, d.maxWriteTime), func() {
+	d.awaitDevice(func() {
 		d.writes = slices.DeleteFunc(d.writes, func(other *diskWrite) bool { return other == write })
 		switch {
 		case d.isReadOnly:

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"custody/internal/base/fsutil"
@@ -67,3 +68,22 @@ func (d *Disk) FillSpace() {
 func (d *Disk) FreeSpace() { testassert.RequireNoError(d.t, os.Remove(d.getFillerPath())) }
 
 func (d *Disk) getFillerPath() string { return filepath.Join(d.Path, "filler") }
+
+// MountExt4 mounts a journaling file system on a sparse image of size bytes.
+func MountExt4(t testing.TB, size int64) *Disk {
+	image := filepath.Join(t.TempDir(), "image")
+	runOrSkip(t, "truncate", "-s", fmt.Sprint(size), image)
+	runOrSkip(t, "mkfs.ext4", "-q", image)
+	return mountDisk(t, "-o", "loop", image)
+}
+
+// FreezeWrites blocks every write until thaw is called or the test ends.
+func (d *Disk) FreezeWrites() (thaw func()) {
+	runOrSkip(d.t, "fsfreeze", "--freeze", d.Path)
+	thaw = sync.OnceFunc(func() { testassert.RequireNoError(d.t, exec.Command("fsfreeze", "--unfreeze", d.Path).Run()) })
+	d.t.Cleanup(thaw)
+	return thaw
+}
+
+// AbortJournal makes every later write to an ext4 file system fail, as after a device error.
+func (d *Disk) AbortJournal() { runOrSkip(d.t, "mount", "-o", "remount,abort", d.Path) }

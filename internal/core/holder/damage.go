@@ -121,6 +121,7 @@ func (h *Holder) verifyDamagedCopies() {
 	h.store.ReloadLabels(func(found []StoredBatch) {
 		h.addFoundCopies(found)
 		d.labelCount = h.store.GetDamagedLabelCount()
+		h.announceDamage()
 		copies := h.listUnreadableCopies()
 		h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
 			d.isVerifying = false
@@ -215,6 +216,7 @@ func (h *Holder) DiscardDamaged(refs []protocol.CopyRef) {
 		d.record.FaultCount++
 	}
 	d.labelCount, d.record.ClearedLabelCount = labelCount, min(labelCount, d.record.ClearedLabelCount)
+	h.announceDamage()
 	h.store.SaveDamageRecord(d.record)
 }
 

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"custody/internal/core/membership"
 	"custody/internal/protocol"
 )
 
@@ -10,6 +11,7 @@ import (
 
 // Store holds the copies on the local disk.
 type Store interface {
+	membership.DiskProber
 	// GetAvailableBytes returns how many more object bytes fit within the quota and the file system.
 	GetAvailableBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
@@ -38,6 +40,7 @@ type StoredBatch struct {
 
 // Streamer sends copies to other peers.
 type Streamer interface {
+	membership.DialProber
 	// Send streams the copies named by Sources and waits for the receiver's final reply.
 	// It fails if the stream stalls. It skips a copy that is unreadable or was wiped.
 	Send(stream OutgoingStream, done func(SendResult)) SendHandle

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"fmt"
 	"slices"
 
 	"custody/internal/protocol"
@@ -23,6 +24,8 @@ func (r DamageRecord) IsDiskDamaging(damagedLabelCount int) bool {
 // GetRefusalReason returns why the peer accepts no transfer, or protocol.RefusalNone.
 func (h *Holder) GetRefusalReason() protocol.RefusalReason {
 	switch {
+	case h.health.GetFault() != protocol.RefusalNone:
+		return h.health.GetFault()
 	case h.isDiskDamaging():
 		return protocol.RefusalDamagedDisk
 	case h.isEvacuating():
@@ -39,6 +42,15 @@ func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h
 // HasUnclearedLabels reports whether the disk has damaged labels that the volunteer has neither cleared nor discarded.
 func (h *Holder) HasUnclearedLabels() bool {
 	return h.damage.labelCount > h.damage.record.ClearedLabelCount
+}
+
+// announceDamage must follow each change of isDiskDamaging.
+func (h *Holder) announceDamage() {
+	var cause error
+	if h.isDiskDamaging() {
+		cause = fmt.Errorf("%d faults and %d damaged labels", h.damage.record.FaultCount, h.damage.labelCount)
+	}
+	h.health.SetFault(protocol.RefusalDamagedDisk, cause)
 }
 
 // ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.
@@ -58,11 +70,9 @@ func (h *Holder) addFaults(count int) {
 		return
 	}
 	record := &h.damage.record
-	if record.FaultCount == 0 {
-		h.reactor.Logger.Error("the disk damages copies; this peer accepts none, and hands off the intact ones, until 'custody doctor --clear-damage'")
-	}
 	record.FaultCount += count
 	h.store.SaveDamageRecord(*record)
+	h.announceDamage()
 	h.requestScheduling()
 }
 
@@ -76,4 +86,5 @@ func (h *Holder) ClearDamage() {
 	h.damage.record = DamageRecord{ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount}
 	clear(h.damage.counted)
 	h.store.SaveDamageRecord(h.damage.record)
+	h.announceDamage()
 }

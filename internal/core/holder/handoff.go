@@ -90,6 +90,7 @@ func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 	var monitor *streamMonitor
 	handle := h.streamer.Send(stream, func(result SendResult) {
 		monitor.finishMonitoring(result)
+		h.health.RecordHandoff(outgoing.receiver, monitor.startedAt, result.Err)
 		h.ReportDamage(outgoing.group.id, protocol.CodeMissing, result.Missing)
 		h.ReportDamage(outgoing.group.id, protocol.CodeCorrupt, result.Corrupt)
 		if result.Err != nil {

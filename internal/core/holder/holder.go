@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"custody/internal/core/directory"
+	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
@@ -36,6 +37,7 @@ type Config struct {
 	Reactor  *reactor.Reactor
 	Table    *directory.Table
 	Router   *routing.Router
+	Health   *membership.Health
 	Store    Store
 	Streamer Streamer
 	// MaxUploadRate is the volunteer's limit in bytes per second, or 0 for none.
@@ -47,6 +49,7 @@ type Holder struct {
 	reactor  *reactor.Reactor
 	table    *directory.Table
 	router   *routing.Router
+	health   *membership.Health
 	store    Store
 	streamer Streamer
 
@@ -67,7 +70,7 @@ type Holder struct {
 // New returns a Holder of the batches found on the disk, and starts to reconcile them.
 func New(config Config, stored []StoredBatch) *Holder {
 	h := &Holder{
-		reactor: config.Reactor, table: config.Table, router: config.Router, store: config.Store, streamer: config.Streamer,
+		reactor: config.Reactor, table: config.Table, router: config.Router, health: config.Health, store: config.Store, streamer: config.Streamer,
 		inventory: inventory{groups: map[protocol.GroupID]*group{}},
 		admission: admission{streams: map[transferKey]bool{}},
 		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
@@ -75,6 +78,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 	h.dialQueue = h.reactor.NewCallQueue(maxContactSlotCount, contactSlotTimeout)
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
 	h.startDamageTracking()
+	h.announceDamage()
 	for _, found := range stored {
 		// The wall clock may have been stepped, so the age is only a hint; the leader reports overdue copies.
 		age := min(max(h.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*h.scheduler.epoch)

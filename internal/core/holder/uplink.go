@@ -19,6 +19,8 @@ const (
 	maxUncalibratedAbortCount = 4
 )
 
+var stallTimeouts = reactor.Backoff{Min: monitorInterval, Max: time.Minute}
+
 // uplinkEstimate tracks how fast this peer can send. Rates are in bytes per second.
 type uplinkEstimate struct {
 	limit                  int64 // Configured; 0 for none.
@@ -78,6 +80,9 @@ type streamMonitor struct {
 	startedAt reactor.Instant
 	// startStreamCount is the number of streams, including this one, that shared the uplink at its start.
 	startStreamCount int
+	// sentBytes has not changed since progressAt.
+	sentBytes  int64
+	progressAt reactor.Instant
 }
 
 func (h *Holder) monitorStream(outgoing *handoff, handle SendHandle) *streamMonitor {
@@ -94,11 +99,22 @@ func (m *streamMonitor) checkProgress() {
 	remainingSeconds := float64(m.handoff.size-sent) / rate
 	// The other half of the grace period is left for a second attempt.
 	allowedSeconds := max(m.handoff.deadline+protocol.GracePeriod/2-now, monitorInterval).Seconds()
-	if remainingSeconds > allowedSeconds && h.uplink.detectSlowReceiver(m.handoff.receiver, int64(rate)) {
+	if remainingSeconds > allowedSeconds && h.uplink.detectSlowReceiver(m.handoff.receiver, int64(rate)) || m.detectStall(sent) {
 		m.handle.Cancel()
 		return
 	}
 	m.timer.Reset(monitorInterval)
+}
+
+// detectStall finds a receiver whose disk hangs. The timeout grows with the time that the bytes
+// took, which their fsync may need too, and with each failure, so that slow disks cannot prevent a handoff.
+func (m *streamMonitor) detectStall(sentBytes int64) bool {
+	r := m.holder.reactor
+	if sentBytes != m.sentBytes {
+		m.sentBytes, m.progressAt = sentBytes, r.GetNow()
+	}
+	timeout := r.ScaleTimeout(stallTimeouts.GetDelay(m.handoff.copies[0].batch.failureCount)) + (m.progressAt-m.startedAt)/2
+	return r.GetNow()-m.progressAt >= timeout
 }
 
 func (m *streamMonitor) finishMonitoring(result SendResult) {

@@ -67,7 +67,8 @@ func New(config Config) (*Node, error) {
 	membership.StartLiveness(config.Reactor, config.Table, n.Gossip)
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
-		Store: config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
+		Health: membership.NewHealth(config.Reactor, config.Table, n.Gossip, config.Store, config.Streamer),
+		Store:  config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
 	}, config.Batches)
 	recovery.StartService(recovery.ServiceConfig{
 		Reactor: config.Reactor, Table: config.Table, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/core/routing"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	// It is the timeout over resolutionRatio, and at most maxResolutionTimeout.
 	resolutionRatio      = 4
 	maxResolutionTimeout = 2 * time.Second
+	// hungReceiverTimeout exceeds the time that a receiver's Commit waits for an election.
+	hungReceiverTimeout = 2*timing.ElectionTimeout + time.Second
 )
 
 // Uploader opens the data connections of stores.
@@ -41,12 +44,13 @@ type Upload interface {
 // All attempts of a request carry one request ID. The group commits at most one of its transfers, and answers each
 // PrepareStore either with that outcome or with a transfer that replaces the earlier ones. Either answer ends the doubt.
 type store struct {
-	client      *Client
-	group       protocol.GroupID
-	retrier     retrier // Its deadline excludes the time that is reserved for the resolution.
-	onStream    func()
-	endHandlers []func()
-	isRunning   bool
+	client             *Client
+	group              protocol.GroupID
+	retrier            retrier // Its deadline excludes the time that is reserved for the resolution.
+	onStream           func()
+	endHandlers        []func()
+	isRunning          bool
+	hasMetHungReceiver bool
 
 	// The current request.
 	writes       []*Write
@@ -195,6 +199,17 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		s.applyOutcome(outcome)
 	})
 	m = s.client.startMonitor(prepared.Receiver, s.upload, s.failureCount, s.retrier.getRemaining())
+	m.onBlocked = func() { s.leaveHungReceiver(m) }
+}
+
+// leaveHungReceiver cancels a stream whose receiver answers pings, but neither reads nor replies. It does so once
+// in a store, because a second such receiver suggests that all disks are slow, and then waiting is faster.
+func (s *store) leaveHungReceiver(m *monitor) {
+	r := s.client.reactor
+	if idle := r.GetNow() - m.progressAt; !s.hasMetHungReceiver && idle > r.ScaleTimeout(hungReceiverTimeout)+m.getProgressDuration() {
+		s.hasMetHungReceiver = true
+		m.cancelExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s stored nothing for %s", m.ping.peer, idle.Round(time.Second)))
+	}
 }
 
 func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progressDuration time.Duration) {

@@ -166,7 +166,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 	case !isWitness && routePosition <= known.Position:
 		// This also keeps the bootstrap member of an abandoned recovery from forming a second group in one generation.
 		return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", caller, group)
-	case s.host.IsStopping() || s.table.IsEvacuating(s.reactor.Self) || s.host.IsLogStalled():
+	case s.host.IsStopping() || s.table.IsEvacuating(s.reactor.Self) || s.table.GetFault(s.reactor.Self) != protocol.RefusalNone || s.host.IsLogStalled():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is not taking replicas", s.reactor.Self)
 	case s.host.GetReplica(group) != nil:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s already has a replica of group %d", s.reactor.Self, group)

@@ -26,7 +26,7 @@ const (
 	maxFailedRecruitmentCount = 3
 )
 
-// repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only or overloaded.
+// repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only, faulty or overloaded.
 type repairer struct {
 	leaderContext
 	host             *multiraft.Host
@@ -54,22 +54,23 @@ type removalReason int
 const (
 	removalReasonNone removalReason = iota
 	removalReasonOverloaded
-	removalReasonOutboundOnly
+	removalReasonUnfit
 	removalReasonEvacuating
 	removalReasonUnreachable
 	removalReasonGone
 )
 
 func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
-	switch table := r.table; {
+	switch table, fault := r.table, r.table.GetFault(member.Peer); {
 	case r.leader.IsGone(member) || table.IsRevoked(member.Peer):
 		return removalReasonGone
 	case r.leader.IsUnreachable(member):
 		return removalReasonUnreachable
 	case table.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
-	case table.IsOutboundOnly(member.Peer):
-		return removalReasonOutboundOnly
+	// A witness whose disk takes no writes becomes unreachable by itself.
+	case table.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk:
+		return removalReasonUnfit
 	case member.Replica == r.overloaded:
 		return removalReasonOverloaded
 	default:
@@ -100,7 +101,7 @@ func (r *repairer) repairGroup() {
 	if !r.leader.IsCurrent() || r.isRecruiting || r.reactor.GetNow() < r.nextStepTime {
 		return
 	}
-	if (r.host.IsStopping() || r.table.IsEvacuating(r.reactor.Self)) && r.transferLeadership() {
+	if (r.host.IsStopping() || r.table.IsEvacuating(r.reactor.Self) || r.table.GetFault(r.reactor.Self) == protocol.RefusalCannotDial) && r.transferLeadership() {
 		return
 	}
 	route, targetCount := r.leader.GetRoute(), r.table.GetArchive().WitnessCount

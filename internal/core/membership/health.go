@@ -1,0 +1,180 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	checkInterval    = 10 * time.Second
+	diskProbeTimeout = 8 * time.Second
+	// DialProbeTimeout allows for two lost SYN packets.
+	DialProbeTimeout = 4 * time.Second
+	// The dials to all of dialTargetCount peers must fail, and failedTargetCount of them answer, because one may have closed its port.
+	dialTargetCount   = 6
+	failedTargetCount = 2
+	// failedReceiverCount different receivers must fail in a row before the cause counts as the sender's.
+	failedReceiverCount = 4
+	// handoffFaultLifetime lets a peer that has nothing left to send try again.
+	handoffFaultLifetime = 45 * time.Second
+)
+
+// faultPriority lists the faults in the order in which they are announced.
+var faultPriority = []protocol.RefusalReason{
+	protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial, protocol.RefusalFailingHandoffs, protocol.RefusalDamagedDisk,
+}
+
+// DiskProber checks the local disk. Its method must not block, and its callback runs at most once, as a later event.
+type DiskProber interface {
+	// ProbeDisk writes a few bytes to the data directory, and makes them durable. A lack of space is no error.
+	ProbeDisk(done func(error))
+}
+
+// DialProber checks outgoing connections. Its method must not block, and its callback runs once, as a later event.
+type DialProber interface {
+	// ProbeDial opens a new connection to an address of the peer, and closes it. It fails after DialProbeTimeout.
+	ProbeDial(peer protocol.PeerRecord, done func(error))
+}
+
+// Health finds the faults of this peer, and announces one in its record. A failure on the network
+// counts only against peers that answer a ping meanwhile, so a split is never a fault.
+type Health struct {
+	peerContext
+	disk   DiskProber
+	dialer DialProber
+	causes map[protocol.RefusalReason]error
+
+	failedReceivers []protocol.PeerID // Since the last handoff that succeeded.
+	lastFailureAt   reactor.Instant
+	handoffTimer    *reactor.Timer
+}
+
+// NewHealth starts the periodic checks.
+func NewHealth(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, disk DiskProber, dialer DialProber) *Health {
+	h := &Health{peerContext: peerContext{r, table, gossip}, disk: disk, dialer: dialer, causes: map[protocol.RefusalReason]error{}}
+	h.handoffTimer = r.NewTimer(h.clearHandoffFault)
+	r.RunAfter(r.AddJitter(checkInterval), h.probeDisk)
+	h.scheduleDialCheck()
+	return h
+}
+
+// SetFault records a fault, or its end if cause is nil.
+func (h *Health) SetFault(fault protocol.RefusalReason, cause error) {
+	wasPresent := h.causes[fault] != nil
+	if h.causes[fault] = cause; wasPresent == (cause != nil) {
+		return
+	}
+	if cause != nil {
+		h.reactor.Logger.Error("this peer accepts no copy and no replica", "reason", fault, "cause", cause, "detail", fault.DescribeFault())
+	} else {
+		h.reactor.Logger.Info("a fault of this peer has ended", "reason", fault)
+	}
+	announced := protocol.RefusalNone
+	if index := slices.IndexFunc(faultPriority, func(fault protocol.RefusalReason) bool { return h.causes[fault] != nil }); index >= 0 {
+		announced = faultPriority[index]
+	}
+	if announced != h.gossip.GetSelf().Fault {
+		h.gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Fault = announced })
+	}
+}
+
+// GetFault returns the announced fault, or protocol.RefusalNone.
+func (h *Health) GetFault() protocol.RefusalReason { return h.gossip.GetSelf().Fault }
+
+func (h *Health) probeDisk() {
+	timeout := h.reactor.RunAfter(diskProbeTimeout, func() {
+		h.SetFault(protocol.RefusalHungDisk, fmt.Errorf("a write has not finished after %s", diskProbeTimeout))
+	})
+	h.disk.ProbeDisk(func(err error) {
+		timeout.Stop()
+		h.SetFault(protocol.RefusalUnwritableDisk, err)
+		h.SetFault(protocol.RefusalHungDisk, nil)
+		h.reactor.RunAfter(h.reactor.AddJitter(checkInterval), h.probeDisk)
+	})
+}
+
+func (h *Health) scheduleDialCheck() {
+	if h.isRevoked() {
+		return
+	}
+	h.reactor.RunAfter(h.reactor.AddJitter(checkInterval), func() {
+		// One dial suffices while all is well. The last pass excludes a split that ended between a dial and its ping.
+		h.dialTargets(h.listDialTargets(1), func([]protocol.PeerID, error) {
+			h.dialTargets(h.listDialTargets(dialTargetCount), func(responders []protocol.PeerID, _ error) {
+				h.dialTargets(responders, func(responders []protocol.PeerID, cause error) {
+					if len(responders) >= failedTargetCount {
+						h.SetFault(protocol.RefusalCannotDial, cause)
+					}
+					h.scheduleDialCheck()
+				})
+			})
+		})
+	})
+}
+
+// listDialTargets returns dialable peers that have sent a message lately, and so need no dial to answer a ping.
+func (h *Health) listDialTargets(count int) []protocol.PeerID {
+	targets := slices.DeleteFunc(h.reactor.ListRecentSenders(), func(id protocol.PeerID) bool {
+		record, _ := h.table.GetPeer(id)
+		return record.Address == "" || record.Reachability.IsOutboundOnly || record.AbsentSince != 0 || h.table.IsRevoked(id)
+	})
+	return targets[:min(len(targets), count)]
+}
+
+// dialTargets ends the check if any dial succeeds. Otherwise it passes the targets that answer a ping to onFailure.
+func (h *Health) dialTargets(targets []protocol.PeerID, onFailure func(responders []protocol.PeerID, cause error)) {
+	dialPeer := func(id protocol.PeerID, done func(error)) {
+		record, _ := h.table.GetPeer(id)
+		h.dialer.ProbeDial(record, done)
+	}
+	collectResults(targets, dialPeer, func(errs []error) {
+		if slices.Contains(errs, nil) {
+			h.SetFault(protocol.RefusalCannotDial, nil)
+			h.scheduleDialCheck()
+			return
+		}
+		collectResults(targets, h.pingPeer, func(areAlive []bool) {
+			var responders []protocol.PeerID
+			for index, isAlive := range areAlive {
+				if isAlive {
+					responders = append(responders, targets[index])
+				}
+			}
+			onFailure(responders, errors.Join(errs...))
+		})
+	})
+}
+
+// RecordHandoff takes the result of a stream to a receiver that had accepted the offer.
+func (h *Health) RecordHandoff(receiver protocol.PeerID, startedAt reactor.Instant, err error) {
+	// Any other code is a reply, which shows that the stream arrived.
+	if protocol.GetCode(err) != protocol.CodeUnreachable {
+		h.clearHandoffFault()
+		return
+	}
+	h.pingPeer(receiver, func(isAlive bool) {
+		if !isAlive {
+			return
+		}
+		h.reactor.MarkSuspect(receiver) // The answer must not make it a preferred receiver again.
+		// Streams that overlap count once, because one short split may have broken them all.
+		if startedAt >= h.lastFailureAt && !slices.Contains(h.failedReceivers, receiver) && len(h.failedReceivers) < failedReceiverCount {
+			h.failedReceivers, h.lastFailureAt = append(h.failedReceivers, receiver), h.reactor.GetNow()
+		}
+		if h.handoffTimer.Reset(handoffFaultLifetime); len(h.failedReceivers) == failedReceiverCount {
+			h.SetFault(protocol.RefusalFailingHandoffs, err)
+		}
+	})
+}
+
+func (h *Health) clearHandoffFault() {
+	h.failedReceivers = nil
+	h.handoffTimer.Stop()
+	h.SetFault(protocol.RefusalFailingHandoffs, nil)
+}

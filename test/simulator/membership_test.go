@@ -1,0 +1,120 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// countWorkRequests counts the offers and the probes for a replica that are sent from now on to the peers that isCounted selects.
+func (c *cluster) countWorkRequests(isCounted func(protocol.PeerID) bool) *int {
+	count, observeSend := new(int), c.ObserveSend
+	c.ObserveSend = func(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
+		switch envelope.Body.Message.(type) {
+		case *protocol.Offer, *protocol.ProbeMembership:
+			if isCounted(to) {
+				*count++
+			}
+		}
+		observeSend(from, to, envelope, size)
+	}
+	return count
+}
+
+func TestAbsentPeersGetNoWorkAndNewPeerGetsSome(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount = 12
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.hosts[0].addVanishedPeers(8 * size.peerCount)
+		c.RunFor(2 * time.Minute)
+		count := c.countWorkRequests(func(id protocol.PeerID) bool { return c.hostsByID[id] == nil })
+		joiner := c.joinPeer()
+		c.waitForCondition(time.Minute, "the new peer has a copy", func() bool { return len(joiner.disk.copies) > 0 })
+		c.listWitnesses()[0].destroyHost()
+		c.waitUntil(45*time.Second, c.checkGroups)
+		c.checkConvergence()
+		c.assertTrue(*count == 0, "absent peers got %d requests for work, expected none", *count)
+	})
+}
+
+func TestSickPeerGetsNoWorkAndFailsNoStore(t *testing.T) {
+	t.Parallel()
+	for fault, injectFault := range map[protocol.RefusalReason]func(*host) (undo func()){
+		protocol.RefusalCannotDial: (*host).blockDialling,
+		protocol.RefusalHungDisk: func(h *host) func() {
+			h.disk.isHung = true
+			return func() { h.disk.isHung = false }
+		},
+		protocol.RefusalUnwritableDisk: func(h *host) func() {
+			h.disk.isReadOnly = true
+			return func() { h.disk.isReadOnly = false }
+		},
+	} {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, spareShape, func(c *cluster) {
+				c.loadObjects(smallObjectSize)
+				sick := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[0]
+				storeFor := func(duration time.Duration) {
+					for end := c.GetNow() + duration; c.GetNow() < end; {
+						start := c.GetNow()
+						c.assertResult(c.storeFirstObject(), resultOK)
+						c.assertTrue(c.GetNow()-start < 10*time.Second, "a store took %s, expected less than 10s", c.GetNow()-start)
+					}
+				}
+				undo, injectedAt := injectFault(sick), c.GetNow()
+				count := c.countWorkRequests(func(id protocol.PeerID) bool { return id == sick.record.ID && c.GetNow()-injectedAt > 30*time.Second })
+				storeFor(time.Minute)
+				actual := sick.node.Holder.GetRefusalReason()
+				c.assertTrue(actual == fault && *count == 0, "the peer reports %q and got %d requests for work, expected %q and none", actual, *count, fault)
+				undo()
+				storeFor(time.Minute)
+				c.assertTrue(*count > 0 && sick.node.Holder.GetRefusalReason() == protocol.RefusalNone, "the peer got no work after its fault ended")
+				c.checkConvergence()
+			})
+		})
+	}
+}
+
+func TestHandoffLeavesHungReceiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.waitForStep(stepBytesReceived).disk.isHung = true
+		sender := c.getHolder(c.objects[0])
+		c.waitForCondition(20*time.Second, "another peer holds the object", func() bool { return c.getHolder(c.objects[0]) != sender })
+	})
+}
+
+func TestLeaderThatCannotDialIsReplaced(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		defer leader.blockDialling()()
+		c.waitForCondition(45*time.Second, "the former leader is no witness", func() bool { return !c.isWitness(leader, 0) })
+	})
+}
+
+func TestSplitsAreNoFault(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount = 40
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		hasFault := func() bool {
+			return slices.ContainsFunc(c.hosts, func(h *host) bool { return h.node.Holder.GetRefusalReason() != protocol.RefusalNone })
+		}
+		for range 12 {
+			share := c.Random.Float64() / 2
+			removeCut := c.isolateHosts(c.listHosts(func(*host) bool { return c.DrawChance(share) })...)
+			c.assertTrue(!c.RunUntil(c.DrawDuration(0, 40*time.Second), hasFault), "a peer reports a fault in a split")
+			removeCut()
+			c.assertTrue(!c.RunUntil(20*time.Second, hasFault), "a peer reports a fault after a split")
+		}
+	})
+}
