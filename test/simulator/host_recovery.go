@@ -19,7 +19,7 @@ func (h *host) ListCopies(after protocol.CopyRef, limit int, done func([]protoco
 			if h.disk.isLabelHidden(key) {
 				// A recovery waits neither for a label that reads as free, nor for one that the volunteer has given up.
 				if slices.Contains(h.disk.readAsFree, key) || len(h.disk.setAside) <= h.disk.damageRecord.ClearedLabelCount {
-					h.cluster.oracle.lostCopies[key] = true
+					h.cluster.oracle.lostCopies[key], h.cluster.oracle.unlistedCopies[key] = true, true
 				}
 			} else if compareCopyKeys(key, getCopyKey(after)) > 0 && len(listed) < limit {
 				listed = append(listed, protocol.ListedCopy{Label: h.disk.copies[key].label, HasBytes: true})

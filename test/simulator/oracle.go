@@ -29,6 +29,8 @@ type oracle struct {
 	lostCopies map[copyKey]bool
 	// failedReadCounts has the number of injected read errors of each intact copy. One must not make it count as damaged.
 	failedReadCounts map[copyKey]int
+	// unlistedCopies holds the copies that a recovery did not wait for, because their labels were unreadable.
+	unlistedCopies map[copyKey]bool
 	// replacedAt is the time at which each formerly current copy stopped being current.
 	replacedAt map[copyKey]time.Duration
 	// storedValues holds the values that a store has committed.
@@ -68,7 +70,7 @@ func newOracle(c *cluster) *oracle {
 	o := &oracle{
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
-		failedReadCounts: map[copyKey]int{},
+		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{},
 	}
 	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{

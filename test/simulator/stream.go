@@ -174,6 +174,10 @@ func (s *stream) moveBytes(remainingBytes int64, lastProgressAt time.Duration, d
 				done(nil, errWriteFailed)
 				return
 			}
+			if s.receiver.disk.isFull { // The store allocates the space of the labels with that of the bytes.
+				done(nil, errWriteFailed)
+				return
+			}
 			done(s.verified, nil)
 		}
 	})
