@@ -130,6 +130,7 @@ func (p *viewPoll) finishPoll() {
 	done := p.done
 	p.done = nil
 	p.hedgeTimer.Stop()
+	p.repeatTimer.Stop()
 	p.graceTimer.Stop()
 	for _, candidate := range p.asking {
 		p.viewer.endDial(candidate.ID)
