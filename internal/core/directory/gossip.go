@@ -43,7 +43,7 @@ func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	return g
 }
 
-// ObserveFailures sets a callback that runs when a link breaks, or when any peer denies an exchange.
+// ObserveFailures sets a callback that runs when a link breaks, or an exchange with any peer fails.
 func (g *Gossip) ObserveFailures(observer func(peer protocol.PeerID, isDenied bool)) {
 	g.overlay.reportFailure = observer
 }

@@ -36,7 +36,7 @@ type overlay struct {
 	reactor     *reactor.Reactor
 	table       *Table
 	runExchange func(peer protocol.PeerID, done func(error))
-	// reportFailure gets each peer that denies an exchange, and each link that breaks.
+	// reportFailure gets each exchange that fails, and each link that breaks.
 	reportFailure func(peer protocol.PeerID, isDenied bool)
 
 	neighbors   []protocol.PeerID // Each completed its last exchange. Least recently synchronized first.
@@ -120,8 +120,8 @@ func (o *overlay) synchronizePeer(peer protocol.PeerID) {
 	}
 	o.exchanging = append(o.exchanging, peer)
 	o.runExchange(peer, func(err error) {
-		if isDenied := protocol.GetCode(err) == protocol.CodeDenied; isDenied || err != nil && slices.Contains(o.neighbors, peer) {
-			o.reportFailure(peer, isDenied)
+		if err != nil {
+			o.reportFailure(peer, protocol.GetCode(err) == protocol.CodeDenied)
 		}
 		o.exchanging, o.neighbors = removePeer(o.exchanging, peer), removePeer(o.neighbors, peer)
 		if err == nil {

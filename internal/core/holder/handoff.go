@@ -63,7 +63,7 @@ func (h *Holder) prepareHandoff(outgoing *handoff) {
 	}
 	routing.Call(h.router, outgoing.group.id, command, h.router.ScaleTimeout(outgoing.group.id, commandTimeout), func(prepared *protocol.Prepared, err error) {
 		h.recordGroupResult(outgoing.group, err)
-		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) {
+		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) || !h.maySend() {
 			h.finishHandoff(outgoing, stateUnconfirmed, false)
 			return
 		}

@@ -20,7 +20,7 @@ const (
 	checkPeriod = 2 * time.Second
 	// callTimeout allows for a first packet that takes seconds. An answer after checkPeriod still counts.
 	callTimeout = 10 * time.Second
-	// minCheckInterval limits the rate of the checks that broken gossip links cause.
+	// minCheckInterval limits the rate of the checks that failures of gossip cause.
 	minCheckInterval = 5 * time.Second
 
 	// A peer that has run no tick for minPauseDuration was paused or suspended.
@@ -31,8 +31,8 @@ const (
 // checkBackoff is the pause between the checks of a peer that is not connected.
 var checkBackoff = reactor.Backoff{Min: 250 * time.Millisecond, Max: 5 * time.Second}
 
-// Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, when a gossip
-// link breaks, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
+// Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, when gossip
+// fails, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
 // revoked, or that a generation of its groups is superseded.
 type Monitor struct {
 	reactor *reactor.Reactor
@@ -56,7 +56,8 @@ type Monitor struct {
 // check is one round of GetView calls.
 type check struct {
 	startedAt      reactor.Instant
-	timer          *reactor.Timer // It runs until the check ends.
+	timer          *reactor.Timer
+	hasEnded       bool
 	askedCount     int
 	pendingCount   int
 	answeredCount  int
@@ -90,11 +91,11 @@ func (m *Monitor) detectPause() {
 	m.tickedAt, m.tickedAtWallTime = now, wallTime
 }
 
-// handleGossipFailure gets a broken link, or a denial by any peer. That peer may be the only reachable one that knows why.
+// handleGossipFailure asks a peer that has denied an exchange at once, because it may be the only reachable one that knows why.
 func (m *Monitor) handleGossipFailure(peer protocol.PeerID, isDenied bool) {
 	if isDenied {
 		m.askPeer(peer, func(protocol.Message) {})
-	} else if !m.current.timer.IsRunning() {
+	} else {
 		m.checkTimer.RunWithin(m.current.startedAt + minCheckInterval - m.reactor.GetNow())
 	}
 }
@@ -179,7 +180,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 		}
 	}
 	// Peers that have only just returned may answer first, so their answers alone do not end a check early.
-	if round.pendingCount == 0 || !round.timer.IsRunning() || 2*round.connectedCount > round.askedCount {
+	if round.pendingCount == 0 || round.hasEnded || 2*round.connectedCount > round.askedCount {
 		m.finishCheck()
 	}
 }
@@ -187,12 +188,14 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 // finishCheck runs again after each late reply.
 func (m *Monitor) finishCheck() {
 	round := m.current
+	isFirstEnd := !round.hasEnded
+	round.hasEnded = true
 	round.timer.Stop()
 	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
 	if m.isConnected = 2*round.answeredCount > round.askedCount; m.isConnected && !m.isRevoked() {
 		m.retryCount = 0
-	} else if !m.checkTimer.IsRunning() {
-		m.checkTimer.Reset(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
+	} else if isFirstEnd {
+		m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
 		m.retryCount++
 	}
 }
