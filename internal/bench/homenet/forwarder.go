@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// homesPerForwarder keeps a forwarder below half a core when all its uplinks carry 20 Mbit/s.
-	homesPerForwarder = 16
+	// homesPerForwarder keeps a forwarder below one core when all its uplinks carry 20 Mbit/s.
+	homesPerForwarder = 8
 	// tick is the period at which a forwarder reads and delivers. Waking for every packet would cost more than carrying it.
 	tick        = time.Millisecond
 	maxLateness = 10 * time.Millisecond

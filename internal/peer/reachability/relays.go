@@ -68,6 +68,20 @@ func (m *Monitor) restoreAttachments(ctx context.Context, attachments *[protocol
 	dials.Wait()
 }
 
+// keepAttachmentsWhileExpired takes another relay only if it has none, because the record of an expired peer spreads poorly.
+func (m *Monitor) keepAttachmentsWhileExpired(ctx context.Context, attachments *[protocol.RelayCount]attachment) {
+	m.restoreAttachments(ctx, attachments)
+	if slices.ContainsFunc(attachments[:], func(attached attachment) bool { return attached.relay != 0 }) {
+		return
+	}
+	for _, candidate := range m.choosePeers(relayCandidateCount, m.canRelay) {
+		if attachments[0] = m.attachTo(ctx, candidate.ID); attachments[0].relay != 0 {
+			m.publishRelays([protocol.RelayCount]protocol.PeerID{candidate.ID})
+			return
+		}
+	}
+}
+
 // repairAttachments returns the delay until its next call. It keeps an unsuitable relay until there is a better one.
 func (m *Monitor) repairAttachments(ctx context.Context, attachments *[protocol.RelayCount]attachment) time.Duration {
 	var relays [protocol.RelayCount]protocol.PeerID
