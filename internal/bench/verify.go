@@ -79,7 +79,7 @@ func (b *benchmark) auditArchive(ctx context.Context) error {
 	b.result.Audit = &AuditResult{
 		CheckedCount: report.CheckedCount, MissingCount: report.MissingCount + report.CorruptCount,
 		DuplicateCount: report.DuplicateCount, OverdueCount: report.OverdueCount, StrandedCount: report.StrandedCount,
-		UnreachablePeerCount: int64(report.UnreachablePeerCount), IncompleteGroupCount: int64(report.IncompleteGroupCount),
+		UnreachablePeerCount: int64(max(0, report.UnreachablePeerCount-b.AbsentPeerCount)), IncompleteGroupCount: int64(report.IncompleteGroupCount),
 	}
 	for _, finding := range report.Findings {
 		b.result.addExample(Verdict("audit_"+finding.Kind), fmt.Sprintf("%s (object %s) on peer %s", finding.Name, finding.Object, finding.Peer))
