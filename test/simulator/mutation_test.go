@@ -22,6 +22,14 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
+		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "RevocationSeeds",
+		original: "requiredViewCount = 3", replacement: "requiredViewCount = 0",
+	},
+	{
+		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "RevocationSeeds",
+		original: "view.IsConnected = m.isConnected", replacement: "view.IsConnected = true",
+	},
+	{
 		name: "commit before fsync", file: "core/holder/receive.go",
 		original:    "incoming.stream.WriteKeys(func(err error) {",
 		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",

@@ -1,0 +1,213 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// isolationDetectionTime is the time within which a running peer notices that most others are unreachable.
+const isolationDetectionTime = 45 * time.Second
+
+func TestRevocationSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawRevocationShape, runRevocationScenario)
+	})
+}
+
+func drawRevocationShape(world *simnet.World) shape {
+	size := drawRecoveryShape(world)
+	size.peerCount, size.namePadding = 2*size.witnessCount+7, 0
+	return size
+}
+
+// revocationScenario gives up a majority of the only group and some holders, recovers the group, and lets them all return under load.
+type revocationScenario struct {
+	recoveryScenario
+	absent []*host
+	// isRevoked is false if the administrator recovers the group with --accept-stale instead.
+	isRevoked bool
+}
+
+func runRevocationScenario(c *cluster) {
+	c.loadObjects(smallObjectSize)
+	load := c.startWorkload(4 * time.Second >> c.Random.IntN(3))
+	s := &revocationScenario{recoveryScenario: recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, isRevoked: c.DrawChance(0.8)}
+	s.injectFaults()
+	c.waitUntil(repairTimeout, c.checkGroups)
+	oldCache := c.clients[0].contacts
+	returnHost := s.removeHosts()
+	s.recoverGroup()
+	load.stopWorkload()
+	restartHistory, salvageable := s.markHistory(), s.listSalvageableVersions()
+
+	// The hardest case is that the returning peers reach each other and the clients, but no other peer.
+	removeCut := c.addCut(func(from, to protocol.PeerID) bool {
+		source, destination := c.hostsByID[from], c.hostsByID[to]
+		return source != nil && destination != nil && s.isAbsent(source) != s.isAbsent(destination)
+	})
+	returnPeriod, cutDuration := 8*time.Second>>c.Random.IntN(8), c.DrawDuration(0, 40*time.Second>>c.Random.IntN(8))
+	c.Schedule(cutDuration, removeCut)
+	for _, h := range s.absent {
+		c.Schedule(c.DrawDuration(0, returnPeriod), func() { returnHost(h) })
+	}
+	load = c.startWorkload(4 * time.Second >> c.Random.IntN(3))
+	for end := c.GetNow() + returnPeriod + cutDuration; c.GetNow() < end; c.RunFor(c.DrawDuration(0, 2*time.Second)) {
+		s.runOneOffCommand([][]protocol.PeerRecord{nil, oldCache}[c.Random.IntN(2)])
+	}
+	if s.isRevoked {
+		s.salvageHosts(salvageable)
+	}
+	load.stopWorkload()
+	restartHistory()
+	for _, op := range c.history.operations {
+		// While a recovery has not asked every peer, the delete of an absent object succeeds.
+		if !s.isRevoked && op.kind == kindDelete && op.result == resultOK && !op.isConditional {
+			op.kind, op.value = kindStore, 0
+		}
+	}
+	c.assertNoError(c.history.checkLinearizable(c.objects))
+	if s.isRevoked {
+		c.checkConvergence()
+	} else {
+		c.waitUntil(repairTimeout, c.checkGroups)
+	}
+}
+
+func (s *revocationScenario) isAbsent(h *host) bool { return slices.Contains(s.absent, h) }
+
+// injectFaults runs the random faults for a while. They never run during a return, because they could leave a client with only the returning peers.
+func (s *revocationScenario) injectFaults() {
+	s.injector = s.startFaults(8 * time.Second >> s.Random.IntN(3))
+	s.keepsDisks = true
+	s.RunFor(s.DrawDuration(0, 15*time.Second))
+	s.stopFaults()
+	s.waitForCondition(repairTimeout, "every peer knows that the alerts have ended", func() bool {
+		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.table.IsAlerted(h.record.ID) })
+	})
+}
+
+// removeHosts stops, pauses or isolates the hosts, and returns the function that ends that for one of them.
+func (s *revocationScenario) removeHosts() (returnHost func(*host)) {
+	witnesses := s.listWitnesses()
+	s.Random.Shuffle(len(witnesses), func(left, right int) { witnesses[left], witnesses[right] = witnesses[right], witnesses[left] })
+	s.absent = witnesses[:len(witnesses)-s.Random.IntN(len(witnesses)/2+1)]
+	for _, h := range s.hosts {
+		if s.isRevoked && len(s.absent) < s.witnessCount+3 && !s.isWitness(h, 0) && (len(h.disk.copies) > 0 || s.DrawChance(0.2)) && s.DrawChance(0.7) {
+			s.absent = append(s.absent, h)
+		}
+	}
+	s.lostGeneration = s.group.position.GetGeneration()
+	mode := []string{"stopped", "paused", "isolated"}[s.Random.IntN(3)]
+	s.recordEvent("absent peers "+mode, "peers", s.absent)
+	removeCut := s.isolateHosts(s.absent...)
+	for _, h := range s.absent {
+		switch mode {
+		case "stopped":
+			h.crashPeer(false)
+		case "paused":
+			h.process.Pause()
+		}
+	}
+	s.RunFor(isolationDetectionTime)
+	return func(h *host) {
+		removeCut()
+		h.process.Resume()
+		h.startPeer()
+	}
+}
+
+func (s *revocationScenario) recoverGroup() {
+	present := s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
+	for _, h := range s.absent {
+		for _, key := range h.disk.listCopyKeys() {
+			s.oracle.lostCopies[key] = true
+		}
+		if h.isGivenUp = true; s.isRevoked {
+			s.publishOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
+		}
+	}
+	s.oracle.acceptsStale = !s.isRevoked
+	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
+		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: true})
+		for run.GetNextStep() != recovery.StepDone && run.runThrough(run.GetNextStep()) {
+		}
+		run.process.Crash(true)
+		if s.isRecovered() || !s.isRevoked && run.getResult().IsOpen {
+			return
+		}
+		s.assertTrue(s.GetNow() < deadline, "the recovery has not finished: %+v", run.getResult())
+	}
+}
+
+func (s *revocationScenario) publishOrder(order protocol.Order) {
+	s.listHosts(func(h *host) bool { return !s.isAbsent(h) })[0].saveOrder(s.signOrder(order))
+}
+
+// runOneOffCommand starts a new client, which reads or stores one object and exits.
+func (s *revocationScenario) runOneOffCommand(cache []protocol.PeerRecord) {
+	cl, object := s.startClientWithCache(protocol.RoleWriter, cache), s.objects[s.Random.IntN(len(s.objects))]
+	exit := func() { s.Schedule(0, func() { cl.process.Crash(true) }) }
+	cl.process.Run(func() {
+		if s.DrawChance(0.6) {
+			cl.readObject(object, exit)
+		} else {
+			cl.storeObjects([]protocol.ObjectID{object}, smallObjectSize, false, exit)
+		}
+	})
+}
+
+// listSalvageableVersions returns the recorded versions of which an absent host has an intact copy.
+func (s *revocationScenario) listSalvageableVersions() (versions []protocol.CopyRef) {
+	for _, h := range s.absent {
+		for _, key := range h.disk.listCopyKeys() {
+			if ref := h.disk.copies[key].label.GetRef(); s.isRecordedVersion(ref) && h.disk.checkCopy(ref) == protocol.CodeOK {
+				versions = append(versions, ref)
+			}
+		}
+	}
+	return versions
+}
+
+func (s *revocationScenario) isRecordedVersion(ref protocol.CopyRef) bool {
+	object := s.oracle.objects[ref.Object]
+	return object != nil && object.exists && object.record.Label.Version == ref.Version
+}
+
+// salvageHosts checks that the revoked hosts withdraw, and that each salvageable version reaches another peer unless it is replaced.
+func (s *revocationScenario) salvageHosts(salvageable []protocol.CopyRef) {
+	s.waitForCondition(30*time.Second, "every revoked peer knows of its revocation and has no custody log", func() bool {
+		return !slices.ContainsFunc(s.absent, func(h *host) bool { return !h.node.IsRevoked() || !h.node.Witness.IsEmpty() })
+	})
+	receivers := s.listHosts(func(h *host) bool { return h.node.Holder.GetRefusalReason() == protocol.RefusalNone })
+	for _, h := range s.absent {
+		receiver := receivers[s.Random.IntN(len(receivers))]
+		s.publishOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{h.record.ID, receiver.record.ID}})
+		for _, party := range []*host{h, receiver} {
+			if s.DrawChance(0.2) {
+				s.Schedule(s.DrawDuration(0, 6*time.Second), party.restartPeer)
+			}
+		}
+	}
+	s.waitUntil(repairTimeout, func() error {
+		for _, ref := range salvageable {
+			if record := &s.oracle.objects[ref.Object].record; s.isRecordedVersion(ref) && s.isAbsent(s.hostsByID[record.GetHolder()]) {
+				return fmt.Errorf("copy %+v is not salvaged: its record is %+v", ref, record)
+			}
+		}
+		if kept := s.listSalvageableVersions(); len(kept) > 0 {
+			return fmt.Errorf("revoked peers still have the copies %+v", kept)
+		}
+		return nil
+	})
+	s.counts["salvageable copy"] += len(salvageable)
+	for _, h := range s.absent {
+		h.destroyHost()
+	}
+}
