@@ -22,6 +22,10 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
+		name: "resumed peer answers before its check", file: "core/standing/requests.go", tests: "ResumedLeaderAnswersNobody",
+		original: "case !m.isAdmitted:", replacement: "case false:",
+	},
+	{
 		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "RevocationSeeds",
 		original: "requiredViewCount = 3", replacement: "requiredViewCount = 0",
 	},

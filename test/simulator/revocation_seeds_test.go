@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -210,4 +211,28 @@ func (s *revocationScenario) salvageHosts(salvageable []protocol.CopyRef) {
 	for _, h := range s.absent {
 		h.destroyHost()
 	}
+}
+
+func TestResumedLeaderAnswersNobodyBeforeItHasCheckedItsStanding(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		leader, _ := c.getRoles()
+		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, c.listWitnesses(), true}
+		for _, h := range s.absent {
+			h.process.Pause()
+		}
+		c.RunFor(5 * time.Second)
+		s.recoverGroup()
+		caller, code := c.StartProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleReader}, ""), protocol.CodeInternal
+		caller.Run(func() {
+			request := &protocol.GroupRequest{Timeout: time.Minute, Body: protocol.Operation{Message: &protocol.Locate{Object: c.objects[0]}}}
+			reactor.Call(caller.Reactor, leader.record.ID, request, time.Minute, func(_ *protocol.GroupResponse, err error) { code = protocol.GetCode(err) })
+		})
+		c.RunFor(time.Second)
+		c.endFaults()
+		c.waitForCondition(5*time.Second, "the leader knows of its revocation", leader.node.IsRevoked)
+		c.RunFor(time.Second)
+		c.assertTrue(code == protocol.CodeNotWitness, "the request that waited during the pause has code %s, expected not_witness", code)
+	})
 }
