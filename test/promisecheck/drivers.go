@@ -103,7 +103,7 @@ func (e *experiment) newCommandDriver(outputPath string) driver {
 		arguments := []string{"--timeout", clientTimeout.String(), string(call.Kind), call.Name}
 		switch call.Kind {
 		case kindPut:
-			arguments = append(arguments, "-")
+			arguments = append(arguments, "-", "--force") // The workload replaces documents by empty ones.
 		case kindGet:
 			arguments = append(arguments, outputPath)
 		}
