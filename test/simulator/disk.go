@@ -177,9 +177,6 @@ func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(err
 
 // writeCopies makes the labelled copies durable and readable.
 func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
-	if d.refuseIfFull(done) {
-		return
-	}
 	var effects []func()
 	storedAt := d.host.process.GetWallTime()
 	for _, label := range labels {
