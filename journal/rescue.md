@@ -32,3 +32,4 @@ it has applied the position in the delete's token. A delete in any log therefore
 - After a rescue the replaced holder kept its copy until its next sweep, because it had no part in the transfer. Three recovery scripts caught it. The commit now lists that copy for wiping.
 - Scheduling the next check of an orphaned copy made the statuses of its batch look outdated, so its neighbours never rotated. One of 1,000 recovery seeds caught it.
 - Rescue made three mutations harmless in their scripts, which now assert the rule directly or mutate both of its branches.
+- A corrupt copy that was replaced, and then kept again because its replacement was corrupt too, blocked the confirmation of other wipes. Exempting it in the checker only hid that until a later seed.

@@ -116,7 +116,7 @@ func (c *cluster) checkQuiescence() error {
 			return fmt.Errorf("P3: transfer %d of group %d is still pending", pending.ID, state.route.Group)
 		}
 		for _, wipe := range state.ledger.GetUnconfirmedWipes() {
-			if h := c.hostsByID[wipe.Holder]; !h.isDestroyed && !c.isRetainable(h, getCopyKey(wipe.Copy)) {
+			if !c.hostsByID[wipe.Holder].isDestroyed {
 				return fmt.Errorf("the wipe of %+v on peer %s is unconfirmed", wipe.Copy, wipe.Holder)
 			}
 		}

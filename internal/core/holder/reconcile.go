@@ -225,7 +225,10 @@ func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck
 	heldCount := 0
 	for _, ref := range notice.Copies {
 		if held := h.inventory.findCopy(notice.Group, ref); held != nil {
-			heldCount++
+			// A retained copy may stay for good, which must not keep the wipes of the others unconfirmed.
+			if !held.isRetained {
+				heldCount++
+			}
 			h.requestCheck(held.batch, 0)
 		}
 	}
