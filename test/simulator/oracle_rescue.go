@@ -49,8 +49,8 @@ func (o *oracle) checkStreamedVersion(h *host, transfer protocol.TransferID, sou
 // may become readable again, or any copy from before a recovery while its object is lost.
 func (c *cluster) isRetainable(h *host, key copyKey) bool {
 	object, ref := c.oracle.objects[key.object], h.disk.copies[key].label.GetRef()
-	if c.oracle.unlistedCopies[key] && (object == nil || !object.exists) {
-		return true // Nothing tells the group whether the object was deleted.
+	if c.oracle.unlistedCopies[key] && (object == nil || !object.exists || ref.Version > object.record.Label.Version) {
+		return true // Nothing tells the group whether its store committed, or whether a delete followed.
 	}
 	if object == nil || !object.exists || object.record.Damage == protocol.CodeOK {
 		return false
