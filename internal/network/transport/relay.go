@@ -190,8 +190,8 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connection, ended chan<- struct{}) {
 	err := destination.transmitMessage(&protocol.Done{})
 	for chunk := make([]byte, maxRecordSize); err == nil; {
-		var length int
-		if length, err = source.tls.Read(chunk); length == 0 {
+		length, _ := source.tls.Read(chunk) // crypto/tls returns an error again, without bytes.
+		if length == 0 {
 			break
 		}
 		e.traffic.relayedByteCount.Add(uint64(length))

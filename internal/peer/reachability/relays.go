@@ -45,13 +45,12 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		delay := fullCheckInterval
-		switch {
-		case !m.getSelf().Reachability.IsOutboundOnly:
+		if m.getSelf().Reachability.IsOutboundOnly {
+			delay = m.repairAttachments(ctx, &attachments)
+		} else {
 			for slot := range attachments {
 				attachments[slot].replaceWith(attachment{})
 			}
-		default:
-			delay = m.repairAttachments(ctx, &attachments)
 		}
 		waitForSignal(ctx, m.relayRequests, delay)
 	}
@@ -61,25 +60,9 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 func (m *Monitor) restoreAttachments(ctx context.Context, attachments *[protocol.RelayCount]attachment) {
 	var dials sync.WaitGroup
 	for slot, relay := range m.getSelf().Reachability.Relays {
-		if attachments[slot].relay != relay || attachments[slot].hasEnded() {
-			dials.Go(func() { attachments[slot].replaceWith(m.attachTo(ctx, relay)) })
-		}
+		dials.Go(func() { attachments[slot] = m.attachTo(ctx, relay) })
 	}
 	dials.Wait()
-}
-
-// keepAttachmentsWhileExpired takes another relay only if it has none, because the record of an expired peer spreads poorly.
-func (m *Monitor) keepAttachmentsWhileExpired(ctx context.Context, attachments *[protocol.RelayCount]attachment) {
-	m.restoreAttachments(ctx, attachments)
-	if slices.ContainsFunc(attachments[:], func(attached attachment) bool { return attached.relay != 0 }) {
-		return
-	}
-	for _, candidate := range m.choosePeers(relayCandidateCount, m.canRelay) {
-		if attachments[0] = m.attachTo(ctx, candidate.ID); attachments[0].relay != 0 {
-			m.publishRelays([protocol.RelayCount]protocol.PeerID{candidate.ID})
-			return
-		}
-	}
 }
 
 // repairAttachments returns the delay until its next call. It keeps an unsuitable relay until there is a better one.

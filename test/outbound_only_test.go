@@ -1,0 +1,272 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/bench/homenet"
+	"custody/internal/operator/admin"
+	"custody/internal/peer/control"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// waitForRecord waits until the record that a peer announces satisfies isExpected.
+func waitForRecord(c *testcluster.Cluster, peer *testcluster.Peer, isExpected func(protocol.Reachability) bool) (record protocol.PeerRecord) {
+	c.WaitUntil(fmt.Sprintf("peer %d announces the expected reachability", peer.Index), func(ctx context.Context) error {
+		report, err := control.GetReport(ctx, peer.DataDirectory, control.Request{})
+		if err != nil {
+			return err
+		}
+		if record = report.Status.Record; !isExpected(record.Reachability) {
+			return fmt.Errorf("its record is %+v", record)
+		}
+		return nil
+	})
+	return record
+}
+
+func isDialable(reachability protocol.Reachability) bool { return !reachability.IsOutboundOnly }
+
+func hasAllRelays(reachability protocol.Reachability) bool {
+	return !slices.Contains(reachability.Relays[:], 0)
+}
+
+// evacuateDialableHolders needs an archive with one group.
+func evacuateDialableHolders(c *testcluster.Cluster) {
+	for _, peer := range c.GetPeers() {
+		if peer.Host.Home.GetSpec().ForwardsPort && !slices.Contains(c.GetWitnesses(0), peer) {
+			c.RunCommand("danger", "--data-dir", peer.DataDirectory).ExpectExitCode(0)
+		}
+	}
+}
+
+func TestOutboundOnlyPeersRotateServeAndEvacuate(t *testing.T) {
+	t.Parallel()
+	for name, homes := range map[string]homenet.Population{
+		"simultaneous open": {OutboundOnlyShare: 0.5},
+		"symmetric NAT":     {OutboundOnlyShare: 0.5, SymmetricShare: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			homes.Profile = homenet.ProfileHome
+			testcluster.RunInHomes(t, testcluster.Options{PeerCount: 10, GroupCount: 1}, homes, func(c *testcluster.Cluster) {
+				documents := testcluster.GenerateDocuments("nat", 40, 20_000)
+				if homes.SymmetricShare == 0 {
+					// Without a dialable holder, every handoff needs a simultaneous open.
+					evacuateDialableHolders(c)
+				}
+				for _, peer := range c.GetPeers()[5:] {
+					waitForRecord(c, peer, hasAllRelays)
+				}
+				c.PutDocuments(documents)
+				c.WaitForHandoffs(3, documents.ListNames()...)
+				c.ExpectDocuments(documents)
+				for _, listed := range testcluster.ParseJSONLines[admin.Peer](c.RunCommand("peers", "--json").ExpectExitCode(0)) {
+					expected := c.GetPeer(listed.ID).Host.Home.GetSpec().ForwardsPort
+					if listed.IsDialable != expected || !listed.IsReachable || !expected && listed.ReplicaCount > 0 {
+						t.Errorf("the peer is listed as %+v, expected it to be reachable, with is_dialable %t", listed, expected)
+					}
+				}
+				evacuating := c.GetPeers()[9]
+				c.WaitUntil("the outbound-only peer has received a handoff", func(ctx context.Context) error {
+					for name := range documents {
+						if record, err := c.Client.Stat(ctx, name); err == nil && record.Holder == evacuating.ID {
+							return nil
+						}
+					}
+					return fs.ErrNotExist
+				})
+				c.RunCommand("danger", "--wait", "--data-dir", evacuating.DataDirectory).ExpectExitCode(0)
+				expectEmptyDisk(t, evacuating)
+				c.WaitForSingleCopies(len(documents))
+				c.RunCommand("audit").ExpectExitCode(0)
+			})
+		})
+	}
+}
+
+func TestVolunteerBehindNATJoinsWithTwoCommands(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(c *testcluster.Cluster) {
+		documents := testcluster.GenerateDocuments("b", 60, 100)
+		c.PutDocuments(documents)
+		homeDirectory, invitation := t.TempDir(), filepath.Join(t.TempDir(), "invitation.toml")
+		c.RunCommand("invite", "--role", "peer", "--out", invitation).ExpectExitCode(0)
+		home := testassert.RequireValue(c.Homes.AddHome(homenet.Spec{Router: homenet.Router{NAT: homenet.NATSymmetric}}))
+		newCommand := func(arguments ...string) *testcluster.Command {
+			command := testcluster.NewCommand(t, arguments...)
+			command.Env = append(command.Env, "HOME="+homeDirectory)
+			home.WrapCommand(command.Cmd)
+			return command
+		}
+		newCommand("join", "--invite", invitation).WaitForOutput().ExpectExitCode(0)
+		peer := newCommand("peer")
+		testassert.RequireNoError(t, peer.Start())
+		c.WaitUntil("the new peer is healthy and holds documents", func(context.Context) error {
+			output := newCommand("doctor", "--json").WaitForOutput()
+			if output.ExitCode != 0 || testcluster.ParseJSON[volunteerReport](output).ObjectCount == 0 || !strings.Contains(output.Stdout, "2 relays") {
+				return fmt.Errorf("doctor printed %s", output.Stdout)
+			}
+			return nil
+		})
+		c.ExpectDocuments(documents)
+		newCommand("leave").WaitForOutput().ExpectExitCode(0)
+		peer.WaitForOutput().ExpectExitCode(0)
+		c.ExpectDocuments(documents)
+	})
+}
+
+func TestWitnessWhoseRouterClosesIsReplacedAndStillServes(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 7, PausesRotation: true}, homenet.Population{}, func(c *testcluster.Cluster) {
+		peer := c.GetLeader(0)
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.ForwardsPort = false })
+		waitForRecord(c, peer, hasAllRelays)
+		c.WaitForSurvey("the peer has no replica", func(survey *admin.Survey) bool {
+			return slices.ContainsFunc(survey.Peers, func(listed admin.Peer) bool { return listed.ID == peer.ID && listed.ReplicaCount == 0 })
+		})
+		c.WaitForFullStrength()
+		documents, _ := fillPeer(t, c, peer, 3, 100)
+		c.Client = c.OpenClient(c.GetClientProfilePath(), client.Options{})
+		c.ExpectDocuments(documents)
+
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.ForwardsPort = true })
+		c.RestartPeer(peer)
+		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability == protocol.Reachability{} })
+		c.ExpectDocuments(documents)
+	})
+}
+
+func TestReadContinuesWhenItsRelaysFail(t *testing.T) {
+	t.Parallel()
+	for name, failRelay := range map[string]func(*testcluster.Cluster, *testcluster.Peer){
+		"killed":  func(_ *testcluster.Cluster, relay *testcluster.Peer) { relay.Kill() },
+		"cut off": func(c *testcluster.Cluster, relay *testcluster.Peer) { c.CutOff(relay) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true}
+			testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 1.0 / 6}, func(c *testcluster.Cluster) {
+				holder := c.GetPeers()[5]
+				failed := c.GetPeer(waitForRecord(c, holder, hasAllRelays).Reachability.Relays[0])
+				_, documents := fillPeer(t, c, holder, 1, 2<<20)
+				names := documents.ListNames()
+				// At this rate the rest of the document needs minutes, so it is still on the holder when the relay fails.
+				c.LimitUplink(holder, 30_000)
+				reader := testassert.RequireValue(c.Client.Get(t.Context(), names[0], client.GetOptions{}))
+				defer reader.Close()
+				failRelay(c, failed)
+				c.LimitUplink(holder, 0)
+				if contents, err := io.ReadAll(reader); err != nil || !bytes.Equal(contents, documents[names[0]]) {
+					t.Fatalf("the read returned %d bytes and error %v, expected the document", len(contents), err)
+				}
+				waitForRecord(c, holder, func(reachability protocol.Reachability) bool {
+					return hasAllRelays(reachability) && !slices.Contains(reachability.Relays[:], failed.ID)
+				})
+			})
+		})
+	}
+}
+
+func TestPeerMapsPortAndRemovesItOnStopping(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(c *testcluster.Cluster) {
+		var peers []*testcluster.Peer
+		for _, mapping := range []homenet.PortMapping{homenet.MappingUPnP, homenet.MappingNATPMP} {
+			peers = append(peers, c.JoinPeerInHome(homenet.Spec{PortMapping: mapping, Router: homenet.Router{NAT: homenet.NATSymmetric}}))
+		}
+		for _, peer := range peers {
+			address := netip.MustParseAddrPort(waitForRecord(c, peer, isDialable).Address)
+			testassert.RequireValue(c.Homes.GetClientHome().Dial(t.Context(), address)).Close()
+			leases := peer.Host.Home.ListPortMappings()
+			if len(leases) != 1 || !strings.HasPrefix(leases[0], fmt.Sprintf("TCP:%d:", address.Port())) || strings.Contains(leases[0], "custody") {
+				t.Errorf("the router has the leases %q, expected one for %s that does not name the product", leases, address)
+			}
+			c.StopPeer(peer)
+			if leases := peer.Host.Home.ListPortMappings(); len(leases) > 0 {
+				t.Errorf("the router still has the leases %q", leases)
+			}
+		}
+	})
+}
+
+func TestClientWithOnlyIPv4ReadsFromPeersListedByIPv6(t *testing.T) {
+	t.Parallel()
+	homes := homenet.Population{AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true}, homes, func(c *testcluster.Cluster) {
+		for _, forwardsPort := range []bool{true, false} {
+			host := testassert.RequireValue(c.AllocateHome(homenet.Spec{HasIPv6: true, Router: homenet.Router{ForwardsPort: forwardsPort, AllowsInboundIPv6: true}}))
+			peer := testassert.RequireValue(c.InvitePeerAt(host))
+			peer.Arguments = []string{"--advertise", netip.AddrPortFrom(host.Home.IPv6Address, host.Listen.Port()).String()}
+			c.StartPeer(peer)
+			waitForRecord(c, peer, func(reachability protocol.Reachability) bool {
+				return reachability.SecondAddress != "" && reachability.IsOutboundOnly != forwardsPort && reachability.CanBeReached()
+			})
+			documents, _ := fillPeer(t, c, peer, 2, 100)
+			c.ExpectDocuments(documents)
+		}
+	})
+}
+
+func TestExpiredOutboundOnlyPeerIsRenewedThroughExpiredRelays(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 6, GroupCount: 1}, homenet.Population{OutboundOnlyShare: 1.0 / 6}, func(c *testcluster.Cluster) {
+		peer := c.GetPeers()[5]
+		waitForRecord(c, peer, hasAllRelays)
+		renewPeers := func(arguments ...string) {
+			c.WaitUntil("every peer is renewed", func(context.Context) error {
+				if output := c.RunCommand(append([]string{"renew"}, arguments...)...); output.ExitCode != 0 {
+					return fmt.Errorf("renew printed %s%s", output.Stdout, output.Stderr)
+				}
+				return nil
+			})
+		}
+		getExpiry := func() time.Time {
+			return testassert.RequireValue(control.GetReport(t.Context(), peer.DataDirectory, control.Request{})).Status.CertificateExpiry.GetTime()
+		}
+		// renew also shortens the administrator's own certificate.
+		adminProfile := testassert.RequireValue(os.ReadFile(c.GetAdminProfilePath()))
+		renewPeers("--lifetime", "1m")
+		testassert.RequireNoError(t, os.WriteFile(c.GetAdminProfilePath(), adminProfile, 0o600))
+		time.Sleep(time.Until(getExpiry().Add(time.Second)))
+		c.RestartPeer(peer)
+		renewPeers()
+		if expiry := getExpiry(); time.Until(expiry) < time.Hour {
+			t.Errorf("the certificate expires at %s, expected a renewed one", expiry)
+		}
+	})
+}
+
+func TestOutboundOnlyPeerWithOpenIPv6NeedsNoRelayForIPv6Callers(t *testing.T) {
+	t.Parallel()
+	homes := homenet.Population{
+		OutboundOnlyShare: 2.0 / 7, SymmetricShare: 1,
+		AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true },
+	}
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 7, GroupCount: 1}, homes, func(c *testcluster.Cluster) {
+		for _, peer := range c.GetPeers() {
+			waitForRecord(c, peer, func(reachability protocol.Reachability) bool {
+				return reachability.SecondAddress != "" && reachability.CanBeReached()
+			})
+		}
+		// The two symmetric NATs then leave IPv6 as the only way for a handoff.
+		evacuateDialableHolders(c)
+		documents := testcluster.GenerateDocuments("ipv6", 4, 100)
+		c.PutDocuments(documents)
+		c.WaitForHandoffs(3, documents.ListNames()...)
+		c.ExpectDocuments(documents)
+	})
+}
