@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"time"
 
 	"custody/internal/access/sealing"
 	"custody/internal/network/stream"
@@ -142,7 +143,11 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	handle := newExchangeHandle(b.ctx)
 	defer handle.Cancel()
 	var finish func(error)
-	if c.session.RunEvent(func() { finish = c.operations.AttemptExchange(holder, handle, c.options.Timeout) }); finish == nil {
+	var requestedAt time.Duration
+	core, _, router := c.session.GetCore()
+	if c.session.RunEvent(func() {
+		finish, requestedAt = c.operations.AttemptExchange(holder, handle, c.options.Timeout), core.GetNow()
+	}); finish == nil {
 		return
 	}
 	locations, bodies := make([]protocol.Location, len(reads)), make([][]byte, len(reads))
@@ -157,10 +162,9 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 		err = nil // The holder is not at fault.
 	}
 	c.session.RunEvent(func() {
-		_, _, router := c.session.GetCore()
 		for index, location := range locations {
 			switch read := reads[index]; {
-			case location.Holder == 0 || router.AcceptLocation(read.object.group, location) != nil:
+			case location.Holder == 0 || router.AcceptLocation(read.object.group, location, requestedAt) != nil:
 			case location.Holder == holder:
 				read.version, read.prefix = location.Copy.Version, bodies[index]
 			default:

@@ -3630,8 +3630,8 @@ func (z *GroupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Leader))
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
@@ -3652,6 +3652,7 @@ func (z *GroupResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsIsolated)
 	return
 }
 
@@ -3725,6 +3726,14 @@ func (z *GroupResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIsolated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIsolated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3743,6 +3752,7 @@ func (z *GroupResponse) Msgsize() (s int) {
 	for za0001 := range z.Contacts {
 		s += z.Contacts[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -5585,8 +5595,8 @@ func (z *Locate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o, err = z.Copy.MarshalMsg(o)
 	if err != nil {
@@ -5602,6 +5612,7 @@ func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsIsolated)
 	return
 }
 
@@ -5667,6 +5678,14 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIsolated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIsolated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5685,6 +5704,7 @@ func (z *Location) Msgsize() (s int) {
 	for za0001 := range z.Contacts {
 		s += z.Contacts[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

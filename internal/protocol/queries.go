@@ -28,6 +28,8 @@ type GroupResponse struct {
 	Body    Operation
 	// Contacts tells a client without the directory how to reach the peers that the response names.
 	Contacts []PeerRecord
+	// IsIsolated means that a witness which handled the request is not connected, as in View, and so may have missed a recovery.
+	IsIsolated bool
 }
 
 // Locate returns an object's Location from the leader's state, which may be stale. It never proves absence.
@@ -50,6 +52,7 @@ type Location struct {
 	// The following fields replace those of the GroupResponse when a holder passes the Location to a reader.
 	Generation Generation
 	Contacts   []PeerRecord
+	IsIsolated bool
 }
 
 // GetRecord returns an object's Record after a ReadIndex round.

@@ -64,6 +64,7 @@ type Read struct {
 	retrier retrier
 
 	selection Range
+	openedAt  reactor.Instant
 	done      func(*protocol.ReadHeader, error) // Nil unless an Open is running.
 	state     readState
 	enteredAt reactor.Instant
@@ -90,6 +91,7 @@ func (r *Read) RenewDeadline(timeout time.Duration) {
 // cause is nil, or the reason for which the previous Open must be repeated. Open then waits for the backoff first.
 func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader, error)) {
 	r.selection, r.done, r.lastError, r.missCount, r.failureCount = selection, done, nil, 0, 0
+	r.openedAt = r.client.reactor.GetNow()
 	if cause == nil {
 		r.chooseHolder()
 	} else {
@@ -215,7 +217,7 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 }
 
 func (r *Read) handleHeader(header *protocol.ReadHeader) {
-	err := r.client.router.AcceptLocation(r.group, header.Location)
+	err := r.client.router.AcceptLocation(r.group, header.Location, r.openedAt)
 	switch location := header.Location; {
 	case err != nil:
 		r.handleFailure(ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer))

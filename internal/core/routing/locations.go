@@ -1,10 +1,13 @@
 package routing
 
-import "custody/internal/protocol"
+import (
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
 
 // CompleteLocation adds what a reader needs to the Location that a holder's call has just returned.
 func (r *Router) CompleteLocation(group protocol.GroupID, location protocol.Location) protocol.Location {
-	location.Generation = r.GetApplied(group).GetGeneration()
+	location.Generation, location.IsIsolated = r.GetApplied(group).GetGeneration(), r.groups[group].isIsolated
 	if location.Holder != r.reactor.Self {
 		location.Contacts = r.table.AppendContacts(nil, location.Holder)
 	}
@@ -12,9 +15,10 @@ func (r *Router) CompleteLocation(group protocol.GroupID, location protocol.Loca
 }
 
 // AcceptLocation returns an error unless a client can rely on the Location in a ReadHeader. It stores the address of a redirect.
-func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Location) error {
-	if !r.viewer.isViewFresh() {
-		return protocol.NewError(protocol.CodeNotWitness, "no comparison of views within %s shows the generation of group %d", MaxViewAge, group)
+func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Location, requestedAt reactor.Instant) error {
+	if requiredStart := r.viewer.getRequiredStart(location.IsIsolated, requestedAt); !r.viewer.isViewFresh(requiredStart) {
+		r.viewer.awaitFreshView(requiredStart, func(error) {})
+		return protocol.NewError(protocol.CodeNotWitness, "no recent comparison of views shows the generation of group %d", group)
 	}
 	r.mergeContacts(location.Contacts)
 	return r.checkGeneration(group, location.Generation)

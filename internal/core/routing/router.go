@@ -27,8 +27,9 @@ type Router struct {
 }
 
 type groupHint struct {
-	leader  protocol.PeerID
-	applied protocol.Position
+	leader     protocol.PeerID
+	applied    protocol.Position
+	isIsolated bool // Of the last response.
 }
 
 // New returns a Router that reads routes from table and adds newer ones to it.
@@ -125,7 +126,8 @@ func (c *groupCall) sendNext() {
 		if c.router.viewer == nil || err != nil {
 			c.handleResponse(target, response, err)
 		} else {
-			c.router.viewer.awaitFreshView(func(err error) { c.handleResponse(target, response, err) })
+			requiredStart := c.router.viewer.getRequiredStart(response.IsIsolated, c.deadline-c.request.Timeout)
+			c.router.viewer.awaitFreshView(requiredStart, func(err error) { c.handleResponse(target, response, err) })
 		}
 	})
 }
@@ -237,7 +239,7 @@ func (r *Router) recordResponse(group protocol.GroupID, response *protocol.Group
 		r.table.MergeRoute(response.Route)
 	}
 	hint := r.groups[group]
-	r.groups[group] = groupHint{leader: response.Leader, applied: max(hint.applied, response.Applied)}
+	r.groups[group] = groupHint{leader: response.Leader, applied: max(hint.applied, response.Applied), isIsolated: response.IsIsolated}
 	// A refusal such as "not found" is an answer too, so it must not come from a superseded generation either.
 	if err := r.checkGeneration(group, response.Applied.GetGeneration()); err != nil {
 		return err

@@ -110,12 +110,7 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	p.viewer.mergeView(view)
 	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
 	p.graceTimer.RunWithin(min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod))
-	connectedCount := 0
-	for _, v := range p.views {
-		if v.IsConnected {
-			connectedCount++
-		}
-	}
+	connectedCount := countConnectedViews(p.views)
 	switch {
 	case connectedCount >= p.requiredCount && len(p.views) > 0:
 		p.finishPoll()
@@ -124,6 +119,15 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	default:
 		p.askCandidates(2)
 	}
+}
+
+func countConnectedViews(views []peerView) (count int) {
+	for _, view := range views {
+		if view.IsConnected {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *viewPoll) finishPoll() {

@@ -60,7 +60,11 @@ type viewer struct {
 	timer                       *reactor.Timer
 	isComparing, isDue, hasView bool
 	finishedAt, comparedAt      reactor.Instant
-	comparedAtWallTime          protocol.Timestamp
+	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
+	startedAt, viewStartedAt reactor.Instant
+	// isConnected means that the last comparison got the views that it requires, so that another would be quick.
+	isConnected        bool
+	comparedAtWallTime protocol.Timestamp
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
@@ -85,10 +89,12 @@ func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) 
 }
 
 // RefreshNow runs done after a comparison of views that starts now, or right after the running one.
-func (r *Router) RefreshNow(done func(error)) {
-	r.viewer.waiters = append(r.viewer.waiters, done)
-	if !r.viewer.isComparing {
-		r.viewer.compareViews()
+func (r *Router) RefreshNow(done func(error)) { r.viewer.compareNow(done) }
+
+func (v *viewer) compareNow(done func(error)) {
+	v.waiters = append(v.waiters, done)
+	if !v.isComparing {
+		v.compareViews()
 	}
 }
 
@@ -104,31 +110,44 @@ func (v *viewer) compareSoon(done func(error)) {
 	}
 }
 
-// isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
-func (v *viewer) isViewFresh() bool {
-	return v.hasView && max(v.reactor.GetNow()-v.comparedAt, v.reactor.Clock.GetWallTime().Sub(v.comparedAtWallTime)) < MaxViewAge
+// getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
+// Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request.
+// A client that is itself cut off is exempt, because each of its comparisons waits for the silent contacts.
+func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
+	if isIsolated && v.isConnected {
+		return requestedAt
+	}
+	return 0
 }
 
-// awaitFreshView runs done at once if the last comparison is recent, and otherwise after the next one to end.
-func (v *viewer) awaitFreshView(done func(error)) {
-	if v.isViewFresh() {
+// isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
+func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
+	age := max(v.reactor.GetNow()-v.comparedAt, v.reactor.Clock.GetWallTime().Sub(v.comparedAtWallTime))
+	return v.hasView && age < MaxViewAge && v.viewStartedAt >= requiredStart
+}
+
+// awaitFreshView runs done at once if the last comparison is recent enough, and otherwise after one that is.
+func (v *viewer) awaitFreshView(requiredStart reactor.Instant, done func(error)) {
+	switch {
+	case v.isViewFresh(requiredStart):
 		done(nil)
-		return
+	case v.isComparing && v.startedAt >= requiredStart:
+		v.runningWaiters = append(v.runningWaiters, done)
+	default:
+		v.compareNow(done)
 	}
-	if !v.isComparing {
-		v.compareViews()
-	}
-	v.runningWaiters = append(v.runningWaiters, done)
 }
 
 func (v *viewer) compareViews() {
 	v.timer.Stop()
+	v.startedAt = v.reactor.GetNow()
 	v.isComparing, v.isDue, v.runningWaiters, v.waiters = true, false, v.waiters, nil
 	poll := &viewPoll{viewer: v, request: &protocol.GetView{}, requiredCount: requiredViewCount, untried: v.listCandidates()}
 	for _, candidate := range poll.untried {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
 	poll.done = func(views []peerView, err error) {
+		v.isConnected = countConnectedViews(views) >= requiredViewCount
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
 		} else {
@@ -155,6 +174,7 @@ func (v *viewer) finishComparison(err error) {
 	v.isComparing, v.runningWaiters, v.finishedAt = false, nil, v.reactor.GetNow()
 	if err == nil {
 		v.hasView, v.comparedAt, v.comparedAtWallTime = true, v.finishedAt, v.reactor.Clock.GetWallTime()
+		v.viewStartedAt = v.startedAt
 		v.SaveContacts(v.LearnedContacts)
 	}
 	v.timer.Reset(v.reactor.AddJitter(comparisonInterval))

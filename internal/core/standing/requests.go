@@ -56,9 +56,20 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
 	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
+	case !m.isConnected:
+		next(request.MapReply(markIsolated), message)
 	default:
 		next(request, message)
 	}
+}
+
+func markIsolated(reply protocol.Message) protocol.Message {
+	if original, isResponse := reply.(*protocol.GroupResponse); isResponse && original.Leader != 0 {
+		response := *original
+		response.IsIsolated = true
+		return &response
+	}
+	return reply
 }
 
 // needsContacts reports whether caller is a client without the directory.

@@ -1,0 +1,45 @@
+# Peers that return, and what a client knows
+
+## The problem
+
+With 12 of 30 peers revoked, their groups recovered, and the 12 then started again, they formed a second archive. They were refused in the
+handshake, so they never learned why, and a client took the directory from whichever peer answered first. `TestRevokedPeersThatReturnFormNoSecondArchive`
+loses acknowledged stores on the earlier code. The same directory put all 30 addresses into every reader's cache.
+
+No rule can be complete. Peers that reach only each other see the same whether they were revoked or the others have failed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A peer serves only after a majority of all peers has confirmed it | Not built. A peer that restarts on the smaller side of a split could not resume, and after a week of churn no majority exists. |
+| A signed lease that the administrator renews | Not built. Safety would depend on clocks, and the archive on the administrator being online. |
+| The client trusts the first view | The simulator finds a wrong answer at seed 129. |
+| The client takes the first three views | A wrong answer at seed 217: the returning peers can be the nearest. |
+| The client waits for every contact | Not built. One silent contact would add the whole timeout to every command. |
+| Each peer says whether it reaches most of a fixed sample, and only three such views end the wait early | Chosen. A healthy archive pays one parallel round trip, and only a client that sees isolated peers waits. |
+
+The peer's own check closes the common case, a return with a working network, before it answers anybody. Without it a resumed leader answers the requests
+that waited during its pause. It holds back only group requests: an election among uninformed peers harms nobody, and dropping votes would delay every start.
+
+## What the simulator found
+
+- A check ran only when a gossip link broke. Isolated peers whose links all stayed among them called themselves connected: 1 of 1,500 seeds. Now any failed exchange starts one.
+- A long-lived client that had compared views just before a recovery stored into the old generation: 7 of 3,000 seeds. A shorter interval would only narrow that.
+  An isolated witness now marks its answers, and such an answer needs a comparison that began after the request.
+- A peer that learned of its revocation between the prepare and the stream still sent the copies.
+- A comparison whose requests a partition had dropped held back every answer for 30 s after the heal. It now asks again.
+
+Reading found two more. The router checked the generation of every reply except a refusal, so "not found" from an old generation passed.
+And a sample must include absent peers, because an isolated minority reports all the others as absent.
+
+## Addresses
+
+A lookup by peer ID would let a client pull the directory one entry at a time, so addresses travel only with the replies that name their peers.
+Cached routes would save a round trip, but would put up to 5,120 witnesses on the disk. A contact passes the first `Locate` on instead.
+A one-off `get` with no cache takes 10.2 to 11.3 round trips (11 runs, 24 peers, 200 ms): 3 for the views, 2 or 3 for the `Locate`, and the rest at the holder.
+
+## Salvage
+
+The administrator could have read the copies and stored them again. That changes their versions, passes them through one more machine, and needs a dialable peer.
+With a signed order the revoked peer makes every connection, and an ordinary handoff checks the digest and loses against any later write.
