@@ -14,8 +14,8 @@ No rule can be complete. Peers that reach only each other see the same whether t
 |---|---|
 | A peer serves only after a majority of all peers has confirmed it | Not built. A peer that restarts on the smaller side of a split could not resume, and after a week of churn no majority exists. |
 | A signed lease that the administrator renews | Not built. Safety would depend on clocks, and the archive on the administrator being online. |
-| The client trusts the first view | The simulator finds a wrong answer at seed 129. |
-| The client takes the first three views | A wrong answer at seed 217: the returning peers can be the nearest. |
+| The client trusts the first view | The simulator finds a wrong answer within 130 seeds. |
+| The client takes the first three views | A wrong answer within 1,300 seeds: the returning peers can be the nearest. |
 | The client waits for every contact | Not built. One silent contact would add the whole timeout to every command. |
 | Each peer says whether it reaches most of a fixed sample, and only three such views end the wait early | Chosen. A healthy archive pays one parallel round trip, and only a client that sees isolated peers waits. |
 

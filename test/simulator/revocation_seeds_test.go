@@ -137,7 +137,8 @@ func (s *revocationScenario) recoverGroup() {
 	s.oracle.acceptsStale = !s.isRevoked
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
 		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: true})
-		for run.GetNextStep() != recovery.StepDone && run.runThrough(run.GetNextStep()) {
+		for isRunning := true; isRunning && run.GetNextStep() != recovery.StepDone; {
+			isRunning = run.runThrough(run.GetNextStep())
 		}
 		run.process.Crash(true)
 		if s.isRecovered() || !s.isRevoked && run.getResult().IsOpen {
