@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a release archive for each supported platform, and SHA256SUMS.
-# Usage: scripts/build-release.sh [VERSION [OUTPUT_DIRECTORY]]
+# Usage: [PLATFORMS="OS/ARCHITECTURE..."] scripts/build-release.sh [VERSION [OUTPUT_DIRECTORY]]
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 version=${1:-$(git -C "$repository" describe --tags --always --dirty)}
@@ -10,14 +10,14 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
 archives=()
-for platform in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64; do
+for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64}; do
   system=${platform%/*} architecture=${platform#*/}
   name=custody-$version-$system-$architecture
   contents=$staging_directory/$name
   mkdir "$contents"
   CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -C "$repository" -trimpath \
     -ldflags "-s -w -X custody/internal/base/version.release=$version" -o "$contents/" ./cmd/custody
-  cp -R "$repository"/{README.md,CHANGELOG.md,LICENSE,docs} "$contents/"
+  "$repository/scripts/copy-docs.sh" "$contents"
   if [[ $system == linux ]]; then
     cp "$repository/packaging/custody.service" "$contents/"
   fi
