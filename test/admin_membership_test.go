@@ -98,9 +98,9 @@ func TestRevokePeer(t *testing.T) {
 	seized := cluster.GetHolder("papers/0")
 	names := listNamesOnPeer(cluster, documents, seized)
 	cluster.RunCommand("revoke", seized.ID.String(), "--force").ExpectExitCode(0)
-	cluster.WaitForSurvey("the revoked peer has lost its replicas, and its objects are stranded", func(survey *admin.Survey) bool {
+	cluster.WaitForSurvey("the revoked peer has lost its replicas, and its objects are lost", func(survey *admin.Survey) bool {
 		peer := findSurveyedPeer(survey, seized.ID)
-		return peer.State == admin.StateRevoked && peer.ReplicaCount == 0 && survey.Status.StrandedCount == int64(len(names))
+		return peer.State == admin.StateRevoked && peer.ReplicaCount == 0 && survey.Status.LostCount == int64(len(names)) && survey.Status.StrandedCount == 0
 	})
 	cluster.RunCommand("get", "papers/0", "-", "--timeout", "5s").ExpectExitCode(4)
 	listed := testcluster.ParseJSONLines[struct{ Name string }](cluster.RunCommand("ls", "--holder", seized.ID.String(), "--json").ExpectExitCode(0))

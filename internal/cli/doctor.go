@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"custody/internal/base/health"
 	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
 )
@@ -13,6 +14,7 @@ import (
 const defaultDoctorTimeout = 15 * time.Second
 
 type doctorReport struct {
+	Verdict health.Verdict  `json:"verdict"`
 	ID      protocol.PeerID `json:"id"`
 	Address string          `json:"address,omitempty"`
 	diskReport
@@ -64,7 +66,10 @@ func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) e
 	if err != nil {
 		return err
 	}
-	report := doctorReport{directory.Identity.ID, diagnosis.Address, newDiskReport(diagnosis.Progress), diagnosis.Checks}
+	report := doctorReport{diagnosis.GetVerdict(), directory.Identity.ID, diagnosis.Address, newDiskReport(diagnosis.Progress), diagnosis.Checks}
+	if err := app.printVerdict(report.Verdict); err != nil {
+		return err
+	}
 	if err := app.printResult(report, "Peer %s holds %s.\n", report.ID, describeContents(diagnosis.Progress)); err != nil {
 		return err
 	}
@@ -74,7 +79,7 @@ func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) e
 		}
 	}
 	for _, check := range diagnosis.Checks {
-		if check.Verdict == volunteer.VerdictFailed {
+		if check.Verdict == health.LevelFailed {
 			return newExitError(exitFailure, errorCheckFailed, "the %s check failed", check.Name)
 		}
 	}

@@ -15,9 +15,9 @@ const statusPollPeriod = 10 * time.Second
 func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Print the totals of the archive",
-		Long: `Ask every group and every peer once, and print the totals. The object counts omit the groups that
-groups_without_majority counts; the exit code is 0 all the same.
+		Short: "Print a verdict, the next step and the totals of the archive",
+		Long: `Ask every group and every peer once, and print a verdict, the next step and the totals. The object counts omit
+the groups that groups_without_majority counts. The exit code is 0 whatever the verdict.
 
 After 10 s, or a quarter of --timeout if that is less, no further peer is asked. unpolled_peer_count counts
 the rest, which unreachable_peer_count and stranded_count then omit.`,
@@ -33,8 +33,8 @@ the rest, which unreachable_peer_count and stranded_count then omit.`,
 		if err != nil {
 			return err
 		}
-		for _, warning := range status.Warnings {
-			app.printNotice("warning: %s", warning)
+		if err := app.printVerdict(status.Verdict); err != nil {
+			return err
 		}
 		return app.printObject(status)
 	})

@@ -60,7 +60,7 @@ func (a *Admin) selectUnretiredPeers(ctx context.Context, revocations []Revocati
 					return nil, err
 				}
 			}
-			revocation.IsPeer = sweep.loads[revocation.ID].ObjectCount > 0
+			revocation.IsPeer = sweep.loads[revocation.ID].objectCount > 0
 		}
 		if revocation.IsPeer {
 			ids = append(ids, revocation.ID)
@@ -99,7 +99,7 @@ func (s *groupSweep) describePeerUse(ids []protocol.PeerID) string {
 		return found
 	}
 	for _, id := range ids {
-		if count := s.loads[id].ObjectCount; count > 0 {
+		if count := s.loads[id].objectCount; count > 0 {
 			return fmt.Sprintf("peer %s holds %d objects", id, count)
 		}
 	}

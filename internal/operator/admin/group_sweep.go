@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
@@ -23,20 +24,18 @@ func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groups
 
 // groupSweep accumulates one GroupStatus per group.
 type groupSweep struct {
-	witnessCount int
-
 	mutex     sync.Mutex
 	totals    Status
 	groups    []Group
-	loads     map[protocol.PeerID]protocol.HolderLoad
+	loads     map[protocol.PeerID]holderLoad
 	transfers []Transfer
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
 	ids := a.GetArchive().ListGroupIDs()
 	sweep := &groupSweep{
-		witnessCount: a.GetArchive().WitnessCount, totals: Status{GroupCount: len(ids)},
-		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]protocol.HolderLoad{},
+		totals: Status{GroupCount: len(ids)},
+		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]holderLoad{},
 	}
 	err := concurrency.VisitItems(ctx, ids, limitToCores(groupConcurrency), func(ctx context.Context, _ int, id protocol.GroupID) error {
 		group, status, err := a.GetGroupStatus(ctx, id, query)
@@ -56,6 +55,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	defer s.mutex.Unlock()
 	s.groups[group.ID] = group
 	totals := &s.totals
+	totals.IsPartial = totals.IsPartial || status == nil || status.Recovering
 	if status == nil {
 		totals.GroupsWithoutMajority++
 		return
@@ -69,14 +69,10 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	totals.PendingTransferCount += status.PendingTransferCount
 	totals.UnconfirmedWipeCount += status.UnconfirmedWipeCount
 	totals.LongestHoldDurationSeconds = max(totals.LongestHoldDurationSeconds, group.LongestHoldDurationSeconds)
-	totals.DegradedGroupCount += countIf(status.ReachableVoterCount < s.witnessCount)
+	totals.DegradedGroupCount += countIf(group.IsDegraded)
 	totals.RecoveringGroupCount += countIf(status.Recovering)
 	for _, load := range status.Holders {
-		sum := s.loads[load.Holder]
-		s.loads[load.Holder] = protocol.HolderLoad{
-			ObjectCount: sum.ObjectCount + load.ObjectCount, ByteCount: sum.ByteCount + load.ByteCount,
-			OverdueCount: sum.OverdueCount + load.OverdueCount, DamagedCount: sum.DamagedCount + load.DamagedCount,
-		}
+		s.loads[load.Holder] = s.loads[load.Holder].addGroupLoad(load, status.Recovering)
 	}
 	for _, pending := range status.Transfers {
 		s.transfers = append(s.transfers, Transfer{
@@ -107,5 +103,27 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	if status.ObjectCount > 0 {
 		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}
+	group.setFailureTolerance(a.countImpairedVoters(group.Witnesses), a.GetArchive().WitnessCount)
 	return group, status, nil
+}
+
+// votingFaults keep a witness from writing its log, or from connecting to a new leader.
+var votingFaults = []protocol.RefusalReason{protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial}
+
+// countImpairedVoters counts the voters that may answer the present leader, but on which another majority cannot depend.
+func (a *Admin) countImpairedVoters(voters []protocol.PeerID) int {
+	return readTable(a, func(table *directory.Table) (count int) {
+		for _, id := range voters {
+			record, _ := table.GetPeer(id)
+			count += countIf(table.IsRevoked(id) || table.IsOutboundOnly(id) || slices.Contains(votingFaults, record.Fault))
+		}
+		return count
+	})
+}
+
+// setFailureTolerance compares g with a group of fullVoterCount sound voters.
+func (g *Group) setFailureTolerance(impairedVoterCount, fullVoterCount int) {
+	soundCount := min(g.ReachableVoterCount, len(g.Witnesses)-impairedVoterCount)
+	g.ToleratedFailureCount = max(soundCount-(len(g.Witnesses)/2+1), 0)
+	g.IsDegraded = soundCount < fullVoterCount || g.ToleratedFailureCount < (fullVoterCount-1)/2
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"custody/internal/base/health"
 	"custody/internal/protocol"
 )
 
@@ -12,39 +13,48 @@ type Survey struct {
 	Groups    []Group // Indexed by group ID.
 	Peers     []Peer  // In ID order.
 	Transfers []Transfer
+
+	profileExpiry time.Time
+	isRevoked     func(protocol.PeerID) bool // For IDs that are not in Peers.
 }
 
 // Status holds the totals of an archive. Object counts omit the groups without a majority.
 type Status struct {
-	ObjectCount                int64     `json:"object_count"`
-	ByteCount                  int64     `json:"byte_count" table:"size"`
-	HandoffCount               uint64    `json:"handoff_count"` // Cumulative, per object.
-	HandoffByteCount           uint64    `json:"handoff_byte_count" table:"size"`
-	OverdueCount               int64     `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
-	StrandedCount              int64     `json:"stranded_count"` // On a holder that did not reply.
-	DamagedCount               int64     `json:"damaged_count"`
-	PendingTransferCount       int64     `json:"pending_transfer_count"`
-	UnconfirmedWipeCount       int64     `json:"unconfirmed_wipe_count"`
-	LongestHoldDurationSeconds float64   `json:"longest_tenure_seconds"`
-	GroupCount                 int       `json:"group_count"`
-	GroupsWithoutMajority      int       `json:"groups_without_majority"`
-	DegradedGroupCount         int       `json:"degraded_group_count"` // With a majority, but fewer reachable voters than configured.
-	RecoveringGroupCount       int       `json:"recovering_group_count"`
-	PeerCount                  int       `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
-	UnreachablePeerCount       int       `json:"unreachable_peer_count"`
-	UnpolledPeerCount          int       `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
-	EvacuatingPeerCount        int       `json:"fleeing_peer_count"`
-	Settings                             // In effect at Time.
-	Time                       time.Time `json:"time"`
-	Warnings                   []string  `json:"warnings,omitempty" table:"-"`
+	Verdict                    health.Verdict `json:"verdict" table:"-"`
+	IsPartial                  bool           `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
+	ObjectCount                int64          `json:"object_count"`
+	ByteCount                  int64          `json:"byte_count" table:"size"`
+	HandoffCount               uint64         `json:"handoff_count"` // Cumulative, per object.
+	HandoffByteCount           uint64         `json:"handoff_byte_count" table:"size"`
+	OverdueCount               int64          `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
+	StrandedCount              int64          `json:"stranded_count"` // Not lost, but on a holder that did not reply.
+	LostCount                  int64          `json:"lost_count"`     // On a retired holder, or recorded as damaged by a group that is not recovering.
+	DamagedCount               int64          `json:"damaged_count"`
+	PendingTransferCount       int64          `json:"pending_transfer_count"`
+	UnconfirmedWipeCount       int64          `json:"unconfirmed_wipe_count"`
+	LongestHoldDurationSeconds float64        `json:"longest_tenure_seconds"`
+	GroupCount                 int            `json:"group_count"`
+	GroupsWithoutMajority      int            `json:"groups_without_majority"`
+	DegradedGroupCount         int            `json:"degraded_group_count"` // See Group.IsDegraded.
+	RecoveringGroupCount       int            `json:"recovering_group_count"`
+	PeerCount                  int            `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
+	UnreachablePeerCount       int            `json:"unreachable_peer_count"`
+	UnpolledPeerCount          int            `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
+	EvacuatingPeerCount        int            `json:"fleeing_peer_count"`
+	Settings                                  // In effect at Time.
+	Time                       time.Time      `json:"time"`
+	Warnings                   []string       `json:"warnings,omitempty" table:"-"`
 }
 
-// Group describes one witness group. Without a majority, only ID and Witnesses are set.
+// Group describes one witness group. Without a majority, only ID, Witnesses and Outage are set.
 type Group struct {
 	ID                         protocol.GroupID    `json:"id"`
 	Leader                     *protocol.PeerID    `json:"leader"`
 	HasMajority                bool                `json:"has_majority"`
 	ReachableVoterCount        int                 `json:"reachable_voter_count"`
+	ToleratedFailureCount      int                 `json:"tolerated_failure_count" table:"-"` // Further failures of witnesses that it is sure to survive.
+	IsDegraded                 bool                `json:"is_degraded"`                       // It has a majority, but would survive fewer failures than a full group.
+	Outage                     *Outage             `json:"outage,omitempty" table:"-"`        // Set only in a Survey.
 	IsRecovering               bool                `json:"is_recovering"`
 	Generation                 protocol.Generation `json:"generation" table:"-"`
 	Term                       uint64              `json:"term" table:"-"`
@@ -54,6 +64,13 @@ type Group struct {
 	LongestHoldDurationSeconds float64             `json:"longest_tenure_seconds" table:"-"`
 	Witnesses                  []protocol.PeerID   `json:"witnesses"` // The voters.
 	Learners                   []protocol.PeerID   `json:"learners,omitempty" table:"-"`
+}
+
+// Outage tells what would restore the majority of a group.
+type Outage struct {
+	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"` // Without the retired ones.
+	RequiredCount        int               `json:"required_count"`        // How many of them must return, at least.
+	IsPermanent          bool              `json:"is_permanent"`          // Too few can return, so only a recovery helps.
 }
 
 // PeerState combines a peer's own announcement, the administrator's orders, and reachability.
@@ -93,6 +110,8 @@ type Peer struct {
 	ByteCount         int64                  `json:"byte_count" table:"size"`
 	OverdueCount      int64                  `json:"overdue_count" table:"-"`
 	DamagedCount      int64                  `json:"damaged_count" table:"-"`
+	StrandedCount     int64                  `json:"stranded_count" table:"-"`
+	LostCount         int64                  `json:"lost_count" table:"-"`
 	ReplicaCount      int                    `json:"seat_count"`
 	SoftwareVersion   string                 `json:"software_version"`
 	CertificateExpiry time.Time              `json:"certificate_expiry,omitzero" table:"-"`

@@ -34,7 +34,7 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	}
 	// A holder keeps its record, so that the list of peers shows where its objects were lost.
 	for _, removesRecords := range []bool{true, false} {
-		selected := slices.DeleteFunc(slices.Clone(ids), func(id protocol.PeerID) bool { return removesRecords == (sweep.loads[id].ObjectCount > 0) })
+		selected := slices.DeleteFunc(slices.Clone(ids), func(id protocol.PeerID) bool { return removesRecords == (sweep.loads[id].objectCount > 0) })
 		for batch := range slices.Chunk(selected, maxRevokedIDCount) {
 			if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: batch, RemovesRecords: removesRecords}); err != nil {
 				return nil, err

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -28,9 +27,6 @@ const (
 
 // NoPollLimit is the poll period in which GetStatus asks every peer.
 const NoPollLimit time.Duration = math.MaxInt64
-
-// expiryWarningPeriod is how long before a certificate expires the status warns about it.
-const expiryWarningPeriod = 60 * 24 * time.Hour
 
 // limitToCores lowers the concurrency of a sweep on a machine with few cores.
 func limitToCores(callCount int) int {
@@ -74,16 +70,17 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	if err != nil {
 		return nil, err
 	}
-	survey := &Survey{Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers}
+	survey := &Survey{
+		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, profileExpiry: a.getCertificateExpiry(),
+		isRevoked: func(id protocol.PeerID) bool {
+			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
+		},
+	}
 	survey.addHolderLoads(groups.loads)
+	survey.countPeers()
 	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
-	survey.Status.Warnings = a.listExpiryWarnings(peers)
-	if status := &survey.Status; status.UnpolledPeerCount > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"%d of %d peers were not asked within %s, so unreachable_peer_count, stranded_count and the warning "+
-				"about certificates omit them: run 'custody status --all-peers'", status.UnpolledPeerCount, status.PeerCount, pollPeriod))
-	}
+	survey.AddVerdict()
 	return survey, nil
 }
 
@@ -169,16 +166,9 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Dur
 	})
 }
 
-func (s *Survey) addHolderLoads(loads map[protocol.PeerID]protocol.HolderLoad) {
-	s.Status.StrandedCount = s.Status.ObjectCount
+func (s *Survey) countPeers() {
 	for index := range s.Peers {
 		peer := &s.Peers[index]
-		load := loads[peer.ID]
-		peer.ObjectCount, peer.ByteCount = load.ObjectCount, load.ByteCount
-		peer.OverdueCount, peer.DamagedCount = load.OverdueCount, load.DamagedCount
-		if peer.IsReachable || peer.isUnpolled {
-			s.Status.StrandedCount -= load.ObjectCount
-		}
 		s.Status.PeerCount += countIf(!peer.State.IsRetired())
 		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable && !peer.isUnpolled)
 		s.Status.UnpolledPeerCount += countIf(peer.isUnpolled)
@@ -191,23 +181,6 @@ func countIf(condition bool) int {
 		return 1
 	}
 	return 0
-}
-
-func (a *Admin) listExpiryWarnings(peers []Peer) (warnings []string) {
-	var expiries []time.Time
-	for _, peer := range peers {
-		if peer.IsReachable && time.Until(peer.CertificateExpiry) < expiryWarningPeriod {
-			expiries = append(expiries, peer.CertificateExpiry)
-		}
-	}
-	if len(expiries) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the certificates of %d peers expire soon, the first on %s: run 'custody renew'",
-			len(expiries), slices.MinFunc(expiries, time.Time.Compare).Format(time.DateOnly)))
-	}
-	if expiry := a.getCertificateExpiry(); time.Until(expiry) < expiryWarningPeriod {
-		warnings = append(warnings, fmt.Sprintf("this profile's certificate expires on %s: run 'custody renew'", expiry.Format(time.DateOnly)))
-	}
-	return warnings
 }
 
 // GetPeerStatus asks one peer about itself.

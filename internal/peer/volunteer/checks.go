@@ -8,9 +8,11 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"custody/internal/base/fsutil"
+	"custody/internal/base/health"
 	"custody/internal/base/units"
 	"custody/internal/peer/control"
 	"custody/internal/peer/reachability"
@@ -25,29 +27,29 @@ const (
 	minAvailableBytes   = protocol.MaxBatchSize
 )
 
-// Verdict is the result of a Check.
-type Verdict string
-
-// The verdicts.
-const (
-	VerdictOK      Verdict = "ok"
-	VerdictWarning Verdict = "warning"
-	VerdictFailed  Verdict = "failed"
-)
-
 // Check is one finding about a peer. A Detail that reports a problem includes the next step.
 type Check struct {
-	Name    string  `json:"name"`
-	Verdict Verdict `json:"verdict"`
-	Detail  string  `json:"detail"`
+	Name    health.Code  `json:"name"`
+	Verdict health.Level `json:"verdict"`
+	Detail  string       `json:"detail"`
+
+	finding health.Finding
 }
 
-func newCheck(name string, verdict Verdict, format string, arguments ...any) Check {
-	return Check{Name: name, Verdict: verdict, Detail: fmt.Sprintf(format, arguments...)}
+func newCheck(name health.Code, level health.Level, format string, arguments ...any) Check {
+	finding := health.NewFinding(level, name, format, arguments...)
+	return Check{Name: name, Verdict: level, Detail: finding.Summary, finding: finding}
 }
 
-func newFaultCheck(name string, fault protocol.RefusalReason) Check {
-	return newCheck(name, VerdictFailed, "this peer accepts nothing, because %s", fault.DescribeFault())
+func (c Check) withNextStep(format string, arguments ...any) Check {
+	c.finding = c.finding.WithNextStep(format, arguments...)
+	c.Detail += ": " + c.finding.NextStep
+	return c
+}
+
+func newFaultCheck(name health.Code, fault protocol.RefusalReason) Check {
+	symptom, nextStep, _ := strings.Cut(fault.DescribeFault(), ": ")
+	return newCheck(name, health.LevelFailed, "this peer accepts nothing, because %s", symptom).withNextStep("%s", nextStep)
 }
 
 // Diagnosis is the result of Diagnose.
@@ -55,6 +57,16 @@ type Diagnosis struct {
 	Progress Progress
 	Address  string // Empty if the peer is not running.
 	Checks   []Check
+}
+
+// GetVerdict ranks the checks.
+func (d Diagnosis) GetVerdict() health.Verdict {
+	findings := make([]health.Finding, len(d.Checks))
+	for index, check := range d.Checks {
+		findings[index] = check.finding
+		findings[index].Summary = fmt.Sprintf("%s: %s", check.Name, check.finding.Summary)
+	}
+	return health.NewVerdict("this peer passes every check", findings)
 }
 
 // Diagnose checks a data directory and its peer. The network and the clock can be checked only while the peer runs.
@@ -80,30 +92,36 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 
 func checkUnresponsivePeer(obstacle Obstacle, err error) Check {
 	if errors.Is(err, control.ErrNotRunning) && obstacle != ObstacleStopped {
-		return newCheck("peer", VerdictFailed, "running without its control socket: if that lasts, restart it")
+		return newCheck("peer", health.LevelFailed, "running without its control socket").
+			withNextStep("if that lasts, restart it")
 	}
 	if errors.Is(err, control.ErrNotRunning) {
-		return newCheck("peer", VerdictFailed, "not running, so the network and the clock were not checked: start it with 'custody peer'")
+		return newCheck("peer", health.LevelFailed, "not running, so the network and the clock were not checked").
+			withNextStep("start it with 'custody peer'")
 	}
-	return newCheck("peer", VerdictFailed, "%v: restart it", err)
+	return newCheck("peer", health.LevelFailed, "%v", err).
+		withNextStep("restart it")
 }
 
 func checkState(report *control.Report) Check {
 	switch state := report.Status.Record.State; {
 	case report.IsRevoked && report.Status.Holder.CopyCount == 0:
-		return newCheck("peer", VerdictFailed, "revoked by the administrator: ask for a new invitation")
+		return newCheck("peer", health.LevelFailed, "revoked by the administrator").
+			withNextStep("ask for a new invitation")
 	case report.IsRevoked:
-		return newCheck("peer", VerdictFailed,
-			"revoked by the administrator, and its %d documents may be the only copies: keep it running, and ask the administrator to run 'custody salvage %s'",
-			report.Status.Holder.CopyCount, report.Status.Record.ID)
+		return newCheck("peer", health.LevelFailed, "revoked by the administrator, and its %d documents may be the only copies", report.Status.Holder.CopyCount).
+			withNextStep("keep it running, and ask the administrator to run 'custody salvage %s'", report.Status.Record.ID)
 	case report.IsAlerted:
-		return newCheck("peer", VerdictWarning, "evacuating on the administrator's alert: follow it with 'custody danger --wait'")
+		return newCheck("peer", health.LevelWarning, "evacuating on the administrator's alert").
+			withNextStep("follow it with 'custody danger --wait'")
 	case state == protocol.PeerDanger:
-		return newCheck("peer", VerdictWarning, "danger is reported: once it is over, run 'custody danger --clear'")
+		return newCheck("peer", health.LevelWarning, "danger is reported").
+			withNextStep("once it is over, run 'custody danger --clear'")
 	case report.Status.IsEvacuating:
-		return newCheck("peer", VerdictWarning, "leaving the archive")
+		return newCheck("peer", health.LevelWarning, "leaving the archive").
+			withNextStep("keep it running until 'custody leave' finishes")
 	}
-	return newCheck("peer", VerdictOK, "running version %s", report.Status.Record.SoftwareVersion)
+	return newCheck("peer", health.LevelOK, "running version %s", report.Status.Record.SoftwareVersion)
 }
 
 // checkNetwork is given the peer's record, and what its address resolves to.
@@ -112,8 +130,8 @@ func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observ
 		return newFaultCheck("network", record.Fault)
 	}
 	if len(observations) == 0 {
-		return newCheck("network", VerdictFailed,
-			"no other peer answers: check the internet connection and the clock, and ask the administrator whether this peer was revoked")
+		return newCheck("network", health.LevelFailed, "no other peer answers").
+			withNextStep("check the internet connection and the clock, and ask the administrator whether this peer was revoked")
 	}
 	reached := slices.DeleteFunc(slices.Clone(observations), func(o control.Observation) bool { return o.DialError != "" })
 	address := record.Address
@@ -122,46 +140,50 @@ func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observ
 		return checkRelays(record.Reachability, port)
 	}
 	if len(reached) == 0 {
-		return newCheck("network", VerdictFailed, "other peers cannot connect to %s: forward TCP port %s on the router, and allow it in the firewall (%s)",
-			net.JoinHostPort(observations[0].Host, port), port, observations[0].DialError)
+		return newCheck("network", health.LevelFailed, "other peers cannot connect to %s", net.JoinHostPort(observations[0].Host, port)).
+			withNextStep("forward TCP port %s on the router, and allow it in the firewall (%s)", port, observations[0].DialError)
 	}
 	isAnnounced := func(o control.Observation) bool {
 		return slices.ContainsFunc(announced, func(resolved netip.AddrPort) bool { return resolved.Addr().String() == o.Host })
 	}
 	if !slices.ContainsFunc(reached, isAnnounced) {
-		return newCheck("network", VerdictWarning, "other peers can connect to %s, but this peer announces %s: if that lasts, correct 'advertise' in peer.toml",
-			net.JoinHostPort(reached[0].Host, port), address)
+		return newCheck("network", health.LevelWarning, "other peers can connect to %s, but this peer announces %s", net.JoinHostPort(reached[0].Host, port), address).
+			withNextStep("if that lasts, correct 'advertise' in peer.toml")
 	}
-	return newCheck("network", VerdictOK, "%d of %d other peers that answered connected to %s", len(reached), len(observations), address)
+	return newCheck("network", health.LevelOK, "%d of %d other peers that answered connected to %s", len(reached), len(observations), address)
 }
 
 func checkRelays(paths protocol.Reachability, port string) Check {
 	relayCount := len(slices.DeleteFunc(paths.Relays[:], func(relay protocol.PeerID) bool { return relay == 0 }))
 	if relayCount == 0 {
-		return newCheck("network", VerdictFailed, "other peers cannot connect, and none relays for this one yet: if that lasts, forward TCP port %s on the router", port)
+		return newCheck("network", health.LevelFailed, "other peers cannot connect, and none relays for this one yet").
+			withNextStep("if that lasts, forward TCP port %s on the router", port)
 	}
-	return newCheck("network", VerdictOK, "outbound-only, and reachable through %d relays; forwarding TCP port %s on the router is optional", relayCount, port)
+	return newCheck("network", health.LevelOK, "outbound-only, and reachable through %d relays; forwarding TCP port %s on the router is optional", relayCount, port)
 }
 
 func checkClock(observations []control.Observation) Check {
 	if len(observations) == 0 {
-		return newCheck("clock", VerdictWarning, "not compared, because no other peer answers; it shows %s", time.Now().Format(time.RFC3339))
+		return newCheck("clock", health.LevelWarning, "not compared, because no other peer answers; it shows %s", time.Now().Format(time.RFC3339)).
+			withNextStep("correct the clock if that time is wrong")
 	}
 	sorted := slices.SortedFunc(slices.Values(observations), func(left, right control.Observation) int {
 		return cmp.Compare(left.ClockOffset.Abs(), right.ClockOffset.Abs())
 	})
 	offset := sorted[(len(sorted)-1)/2].ClockOffset.Abs().Round(time.Second)
 	if offset > maxClockOffset {
-		return newCheck("clock", VerdictWarning, "differs from other peers' by %s: turn on automatic time setting", offset)
+		return newCheck("clock", health.LevelWarning, "differs from other peers' by %s", offset).
+			withNextStep("turn on automatic time setting")
 	}
-	return newCheck("clock", VerdictOK, "within %s of other peers'", offset+time.Second)
+	return newCheck("clock", health.LevelOK, "within %s of other peers'", offset+time.Second)
 }
 
 func checkSettings(directory *datadir.Directory) Check {
 	if _, err := directory.ReadConfig(); err != nil {
-		return newCheck("settings", VerdictFailed, "%v", err)
+		return newCheck("settings", health.LevelFailed, "%v", err).
+			withNextStep("correct peer.toml")
 	}
-	return newCheck("settings", VerdictOK, "peer.toml is valid")
+	return newCheck("settings", health.LevelOK, "peer.toml is valid")
 }
 
 // checkDisk reads the damage record if report is nil.
@@ -169,12 +191,13 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 	record, _ := directory.ReadDamageRecord()
 	switch {
 	case report == nil && record.IsDiskDamaging(damagedLabelCount), report != nil && report.Status.RefusalReason == protocol.RefusalDamagedDisk:
-		return newCheck("disk", VerdictFailed,
-			"it has damaged documents, so this peer accepts none: test or replace the disk, then run 'custody doctor --clear-damage'")
+		return newCheck("disk", health.LevelFailed, "it has damaged documents, so this peer accepts none").
+			withNextStep("test or replace the disk, then run 'custody doctor --clear-damage'")
 	case report != nil && (report.Status.Record.Fault == protocol.RefusalHungDisk || report.Status.Record.Fault == protocol.RefusalUnwritableDisk):
 		return newFaultCheck("disk", report.Status.Record.Fault)
 	case report != nil && report.WriteError != "":
-		return newCheck("disk", VerdictFailed, "writes fail: free space, or repair the disk (%s)", report.WriteError)
+		return newCheck("disk", health.LevelFailed, "writes fail").
+			withNextStep("free space, or repair the disk (%s)", report.WriteError)
 	}
 	return checkSpace(directory, report)
 }
@@ -183,42 +206,47 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	freeBytes, err := fsutil.GetFreeBytes(directory.Path)
 	if err != nil {
-		return newCheck("disk", VerdictFailed, "%v", err)
+		return newCheck("disk", health.LevelFailed, "%v", err).
+			withNextStep("check that the disk is mounted and the data directory is readable")
 	}
 	available := freeBytes - blobstore.DefaultReserveBytes
 	if report != nil {
 		available = report.Status.Holder.AvailableByteCount
 	}
 	if available < minAvailableBytes {
-		return newCheck("disk", VerdictWarning, "only %s of room for documents, with %s free on the disk: free space, or raise 'max_storage' in peer.toml",
-			units.Size(available), units.Size(freeBytes))
+		return newCheck("disk", health.LevelWarning, "only %s of room for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
+			withNextStep("free space, or raise 'max_storage' in peer.toml")
 	}
-	return newCheck("disk", VerdictOK, "%s of room for documents", units.Size(available))
+	return newCheck("disk", health.LevelOK, "%s of room for documents", units.Size(available))
 }
 
 // checkCopies includes the copies that only the witnesses know of, if report is not nil.
 func checkCopies(directory *datadir.Directory, report *control.Report) Check {
 	scan, err := directory.ScanCopies(true)
 	if err != nil {
-		return newCheck("copies", VerdictFailed, "%v", err)
+		return newCheck("copies", health.LevelFailed, "%v", err).
+			withNextStep("check that the disk is mounted and the data directory is readable")
 	}
 	damagedCount := len(scan.Unreadable) + scan.DamagedLabelCount
 	if report != nil {
 		damagedCount = max(damagedCount, len(report.Damaged))
 	}
 	if damagedCount > 0 {
-		return newCheck("copies", VerdictFailed, "%d are missing or corrupt: the disk may be failing, so tell the administrator", damagedCount)
+		return newCheck("copies", health.LevelFailed, "%d are missing or corrupt", damagedCount).
+			withNextStep("the disk may be failing, so tell the administrator")
 	}
-	return newCheck("copies", VerdictOK, "%d read back intact", len(scan.Copies))
+	return newCheck("copies", health.LevelOK, "%d read back intact", len(scan.Copies))
 }
 
 func checkCertificate(expiry, now time.Time) Check {
 	date := expiry.Format(time.DateOnly)
 	switch remaining := expiry.Sub(now); {
 	case remaining <= 0:
-		return newCheck("certificate", VerdictFailed, "expired on %s: check the clock, then contact the administrator", date)
+		return newCheck("certificate", health.LevelFailed, "expired on %s", date).
+			withNextStep("check the clock, then contact the administrator")
 	case remaining < expiryWarningPeriod:
-		return newCheck("certificate", VerdictWarning, "expires on %s: keep the peer running, and ask the administrator to run 'custody renew'", date)
+		return newCheck("certificate", health.LevelWarning, "expires on %s", date).
+			withNextStep("keep the peer running, and ask the administrator to run 'custody renew'")
 	}
-	return newCheck("certificate", VerdictOK, "valid until %s", date)
+	return newCheck("certificate", health.LevelOK, "valid until %s", date)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/base/health"
 	"custody/internal/base/units"
 	"custody/internal/peer/control"
 )
@@ -29,9 +30,9 @@ func TestEstimatePrefersObservedProgress(t *testing.T) {
 }
 
 func TestClockCheckIgnoresOneWrongObserver(t *testing.T) {
-	for expected, offsets := range map[Verdict][3]time.Duration{
-		VerdictOK:      {time.Hour, 0, time.Second},
-		VerdictWarning: {-time.Hour, 0, -time.Hour},
+	for expected, offsets := range map[health.Level][3]time.Duration{
+		health.LevelOK:      {time.Hour, 0, time.Second},
+		health.LevelWarning: {-time.Hour, 0, -time.Hour},
 	} {
 		observations := []control.Observation{{ClockOffset: offsets[0]}, {ClockOffset: offsets[1]}, {ClockOffset: offsets[2]}}
 		if check := checkClock(observations); check.Verdict != expected {
@@ -42,7 +43,7 @@ func TestClockCheckIgnoresOneWrongObserver(t *testing.T) {
 
 func TestCertificateCheckWarnsBeforeExpiry(t *testing.T) {
 	now := time.Now()
-	for remainingDays, expected := range map[int]Verdict{-1: VerdictFailed, 29: VerdictWarning, 31: VerdictOK} {
+	for remainingDays, expected := range map[int]health.Level{-1: health.LevelFailed, 29: health.LevelWarning, 31: health.LevelOK} {
 		if check := checkCertificate(now.AddDate(0, 0, remainingDays), now); check.Verdict != expected {
 			t.Errorf("%d remaining days gave %+v, expected %s", remainingDays, check, expected)
 		}

@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"custody/internal/base/health"
+)
+
+// expiryWarningPeriod is how long before a certificate expires the status warns about it.
+const expiryWarningPeriod = 60 * 24 * time.Hour
+
+// verdictRule returns the zero Finding if its condition does not hold.
+type verdictRule func(*Survey) health.Finding
+
+// verdictRules lists every condition that status and the dashboard report. Within one level, the earlier rule leads.
+var verdictRules = append([]verdictRule{
+	findLostGroups,
+	findUnavailableGroups,
+	findBlockedEvacuations,
+	findLostDocuments,
+	findRecoveringGroups,
+	findEvacuations,
+	findStrandedDocuments,
+	findPausedRotation,
+	findSlowHolders,
+	findFaultyPeers,
+	findDegradedGroups,
+	findUnreachablePeers,
+}, warningRules...)
+
+// warningRules also fill Status.Warnings.
+var warningRules = []verdictRule{findExpiringPeers, findExpiringProfile, findUnpolledPeers}
+
+// AddVerdict derives Status.Verdict, Status.Warnings and the Outage of each group from the other fields.
+func (s *Survey) AddVerdict() {
+	s.addOutages()
+	var findings []health.Finding
+	for _, rule := range verdictRules {
+		findings = append(findings, rule(s))
+	}
+	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and peer answers, and no document is lost or overdue", findings)
+	for _, rule := range warningRules {
+		if finding := rule(s); finding != (health.Finding{}) {
+			s.Status.Warnings = append(s.Status.Warnings, finding.Summary+": "+finding.NextStep)
+		}
+	}
+}
+
+// reportCount returns the zero Finding if count is 0. The only verb of summary receives the count and its noun.
+func reportCount[Count int | int64](count Count, noun string, level health.Level, code health.Code, summary, nextStep string) health.Finding {
+	if count == 0 {
+		return health.Finding{}
+	}
+	if count != 1 {
+		noun += "s"
+	}
+	return health.Finding{Level: level, Code: code, Summary: fmt.Sprintf(summary, fmt.Sprint(count, " ", noun)), NextStep: nextStep}
+}
+
+func countMatches[Element any](elements []Element, isMatch func(*Element) bool) (count int) {
+	for index := range elements {
+		count += countIf(isMatch(&elements[index]))
+	}
+	return count
+}
+
+func findLostGroups(s *Survey) health.Finding {
+	count := countMatches(s.Groups, func(group *Group) bool { return group.Outage != nil && group.Outage.IsPermanent })
+	return reportCount(count, "group", health.LevelFailed, "groups_lost",
+		"%s cannot regain a majority, because too many witnesses are revoked or have left; document counts are partial",
+		"run 'custody recover-group --all'")
+}
+
+func findUnavailableGroups(s *Survey) health.Finding {
+	count := countMatches(s.Groups, func(group *Group) bool { return group.Outage != nil && !group.Outage.IsPermanent })
+	return reportCount(count, "group", health.LevelFailed, "groups_without_majority",
+		"no majority answers in %s, whose documents are refused; document counts are partial",
+		"check this machine's connection, and have the unreachable witnesses switched on ('custody recover-group --all --dry-run' lists them). "+
+			"Only if they will never return, revoke them and run 'custody recover-group --all'")
+}
+
+func findBlockedEvacuations(s *Survey) health.Finding {
+	count := countMatches(s.Peers, func(peer *Peer) bool { return peer.State == StateDanger && peer.StrandedCount > 0 })
+	return reportCount(count, "unreachable peer", health.LevelFailed, "evacuation_blocked",
+		"documents remain on %s in danger",
+		"have each switched on if that is safe. For one that was seized, run 'custody revoke ID --force'")
+}
+
+func findLostDocuments(s *Survey) health.Finding {
+	return reportCount(s.Status.LostCount, "document", health.LevelFailed, "documents_lost",
+		"%s lost: the holder is revoked, or the copy is missing or corrupt",
+		"list the names with 'custody ls --stranded', and store each again or delete it. If a revoked holder is in safe hands, run 'custody salvage ID'")
+}
+
+func findRecoveringGroups(s *Survey) health.Finding {
+	return reportCount(s.Status.RecoveringGroupCount, "group", health.LevelWarning, "groups_recovering",
+		"the recovery of %s is unfinished; document counts are partial",
+		"run 'custody recover-group --all', which names what it waits for")
+}
+
+func findEvacuations(s *Survey) health.Finding {
+	count := countMatches(s.Peers, func(peer *Peer) bool { return peer.State.IsEvacuating() && peer.IsReachable && !peer.IsEmpty })
+	return reportCount(count, "peer", health.LevelWarning, "peers_evacuating", "%s still evacuating", "keep each running until it reports an empty disk")
+}
+
+func findStrandedDocuments(s *Survey) health.Finding {
+	return reportCount(s.Status.StrandedCount, "document", health.LevelWarning, "documents_stranded",
+		"%s stranded: the holder does not answer, and may only be switched off",
+		"wait, or have the holders switched on. 'custody ls --stranded' lists the documents and their holders")
+}
+
+func findPausedRotation(s *Survey) health.Finding {
+	if s.Status.Rotation != RotationPaused {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "rotation_paused", "rotation is paused").WithNextStep("run 'custody settings set rotation=on'")
+}
+
+// findSlowHolders omits the documents that are overdue because they are lost, stranded or paused.
+func findSlowHolders(s *Survey) health.Finding {
+	var count int64
+	for index := range s.Peers {
+		if peer := &s.Peers[index]; peer.IsReachable && s.Status.Rotation != RotationPaused {
+			count += max(peer.OverdueCount-peer.DamagedCount, 0)
+		}
+	}
+	return reportCount(count, "document", health.LevelWarning, "holders_slow",
+		"%s overdue: the holder answers, but is slow to hand off",
+		"wait one epoch after an outage or a pause. If it lasts, look in 'custody peers' for peers that accept nothing, or lengthen the epoch")
+}
+
+func findFaultyPeers(s *Survey) health.Finding {
+	count := countMatches(s.Peers, func(peer *Peer) bool { return peer.Reason.DescribeFault() != "" })
+	return reportCount(count, "peer", health.LevelWarning, "peers_faulty",
+		"a disk or network fault keeps %s from accepting documents",
+		"read the reason in 'custody peers', and ask each volunteer to run 'custody doctor'")
+}
+
+func findDegradedGroups(s *Survey) health.Finding {
+	return reportCount(s.Status.DegradedGroupCount, "group", health.LevelWarning, "groups_degraded",
+		"%s would survive fewer failures than a full one",
+		"wait for the witnesses to be replaced. If it lasts, add peers that accept inbound connections")
+}
+
+func findUnreachablePeers(s *Survey) health.Finding {
+	return reportCount(s.Status.UnreachablePeerCount, "peer", health.LevelWarning, "peers_unreachable",
+		"%s did not answer",
+		"see 'custody peers': no other peer reaches an absent one either, while an unreachable one may only be slow")
+}
+
+func findExpiringPeers(s *Survey) health.Finding {
+	var expiries []time.Time
+	for index := range s.Peers {
+		if expiry := s.Peers[index].CertificateExpiry; s.isExpiring(expiry) {
+			expiries = append(expiries, expiry)
+		}
+	}
+	if len(expiries) == 0 {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "peers_expiring", "the certificates of %d peers expire soon, the first on %s",
+		len(expiries), slices.MinFunc(expiries, time.Time.Compare).Format(time.DateOnly)).WithNextStep("run 'custody renew'")
+}
+
+func findExpiringProfile(s *Survey) health.Finding {
+	if !s.isExpiring(s.profileExpiry) {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "profile_expiring", "this profile's certificate expires on %s",
+		s.profileExpiry.Format(time.DateOnly)).WithNextStep("run 'custody renew'")
+}
+
+// isExpiring is false for the zero time, which means unknown.
+func (s *Survey) isExpiring(expiry time.Time) bool {
+	return !expiry.IsZero() && expiry.Sub(s.Status.Time) < expiryWarningPeriod
+}
+
+func findUnpolledPeers(s *Survey) health.Finding {
+	return reportCount(s.Status.UnpolledPeerCount, "peer", health.LevelUnknown, "peers_unpolled",
+		"%s not asked in time, and omitted from unreachable_peer_count, stranded_count and the warning about certificates",
+		"run 'custody status --all-peers'")
+}

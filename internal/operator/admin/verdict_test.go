@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"custody/internal/base/health"
+	"custody/internal/protocol"
+)
+
+func listFindingCodes(verdict health.Verdict) []health.Code {
+	codes := []health.Code{verdict.Code}
+	for _, finding := range verdict.OtherFindings {
+		codes = append(codes, finding.Code)
+	}
+	return codes
+}
+
+func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
+	reachable := Peer{ID: 1, State: StateActive, IsReachable: true}
+	overdue, damaged := protocol.HolderLoad{ObjectCount: 5, OverdueCount: 5}, protocol.HolderLoad{ObjectCount: 5, OverdueCount: 2, DamagedCount: 2}
+	for name, testCase := range map[string]struct {
+		peer                                     Peer
+		load                                     protocol.HolderLoad
+		status                                   Status
+		expectedLostCount, expectedStrandedCount int64
+		expectedCodes                            []health.Code
+	}{
+		"healthy":          {reachable, protocol.HolderLoad{ObjectCount: 5}, Status{}, 0, 0, []health.Code{"healthy"}},
+		"slow":             {reachable, overdue, Status{}, 0, 0, []health.Code{"holders_slow"}},
+		"paused":           {reachable, overdue, Status{Settings: Settings{Rotation: RotationPaused}}, 0, 0, []health.Code{"rotation_paused"}},
+		"absent":           {Peer{ID: 1, State: StateAbsent}, overdue, Status{}, 0, 5, []health.Code{"documents_stranded"}},
+		"revoked":          {Peer{ID: 1, State: StateRevoked}, damaged, Status{}, 5, 0, []health.Code{"documents_lost"}},
+		"record removed":   {Peer{ID: 2}, overdue, Status{}, 5, 0, []health.Code{"documents_lost"}},
+		"corrupt":          {reachable, damaged, Status{}, 2, 0, []health.Code{"documents_lost"}},
+		"corrupt, absent":  {Peer{ID: 1, State: StateAbsent}, damaged, Status{}, 2, 3, []health.Code{"documents_lost", "documents_stranded"}},
+		"not yet adopted":  {reachable, damaged, Status{RecoveringGroupCount: 1}, 0, 0, []health.Code{"groups_recovering"}},
+		"absent in danger": {Peer{ID: 1, State: StateDanger}, overdue, Status{}, 0, 5, []health.Code{"evacuation_blocked", "documents_stranded"}},
+		"unpolled":         {Peer{ID: 1, isUnpolled: true}, overdue, Status{UnpolledPeerCount: 1}, 0, 0, []health.Code{"peers_unpolled"}},
+	} {
+		survey := Survey{Status: testCase.status, Peers: []Peer{testCase.peer}, isRevoked: func(protocol.PeerID) bool { return true }}
+		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: holderLoad{}.addGroupLoad(testCase.load, testCase.status.RecoveringGroupCount > 0)})
+		survey.AddVerdict()
+		status := survey.Status
+		if codes := listFindingCodes(status.Verdict); !slices.Equal(codes, testCase.expectedCodes) ||
+			status.LostCount != testCase.expectedLostCount || status.StrandedCount != testCase.expectedStrandedCount {
+			t.Errorf("%s: findings are %v with %d lost and %d stranded, expected %v with %d and %d", name,
+				codes, status.LostCount, status.StrandedCount, testCase.expectedCodes, testCase.expectedLostCount, testCase.expectedStrandedCount)
+		}
+	}
+}
+
+func TestOutageIsPermanentOnlyIfAMajorityIsRetired(t *testing.T) {
+	for state, expectedCode := range map[PeerState]health.Code{StateAbsent: "groups_without_majority", StateRevoked: "groups_lost"} {
+		survey := Survey{
+			Groups: []Group{{Witnesses: []protocol.PeerID{1, 2, 3}}},
+			Peers:  []Peer{{ID: 1, IsReachable: true}, {ID: 2, State: StateRevoked}, {ID: 3, State: state}},
+		}
+		survey.AddVerdict()
+		outage := survey.Groups[0].Outage
+		if survey.Status.Verdict.Code != expectedCode || outage.RequiredCount != 1 || slices.Contains(outage.UnreachableWitnesses, 3) != (state == StateAbsent) {
+			t.Errorf("%s witness: verdict is %+v and outage is %+v, expected %s and 1 required witness", state, survey.Status.Verdict, outage, expectedCode)
+		}
+	}
+}
+
+func TestGroupIsDegradedIfItSurvivesFewerFailures(t *testing.T) {
+	for _, testCase := range []struct {
+		voterCount, reachableCount, impairedCount int
+		expectsDegraded                           bool
+	}{{5, 5, 0, false}, {6, 6, 0, false}, {5, 4, 0, true}, {4, 4, 0, true}, {6, 5, 0, true}, {5, 5, 1, true}} {
+		group := Group{Witnesses: make([]protocol.PeerID, testCase.voterCount), ReachableVoterCount: testCase.reachableCount}
+		if group.setFailureTolerance(testCase.impairedCount, 5); group.IsDegraded != testCase.expectsDegraded {
+			t.Errorf("%+v: group is %+v", testCase, group)
+		}
+	}
+}
