@@ -53,6 +53,7 @@ func (a *Archive) addAbsentWave(ctx context.Context, count int) error {
 	a.peers = a.peers[:len(a.peers)-count]
 	for _, peer := range wave {
 		peer.Kill()
+		a.launcher.RemovePeer(peer.Peer)
 		// Loopback would refuse a dial at once. A listener that accepts nothing lets the handshake time out.
 		listener, err := net.Listen("tcp", peer.Host.Listen.String())
 		if err != nil {

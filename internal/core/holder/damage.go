@@ -158,7 +158,7 @@ func (h *Holder) applyVerification(verified []*heldCopy, readable []protocol.Cop
 		}
 		delete(d.suspected, held)
 		h.requestCheck(held.batch, 0)
-		if d.retryCount = 0; !d.counted[held] && !slices.Contains(d.record.ClearedCopies, held.label.GetRef()) {
+		if d.retryCount = 0; !d.counted[held] && !held.batch.hasFailedWrite && !slices.Contains(d.record.ClearedCopies, held.label.GetRef()) {
 			d.counted[held] = true
 			faultCount++
 		}

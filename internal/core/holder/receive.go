@@ -105,6 +105,7 @@ func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []proto
 	incoming.stream.WriteKeys(func(err error) {
 		if err != nil {
 			h.reactor.Logger.Error("storing a transfer failed", "group", incoming.group, "error", err)
+			b.hasFailedWrite = true
 			h.finishCommit(incoming, b, nil, err)
 			return
 		}

@@ -39,6 +39,13 @@ func (l *Launcher) AddPeer(spec PeerSpec) *Peer {
 	return peer
 }
 
+// RemovePeer makes the Launcher forget a peer that is not running.
+func (l *Launcher) RemovePeer(peer *Peer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.peers = slices.DeleteFunc(l.peers, func(other *Peer) bool { return other == peer })
+}
+
 // GetPeers returns the peers in the order in which they were added.
 func (l *Launcher) GetPeers() []*Peer {
 	l.mutex.Lock()
