@@ -25,6 +25,8 @@ const (
 	rotationGracePeriod = time.Minute
 	// hangTimeout, added to the period with faults, ends a run that hangs.
 	hangTimeout = 6 * time.Minute
+	// homeSweepAllowance extends hangTimeout on the home network, where reading every name once takes minutes.
+	homeSweepAllowance = 6 * time.Minute
 
 	commandClientCount = 2
 	proberCount        = 3
@@ -51,7 +53,11 @@ type experiment struct {
 
 // runExperiment returns the record even if the run failed.
 func runExperiment(ctx context.Context, settings options, directory string, output io.Writer) (*record, error) {
-	ctx, cancel := context.WithTimeout(ctx, settings.faultDuration+hangTimeout)
+	timeout := settings.faultDuration + hangTimeout
+	if settings.homes != nil {
+		timeout += homeSweepAllowance
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e := &experiment{
 		options: settings, directory: directory, output: output,
