@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been evacuating for 10 minutes and is not empty."
 
+      - alert: CustodyPeerFault
+        expr: custody_refusal_info{reason=~"hung_disk|unwritable_disk|cannot_dial|failing_handoffs"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} accepts nothing: {{ $labels.reason }}. Its volunteer should run 'custody doctor'."
+
       - alert: CustodyStorageFull
         expr: custody_available_bytes < 16 * 1024 * 1024
         for: 30m

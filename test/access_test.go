@@ -107,7 +107,7 @@ var accessRules = map[string]accessRule{
 	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
-	"ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
+	"MajorityDelay": {}, "ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
 	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.StandingRevoked},
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 
