@@ -153,7 +153,7 @@ func (m *linkMeter) moveFlows(flows *Flows) {
 func (m *linkMeter) describeLinks(peers []*testbed.Peer) *Links {
 	var roundTrips time.Duration
 	for _, peer := range peers {
-		roundTrips += peer.Host.Home.GetSpec().RoundTrip + m.archive.Homes.GetClientHome().GetSpec().RoundTrip
+		roundTrips += peer.Host.Home.GetSpec().GetRoundTripTo(m.archive.Homes.GetClientHome().GetSpec().Link)
 	}
 	return &Links{
 		HomeCount: len(peers), Goodput: m.getGoodput(peers...) / float64(len(peers)) / homenet.Megabit,

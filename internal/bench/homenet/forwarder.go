@@ -94,7 +94,7 @@ func (f *forwarder) readPackets(source *Home, buffer []byte) {
 		}
 		source.sentByteCount.Add(uint64(getWireSize(frame)))
 		// On average a packet waits half a tick to be read, and half a tick to be written.
-		delay := max((link.RoundTrip+destination.link.Load().RoundTrip)/2-tick, 0)
+		delay := max(link.GetRoundTripTo(*destination.link.Load())/2-tick, 0)
 		queued := packetPool.Get().(*packet)
 		*queued = packet{frame: append(queued.frame[:0], frame...), destination: destination, dueAt: sentAt + delay}
 		destination.forwarder.pushPacket(queued)

@@ -16,9 +16,24 @@ type Link struct {
 	UplinkRate, DownlinkRate int64 // Bytes per second. Zero is unlimited.
 	// MaxQueueDelay is the size of the drop-tail queue in each direction. Zero selects 250 ms.
 	MaxQueueDelay time.Duration
-	// RoundTrip is to the core of the Internet: the round trip between two homes is the sum of theirs.
+	// RoundTrip is to the core of the Internet: the round trip between two homes is the sum of theirs, and that between their regions.
 	RoundTrip time.Duration
+	Region    Region
 	LossShare float64 // Of the packets in each direction, 0 to 1.
+}
+
+// Region is an index of regionRoundTrips.
+type Region uint8
+
+var regionRoundTrips = [3][3]time.Duration{
+	{0, 40 * time.Millisecond, 90 * time.Millisecond},
+	{40 * time.Millisecond, 0, 150 * time.Millisecond},
+	{90 * time.Millisecond, 150 * time.Millisecond, 0},
+}
+
+// GetRoundTripTo returns the round trip to the home with another link, without queues.
+func (l Link) GetRoundTripTo(other Link) time.Duration {
+	return l.RoundTrip + other.RoundTrip + regionRoundTrips[l.Region][other.Region]
 }
 
 const defaultMaxQueueDelay = 250 * time.Millisecond

@@ -3,6 +3,7 @@ package homenet
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -18,12 +19,20 @@ const (
 	// ProfileMixed is ProfileHome, but a fifth of the uplinks have 5 Mbit/s, a fifth have
 	// 100 Mbit/s, and a fifth of the homes lose 0.1% of their packets.
 	ProfileMixed Profile = "mixed"
+	// ProfileRegions has no rate limit. Its three regions are 40, 90 and 150 ms apart, and each path loses 0.2% of its packets.
+	ProfileRegions Profile = "regions"
 )
 
 const (
 	minHomeRoundTrip = 20 * time.Millisecond
 	maxHomeRoundTrip = 80 * time.Millisecond
+	// clientRegion is neither the most nor the least central one.
+	clientRegion Region = 1
 )
+
+func newRegionalLink(region Region) Link {
+	return Link{Region: region, RoundTrip: time.Millisecond, LossShare: 0.001}
+}
 
 // Population describes any number of homes, the same in every run.
 type Population struct {
@@ -40,8 +49,8 @@ type Population struct {
 // Validate reports the first field that is out of range.
 func (p *Population) Validate() error {
 	switch {
-	case p.Profile != ProfileUnlimited && p.Profile != ProfileHome && p.Profile != ProfileMixed:
-		return fmt.Errorf("invalid link profile %q: expected %s, %s or %s", p.Profile, ProfileHome, ProfileMixed, ProfileUnlimited)
+	case !slices.Contains([]Profile{ProfileUnlimited, ProfileHome, ProfileMixed, ProfileRegions}, p.Profile):
+		return fmt.Errorf("invalid link profile %q: expected %s, %s, %s or %s", p.Profile, ProfileHome, ProfileMixed, ProfileRegions, ProfileUnlimited)
 	case !isShare(p.OutboundOnlyShare) || !isShare(p.SymmetricShare):
 		return fmt.Errorf("the outbound-only and symmetric shares are %g and %g, expected 0 to 1", p.OutboundOnlyShare, p.SymmetricShare)
 	case p.RoundTrip < 0:
@@ -56,7 +65,9 @@ func isShare(value float64) bool { return value >= 0 && value <= 1 }
 // Later indexes repeat them.
 func (p *Population) GetSpec(index, initialCount int) (spec Spec) {
 	rank := index % initialCount
-	if p.Profile != ProfileUnlimited {
+	if p.Profile == ProfileRegions {
+		spec.Link = newRegionalLink(Region(rank % len(regionRoundTrips)))
+	} else if p.Profile != ProfileUnlimited {
 		// Multiples of the golden ratio spread evenly over any range of ranks.
 		_, fraction := math.Modf(float64(rank) * math.Phi)
 		roundTrip := minHomeRoundTrip + time.Duration(fraction*float64(maxHomeRoundTrip-minHomeRoundTrip))
@@ -74,7 +85,7 @@ func (p *Population) GetSpec(index, initialCount int) (spec Spec) {
 		spec.NAT = NATSymmetric
 	}
 	if p.RoundTrip > 0 {
-		spec.RoundTrip = p.RoundTrip / 2
+		spec.RoundTrip, spec.Region = p.RoundTrip/2, 0
 	}
 	if p.UplinkRate > 0 {
 		spec.UplinkRate = p.UplinkRate
@@ -89,6 +100,8 @@ func (p *Population) GetSpec(index, initialCount int) (spec Spec) {
 func (p *Population) GetClientSpec() (spec Spec) {
 	if p.RoundTrip > 0 {
 		spec.RoundTrip = p.RoundTrip / 2
+	} else if p.Profile == ProfileRegions {
+		spec.Link = newRegionalLink(clientRegion)
 	} else if p.Profile != ProfileUnlimited {
 		spec.RoundTrip = (minHomeRoundTrip + maxHomeRoundTrip) / 2
 	}
