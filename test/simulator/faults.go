@@ -33,6 +33,7 @@ func (c *cluster) startFaults(meanInterval time.Duration) *injector {
 		i.crashPeer, i.crashPeer, i.crashAllPeers, i.stopPeer, i.pausePeer, i.isolatePeer, i.splitNetwork, i.cutOneWay,
 		i.degradeNetwork, i.stepClock, i.degradeDisk, i.corruptCopy, i.loseDisk, i.loseDisk, i.reportDanger, i.alertDomain, i.addPeer,
 		i.failReads, i.corruptWrites, i.damageLabels, i.damageWitnessLog, i.fillDisk,
+		i.hangDisk, i.remountReadOnly, i.blockDialling, i.switchOffPeer, i.addVanishedPeers,
 	} {
 		if c.DrawChance(0.5) {
 			i.faults = append(i.faults, fault)

@@ -76,6 +76,12 @@ func (c *cluster) openStream(
 		readSource: readSource, reportResult: reportResult, deadline: c.GetNow() + streamStallTimeout,
 	}
 	c.assertNoError(protocol.Decode(protocol.Encode(&header), &s.header))
+	if s.receiver == nil { // It is one of addVanishedPeers.
+		s.receiver = &host{record: protocol.PeerRecord{ID: receiver}}
+	}
+	if sender.Caller.Role == protocol.RolePeer && sender.ResolveAddress(receiver) == "" {
+		s.target = nil // A handoff needs a new connection.
+	}
 	if s.target == nil && c.DrawChance(0.5) {
 		s.closeSender(s.getLatency(), nil, "was refused")
 		return s
