@@ -17,6 +17,14 @@ These were reasoned, not compared by measurement. The page was tested with a syn
 - **The token is a bearer header**, read from a form or the URL fragment. Without a cookie there is no cross-site request to defend against.
 - **Text only.** The content security policy requires Trusted Types, so Chromium rejects any string that is assigned as markup.
 
+- **The token is random unless a file gives one, also on loopback,** which every local account can reach. It replaces the check of `Host`.
+- **Figures expire on both sides.** The server marks a survey as stale when its successor fails or is 8 s late (30 s with 12,000 peers). The page does so after 5 s without a reply,
+  on a timer of its own. A timeout alone would not do: a frozen archive left "Healthy" up for 152 s, and a shorter one would fail slow surveys that still succeed.
+- **One ordered list of rules gives the verdict** of `status` and the page. The page had its own list in JavaScript, which `status` could not use.
+- **Evacuation progress counts objects only.** With replicas in it, a dead peer reached 75%, because its groups replaced it.
+- **The count is "known lost".** A test showed 0 lost beside a corrupt document: `stat` probes the disk, but only a read or a handoff makes the holder tell its group.
+  Reporting from the probe would make `ls` and `audit` change a peer's state, and gains one epoch unless rotation is paused.
+
 ## What the first screenshots showed
 
 - An evacuation at 99% looked like a finished one, which is the one mistake that the page must not invite. A finished one now reads "disk empty".

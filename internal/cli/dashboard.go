@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,22 +20,19 @@ func newDashboardCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Serve the operator page",
-		Long: `Serve the operator page. It prints a line that starts with "ready", and runs until it is interrupted.
-A non-loopback address requires TLS and a token. The page asks for the token, or reads it from URL#token=TOKEN.`,
+		Long: `Serve the operator page, with an administrator's profile. It prints "ready URL#token=TOKEN", and runs until it is interrupted.
+The page shows nothing without the token. A non-loopback address requires TLS.`,
 		Args: cobra.NoArgs,
 	}
 	listenConfig := addListenFlags(command, defaultDashboardAddress)
-	tokenPath := command.Flags().String("token-file", "", "`file` with the access token, of at least 16 characters")
+	tokenPath := command.Flags().String("token-file", "", "`file` with the access token, of at least 16 characters (default: a new random token)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		token, err := readDashboardToken(*tokenPath)
 		if err != nil {
 			return err
 		}
 		return app.runServer(command.Context(), *listenConfig, func(listener *webserver.Listener, connection *serverConnection) error {
-			if err := dashboard.ValidateToken(token, listener.IsLoopback()); err != nil {
-				return newUsageError("--token-file: %w", err)
-			}
-			if err := app.printLine("ready %s", listener.GetURL()); err != nil {
+			if err := app.printLine("ready %s", formatDashboardURL(listener, token)); err != nil {
 				return err
 			}
 			return connection.serveDashboard(command.Context(), listener, token)
@@ -42,10 +41,10 @@ A non-loopback address requires TLS and a token. The page asks for the token, or
 	return command
 }
 
-// readDashboardToken returns an empty token if, and only if, path is empty.
+// readDashboardToken returns a random token if path is empty.
 func readDashboardToken(path string) (string, error) {
 	if path == "" {
-		return "", nil
+		return rand.Text(), nil
 	}
 	text, err := textfile.ReadFile(path)
 	if err != nil {
@@ -55,7 +54,15 @@ func readDashboardToken(path string) (string, error) {
 	if token == "" || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return "", newUsageError("--token-file %s has no valid token, expected one word of printable ASCII characters", path)
 	}
+	if err := dashboard.ValidateToken(token); err != nil {
+		return "", newUsageError("--token-file: %w", err)
+	}
 	return token, nil
+}
+
+// formatDashboardURL puts token in the fragment, which browsers send to no server.
+func formatDashboardURL(listener *webserver.Listener, token string) string {
+	return listener.GetURL() + "/#token=" + url.QueryEscape(token)
 }
 
 // serveDashboard returns nil when ctx ends.

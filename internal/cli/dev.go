@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -110,12 +111,18 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 			return err
 		}
 		defer connection.closeSession()
+		adminConnection, err := app.openServerConnection(ctx, layout.GetAdminProfilePath())
+		if err != nil {
+			return err
+		}
+		defer adminConnection.closeSession()
+		token := rand.Text()
 		servers, serverContext := errgroup.WithContext(ctx)
 		servers.Go(func() error { return connection.serveGateway(serverContext, gatewayListener) })
-		servers.Go(func() error { return connection.serveDashboard(serverContext, dashboardListener, "") })
+		servers.Go(func() error { return adminConnection.serveDashboard(serverContext, dashboardListener, token) })
 		servers.Go(func() error {
 			return app.printLine(devInstructions, len(indexes), layout.GetLogDirectory(), formatDevEnvironment(layout),
-				quoteArgument(layout.GetAdminProfilePath()), gatewayListener.GetURL(), dashboardListener.GetURL())
+				quoteArgument(layout.GetAdminProfilePath()), gatewayListener.GetURL(), formatDashboardURL(dashboardListener, token))
 		})
 		return servers.Wait()
 	})

@@ -16,7 +16,6 @@ import (
 	"strconv"
 
 	"custody/client"
-	"custody/internal/core/directory"
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
 )
@@ -26,13 +25,13 @@ var assets embed.FS
 
 // Surveyor is the part of admin.Admin that the dashboard uses.
 type Surveyor interface {
-	GetArchive() directory.Archive
 	SurveyArchive(ctx context.Context) (*admin.Survey, error)
 }
 
 // Catalog is the part of client.Client that the dashboard uses.
 type Catalog interface {
 	Stat(ctx context.Context, name string) (client.Record, error)
+	StatRecord(ctx context.Context, name string) (client.Record, error)
 	History(ctx context.Context, name string) ([]client.Tenure, error)
 	List(ctx context.Context, options client.ListOptions) iter.Seq2[client.Record, error]
 }
@@ -41,14 +40,14 @@ type Catalog interface {
 type Config struct {
 	Surveyor Surveyor
 	Catalog  Catalog
-	// Token must accompany each request for data. It may be empty only on a loopback address.
+	// Token must accompany each request for data. The embedded files contain none.
 	Token  string
 	Logger *slog.Logger
 }
 
 // Serve answers requests until ctx ends, and then returns nil. It closes listener.
 func Serve(ctx context.Context, listener *webserver.Listener, config Config) error {
-	if err := ValidateToken(config.Token, listener.IsLoopback()); err != nil {
+	if err := ValidateToken(config.Token); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -70,17 +69,19 @@ func newHandler(ctx context.Context, config Config) (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("GET /api/", requireToken(config.Token, newAPI(surveys, config.Catalog)))
-	return protectPage(mux, config.Token == ""), nil
+	return protectPage(mux), nil
 }
 
 func newAPI(surveys *poller, catalog Catalog) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/api/overview", serveView(surveys, func(_ *http.Request, s *snapshot) (overview, error) { return s.overview, nil }))
 	mux.Handle("/api/evacuations", serveTable(surveys, func(s *snapshot) []evacuationRow { return s.evacuations }))
-	mux.Handle("/api/stranded", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.strandedHolders }))
-	mux.Handle("/api/groups", serveTable(surveys, func(s *snapshot) []groupRow { return s.impairedGroups }))
-	mux.Handle("/api/peers", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.peers }))
+	mux.Handle("/api/stranded", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.impairedHolders }))
+	mux.Handle("/api/groups", serveTable(surveys, func(s *snapshot) []*admin.Group { return s.impairedGroups }))
 	mux.Handle("/api/transfers", serveTable(surveys, func(s *snapshot) []transferRow { return s.transfers }))
+	mux.Handle("/api/peers", serveView(surveys, func(request *http.Request, s *snapshot) (page[*admin.Peer], error) {
+		return selectPage(request, s, filterPeers(s.peers, request.FormValue("filter"))), nil
+	}))
 	mux.Handle("/api/history", serveView(surveys, func(request *http.Request, s *snapshot) (objectHistory, error) {
 		return getHistory(request.Context(), catalog, request.FormValue("name"), &s.overview)
 	}))
@@ -121,16 +122,23 @@ type page[Row any] struct {
 	Rows      []Row `json:"rows"`
 	PageIndex int   `json:"page_index"`
 	PageCount int   `json:"page_count"`
+	IsPartial bool  `json:"is_partial"` // As in admin.Status.
 }
 
-// serveTable answers with the existing page that is nearest to the parameter "page", because tables shrink.
 func serveTable[Row any](surveys *poller, getRows func(*snapshot) []Row) http.HandlerFunc {
 	return serveView(surveys, func(request *http.Request, latest *snapshot) (page[Row], error) {
-		rows := getRows(latest)
-		pageCount := (len(rows) + pageRowCount - 1) / pageRowCount
-		pageIndex, _ := strconv.Atoi(request.FormValue("page")) // An absent or malformed index selects the first page.
-		pageIndex = max(0, min(pageIndex, pageCount-1))
-		rows = rows[pageIndex*pageRowCount:]
-		return page[Row]{Rows: append([]Row{}, rows[:min(pageRowCount, len(rows))]...), PageIndex: pageIndex, PageCount: pageCount}, nil
+		return selectPage(request, latest, getRows(latest)), nil
 	})
+}
+
+// selectPage returns the existing page that is nearest to the parameter "page", because tables shrink.
+func selectPage[Row any](request *http.Request, latest *snapshot, rows []Row) page[Row] {
+	pageCount := (len(rows) + pageRowCount - 1) / pageRowCount
+	pageIndex, _ := strconv.Atoi(request.FormValue("page")) // An absent or malformed index selects the first page.
+	pageIndex = max(0, min(pageIndex, pageCount-1))
+	rows = rows[pageIndex*pageRowCount:]
+	return page[Row]{
+		Rows: append([]Row{}, rows[:min(pageRowCount, len(rows))]...), PageIndex: pageIndex, PageCount: pageCount,
+		IsPartial: latest.overview.Status.IsPartial,
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"custody/internal/core/directory"
+	"custody/internal/base/health"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
@@ -27,8 +27,6 @@ type countingSurveyor struct {
 	isFailing   atomic.Bool
 }
 
-func (*countingSurveyor) GetArchive() directory.Archive { return directory.Archive{WitnessCount: 5} }
-
 func (s *countingSurveyor) SurveyArchive(context.Context) (*admin.Survey, error) {
 	if s.isFailing.Load() {
 		return nil, errors.New("no contact replied")
@@ -40,9 +38,9 @@ func (s *countingSurveyor) SurveyArchive(context.Context) (*admin.Survey, error)
 	return survey, nil
 }
 
-func newTestHandler(t *testing.T, surveyor Surveyor, token string) http.Handler {
+func newTestHandler(t *testing.T, surveyor Surveyor) http.Handler {
 	t.Helper()
-	handler, err := newHandler(t.Context(), Config{Surveyor: surveyor, Token: token})
+	handler, err := newHandler(t.Context(), Config{Surveyor: surveyor, Token: testToken})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,38 +56,35 @@ func sendRequest(handler http.Handler, url, token string) *httptest.ResponseReco
 
 func TestAccess(t *testing.T) {
 	for _, testCase := range []struct {
-		serverToken, url, requestToken string
-		expectedStatus                 int
+		url, token     string
+		expectedStatus int
 	}{
-		{"", "http://127.0.0.1:7098/api/overview", "", http.StatusOK},
-		{"", "http://[::1]:7098/", "", http.StatusOK},
-		{"", "http://localhost/", "", http.StatusOK},
-		{"", "http://site.example/api/overview", "", http.StatusForbidden},
-		{"", "http://localhost.site.example/", "", http.StatusForbidden},
-		{testToken, "https://site.example/", "", http.StatusOK},
-		{testToken, "https://site.example/api/overview", testToken, http.StatusOK},
-		{testToken, "https://site.example/api/overview", "wrong", http.StatusUnauthorized},
-		{testToken, "https://127.0.0.1/api/history", "", http.StatusUnauthorized},
+		{"http://127.0.0.1:7098/", "", http.StatusOK},
+		{"http://127.0.0.1:7098/api/overview", testToken, http.StatusOK},
+		{"http://127.0.0.1:7098/api/overview", "wrong", http.StatusUnauthorized},
+		{"http://127.0.0.1:7098/api/peers", "", http.StatusUnauthorized},
+		{"http://localhost/api/history", "", http.StatusUnauthorized},
+		{"http://site.example/api/overview", "", http.StatusUnauthorized},
 	} {
-		response := sendRequest(newTestHandler(t, &countingSurveyor{}, testCase.serverToken), testCase.url, testCase.requestToken)
+		response := sendRequest(newTestHandler(t, &countingSurveyor{}), testCase.url, testCase.token)
 		if response.Code != testCase.expectedStatus {
 			t.Errorf("%+v: status is %d", testCase, response.Code)
 		}
 	}
-	if ValidateToken("", false) == nil || ValidateToken("short", true) == nil {
+	if ValidateToken("") == nil || ValidateToken("short") == nil {
 		t.Error("ValidateToken accepted a missing or short token")
 	}
 }
 
 func TestResponsesStaySmallWithManyPeers(t *testing.T) {
-	handler := newTestHandler(t, &countingSurveyor{peerCount: 12_000}, "")
+	handler := newTestHandler(t, &countingSurveyor{peerCount: 12_000})
 	for _, path := range []string{"overview", "evacuations", "stranded", "groups", "peers?page=-1", "transfers?page=x"} {
-		if response := sendRequest(handler, "http://localhost/api/"+path, ""); response.Code != http.StatusOK || response.Body.Len() > 4096 {
+		if response := sendRequest(handler, "http://localhost/api/"+path, testToken); response.Code != http.StatusOK || response.Body.Len() > 4096 {
 			t.Errorf("%s: status %d with %d bytes, expected 200 with at most 4,096", path, response.Code, response.Body.Len())
 		}
 	}
 	var lastPage page[admin.Peer]
-	if err := json.NewDecoder(sendRequest(handler, "http://localhost/api/peers?page=99999", "").Body).Decode(&lastPage); err != nil {
+	if err := json.NewDecoder(sendRequest(handler, "http://localhost/api/peers?page=99999", testToken).Body).Decode(&lastPage); err != nil {
 		t.Fatal(err)
 	}
 	if lastPage.PageIndex != 12_000/pageRowCount-1 || lastPage.Rows[pageRowCount-1].ID != 1 {
@@ -119,8 +114,8 @@ func TestPollerIsSharedAndRunsOnlyWhileWatched(t *testing.T) {
 		}
 		surveyor.isFailing.Store(true)
 		time.Sleep(2 * minPollInterval)
-		if _, err := surveys.getSnapshot(t.Context()); err == nil {
-			t.Error("a failed survey returned the outdated snapshot, expected its error")
+		if latest, err := surveys.getSnapshot(t.Context()); err != nil || !latest.overview.IsStale || latest.overview.Status.Verdict.Level != health.LevelUnknown {
+			t.Errorf("a failed survey gave %+v and error %v, expected a stale snapshot with an unknown verdict", latest, err)
 		}
 	})
 }
@@ -134,26 +129,27 @@ func TestHandoffRateIgnoresAReturningGroup(t *testing.T) {
 	}{{0, false}, {10, false}, {1_000_020, true}, {1_000_030, true}} {
 		samples = history.addSample(&admin.Survey{
 			Status: admin.Status{HandoffCount: step.handoffCount, Time: time.Unix(int64(index), 0)},
-			Groups: []admin.Group{{ID: 7, HasMajority: step.hasMajority}},
+			Groups: []admin.Group{{ID: 7, HasMajority: step.hasMajority}, {ID: 8, HasMajority: true}},
 		})
 	}
-	if len(samples) != 2 || samples[0].HandoffRate != 10 || samples[1].HandoffRate != 10 {
-		t.Errorf("samples are %+v, expected two with a rate of 10", samples)
+	if len(samples) != 2 || samples[0].HandoffRate != 10 || samples[1].HandoffRate != 10 || !samples[1].FollowsGap {
+		t.Errorf("samples are %+v, expected two with a rate of 10, and a gap between them", samples)
 	}
 }
 
 func TestEvacuationIsCompleteOnlyWhenTheDiskIsEmpty(t *testing.T) {
 	var history trends
+	history.trackEvacuation(&admin.Peer{State: admin.StateActive, ObjectCount: 100, ReplicaCount: 2}, &admin.Status{})
 	for _, step := range []struct {
 		peer             admin.Peer
 		expectedProgress float64
 	}{
-		{admin.Peer{State: admin.StateActive, ObjectCount: 98, ReplicaCount: 2}, 0},
-		{admin.Peer{State: admin.StateDanger, ObjectCount: 24, ReplicaCount: 1}, 0.75},
-		{admin.Peer{State: admin.StateDanger}, maxIncompleteProgress},
-		{admin.Peer{State: admin.StateDanger, IsEmpty: true}, 1},
+		{admin.Peer{State: admin.StateDanger, IsReachable: true, ObjectCount: 100}, 0},
+		{admin.Peer{State: admin.StateDanger, IsReachable: true, ObjectCount: 25, ReplicaCount: 1}, 0.75},
+		{admin.Peer{State: admin.StateDanger, IsReachable: true}, maxIncompleteProgress},
+		{admin.Peer{State: admin.StateDanger, IsReachable: true, IsEmpty: true}, 1},
 	} {
-		if progress := history.trackEvacuation(&step.peer); math.Abs(progress-step.expectedProgress) > 1e-9 {
+		if progress := *history.trackEvacuation(&step.peer, &admin.Status{}).Progress; math.Abs(progress-step.expectedProgress) > 1e-9 {
 			t.Errorf("progress of %+v is %v, expected %v", step.peer, progress, step.expectedProgress)
 		}
 	}

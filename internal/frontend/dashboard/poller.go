@@ -1,11 +1,14 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/operator/admin"
 )
 
 const (
@@ -14,7 +17,10 @@ const (
 	pollIntervalPerPeer = time.Millisecond
 	watchTimeout        = 5 * time.Second // The poller stops when no browser has asked for this long.
 	surveyTimeout       = 2 * time.Minute
+	firstResultTimeout  = 10 * time.Second // Below the request timeout of api.js.
 )
+
+var errSurveyPending = errors.New("the survey of the archive has not finished")
 
 // poller surveys the archive for as long as getSnapshot is being called.
 type poller struct {
@@ -25,12 +31,13 @@ type poller struct {
 	mutex       sync.Mutex
 	hasResult   chan struct{} // Closed after the first survey of the polling goroutine; nil while there is none.
 	requestedAt time.Time
-	latest      *snapshot
-	err         error
+	latest      *snapshot // Of the latest survey that succeeded.
+	staleAt     time.Time // When latest is no longer current.
+	err         error     // Of the latest survey.
 }
 
-// getSnapshot returns the result of the latest survey. If the poller was
-// stopped, it waits for a new survey instead of returning an outdated one.
+// getSnapshot returns the latest successful survey, marked as stale if its successor has failed or is late.
+// If the poller was stopped, it first waits up to firstResultTimeout for a new survey.
 func (p *poller) getSnapshot(ctx context.Context) (*snapshot, error) {
 	p.mutex.Lock()
 	p.requestedAt = time.Now()
@@ -43,13 +50,21 @@ func (p *poller) getSnapshot(ctx context.Context) (*snapshot, error) {
 
 	select {
 	case <-hasResult:
+	case <-time.After(firstResultTimeout):
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestedAt = time.Now()
-	return p.latest, p.err
+	var staleCause error
+	if p.err != nil || time.Now().After(p.staleAt) {
+		staleCause = cmp.Or(p.err, errSurveyPending)
+	}
+	if p.latest == nil {
+		return nil, staleCause
+	}
+	return p.latest.copyWithAge(staleCause), nil
 }
 
 func (p *poller) pollWhileWatched(hasResult chan struct{}) {
@@ -64,18 +79,21 @@ func (p *poller) pollWhileWatched(hasResult chan struct{}) {
 func (p *poller) pollArchive() time.Duration {
 	ctx, cancel := context.WithTimeout(p.lifetime, surveyTimeout)
 	defer cancel()
-	var latest *snapshot
-	interval := minPollInterval
-	startedAt := time.Now()
+	startedAt := time.Now().Round(0) // The monotonic clock can stop while the machine is suspended.
 	survey, err := p.surveyor.SurveyArchive(ctx)
-	if err == nil {
-		survey.Status.Time = startedAt // Most groups answer at once, while one unresponsive peer delays the end by seconds.
-		latest = newSnapshot(survey, p.surveyor.GetArchive().WitnessCount, &p.trends)
-		interval = max(interval, time.Duration(len(survey.Peers))*pollIntervalPerPeer)
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.latest, p.err = latest, err
+	if p.err != nil || time.Now().After(p.staleAt) {
+		p.trends.markGap()
+	}
+	if p.err = err; err != nil {
+		return minPollInterval
+	}
+	survey.Status.Time = startedAt // Most groups answer at once, while one unresponsive peer delays the end by seconds.
+	p.latest = newSnapshot(survey, &p.trends)
+	interval := max(minPollInterval, time.Duration(len(survey.Peers))*pollIntervalPerPeer)
+	maxExpectedDuration := admin.DefaultReplyTimeout + 2*interval
+	p.staleAt = startedAt.Add(min(time.Since(startedAt), maxExpectedDuration) + interval + maxExpectedDuration)
 	return interval
 }
 
@@ -85,7 +103,7 @@ func (p *poller) stopIfUnwatched() bool {
 	if time.Since(p.requestedAt) < watchTimeout {
 		return false
 	}
-	p.trends.clearSeries()
+	p.trends.markGap()
 	p.hasResult = nil
 	return true
 }

@@ -3,7 +3,10 @@ package dashboard
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"time"
 
+	"custody/internal/base/health"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
@@ -20,29 +23,28 @@ const (
 // snapshot is one survey, sorted for display. It is immutable.
 type snapshot struct {
 	overview        overview
-	peers           []*admin.Peer // Fullest first, without retired peers.
-	strandedHolders []*admin.Peer
-	evacuations     []evacuationRow // Fullest first.
-	impairedGroups  []groupRow      // Fewest reachable witnesses first.
-	transfers       []transferRow   // Oldest first.
+	peers           []*admin.Peer // Unreachable first, then those that accept nothing, then the fullest. Without retired peers.
+	impairedHolders []*admin.Peer // Those with lost or stranded objects.
+	evacuations     []evacuationRow
+	impairedGroups  []*admin.Group // Fewest reachable witnesses first.
+	transfers       []transferRow  // Oldest first.
 }
 
 type overview struct {
 	Status          admin.Status `json:"status"`
+	AgeSeconds      float64      `json:"age_seconds"` // Since the start of the survey.
+	IsStale         bool         `json:"is_stale"`    // If true, Status.Verdict gives the cause.
 	EpochSeconds    float64      `json:"epoch_seconds"`
 	DeadlineSeconds float64      `json:"deadline_seconds"`
-	GroupHealth     string       `json:"group_health"` // Indexed by group ID.
-	Samples         []sample     `json:"samples"`      // Oldest first.
+	GroupHealth     string       `json:"group_health"`  // Indexed by group ID.
+	Samples         []sample     `json:"samples"`       // Oldest first.
+	IsRateKnown     bool         `json:"is_rate_known"` // The last sample is of this survey.
 }
 
 type evacuationRow struct {
 	*admin.Peer
-	Progress float64 `json:"progress"` // From 0 to 1.
-}
-
-type groupRow struct {
-	*admin.Group
-	WitnessCount int `json:"witness_count"`
+	Progress *float64  `json:"progress"`          // The share of its objects that have left, or nil if unknown. 1 means an empty disk.
+	EmptyAt  time.Time `json:"empty_at,omitzero"` // When it last reported an empty disk.
 }
 
 type transferRow struct {
@@ -51,7 +53,7 @@ type transferRow struct {
 }
 
 // newSnapshot also adds survey to history.
-func newSnapshot(survey *admin.Survey, witnessCount int, history *trends) *snapshot {
+func newSnapshot(survey *admin.Survey, history *trends) *snapshot {
 	epoch := survey.Status.GetEpoch()
 	result := &snapshot{overview: overview{
 		Status:          survey.Status,
@@ -59,8 +61,9 @@ func newSnapshot(survey *admin.Survey, witnessCount int, history *trends) *snaps
 		DeadlineSeconds: (epoch + protocol.GracePeriod).Seconds(),
 		Samples:         history.addSample(survey),
 	}}
-	result.addPeers(survey.Peers, history)
-	result.addGroups(survey.Groups, witnessCount)
+	result.overview.IsRateKnown = !history.hasGap
+	result.addPeers(survey, history)
+	result.addGroups(survey.Groups)
 	for index := range survey.Transfers {
 		transfer := &survey.Transfers[index]
 		result.transfers = append(result.transfers, transferRow{transfer, survey.Status.Time.Sub(transfer.PreparedAt).Seconds()})
@@ -68,41 +71,79 @@ func newSnapshot(survey *admin.Survey, witnessCount int, history *trends) *snaps
 	return result
 }
 
-func (s *snapshot) addPeers(peers []admin.Peer, history *trends) {
-	sorted := make([]*admin.Peer, len(peers))
-	for index := range peers {
-		sorted[index] = &peers[index]
+// copyWithAge replaces the verdict if staleCause is not nil.
+func (s *snapshot) copyWithAge(staleCause error) *snapshot {
+	aged := *s
+	aged.overview.AgeSeconds = time.Since(s.overview.Status.Time).Seconds()
+	if staleCause != nil {
+		aged.overview.IsStale = true
+		aged.overview.Status.Verdict = health.Verdict{Finding: health.NewFinding(health.LevelUnknown, "survey_stale", "no current figures: %v", staleCause).
+			WithNextStep("check the connection of the machine that runs 'custody dashboard', and that the peers are running")}
+	}
+	return &aged
+}
+
+func (s *snapshot) addPeers(survey *admin.Survey, history *trends) {
+	sorted := make([]*admin.Peer, len(survey.Peers))
+	for index := range sorted {
+		sorted[index] = &survey.Peers[index]
 	}
 	slices.SortFunc(sorted, func(a, b *admin.Peer) int {
-		return cmp.Or(cmp.Compare(b.ObjectCount, a.ObjectCount), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(getPeerRank(a), getPeerRank(b)), cmp.Compare(b.ObjectCount, a.ObjectCount), cmp.Compare(a.ID, b.ID))
 	})
 	for _, peer := range sorted {
 		if !peer.State.IsRetired() {
 			s.peers = append(s.peers, peer)
 		}
-		if !peer.IsReachable && peer.ObjectCount > 0 {
-			s.strandedHolders = append(s.strandedHolders, peer)
+		if peer.LostCount+peer.StrandedCount > 0 {
+			s.impairedHolders = append(s.impairedHolders, peer)
 		}
-		if progress := history.trackEvacuation(peer); peer.State.IsEvacuating() {
-			s.evacuations = append(s.evacuations, evacuationRow{peer, progress})
+		if row := history.trackEvacuation(peer, &survey.Status); peer.State.IsEvacuating() {
+			s.evacuations = append(s.evacuations, row)
 		}
 	}
 }
 
-func (s *snapshot) addGroups(groups []admin.Group, witnessCount int) {
-	health := make([]groupHealth, len(groups))
+func getPeerRank(peer *admin.Peer) int {
+	switch {
+	case !peer.IsReachable:
+		return 0
+	case !peer.IsAccepting:
+		return 1
+	}
+	return 2
+}
+
+// filterPeers returns the peers whose description contains every word of filter, in any letter case.
+func filterPeers(peers []*admin.Peer, filter string) []*admin.Peer {
+	words := strings.Fields(strings.ToLower(filter))
+	if len(words) == 0 {
+		return peers
+	}
+	return slices.DeleteFunc(slices.Clone(peers), func(peer *admin.Peer) bool {
+		fields := []string{peer.ID.String(), peer.Address, peer.Domain, string(peer.State), string(peer.Reason), peer.SoftwareVersion}
+		if !peer.IsReachable {
+			fields = append(fields, string(admin.StateUnreachable))
+		}
+		description := strings.ToLower(strings.Join(fields, " "))
+		return slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(description, word) })
+	})
+}
+
+func (s *snapshot) addGroups(groups []admin.Group) {
+	states := make([]groupHealth, len(groups))
 	for index := range groups {
 		switch group := &groups[index]; {
 		case !group.HasMajority:
-			health[index] = groupUnavailable
-		case group.IsRecovering || group.ReachableVoterCount < witnessCount:
-			health[index] = groupDegraded
+			states[index] = groupUnavailable
+		case group.IsRecovering || group.IsDegraded:
+			states[index] = groupDegraded
 		default:
-			health[index] = groupHealthy
+			states[index] = groupHealthy
 			continue
 		}
-		s.impairedGroups = append(s.impairedGroups, groupRow{&groups[index], witnessCount})
+		s.impairedGroups = append(s.impairedGroups, &groups[index])
 	}
-	slices.SortStableFunc(s.impairedGroups, func(a, b groupRow) int { return cmp.Compare(a.ReachableVoterCount, b.ReachableVoterCount) })
-	s.overview.GroupHealth = string(health)
+	slices.SortStableFunc(s.impairedGroups, func(a, b *admin.Group) int { return cmp.Compare(a.ReachableVoterCount, b.ReachableVoterCount) })
+	s.overview.GroupHealth = string(states)
 }

@@ -10,8 +10,9 @@ import (
 
 const (
 	maxSampleCount = 180
+	maxSampleAge   = time.Hour
 	rateWindow     = 10 * time.Second // The handoff rate is a mean over at least this period, once it has passed.
-	// maxIncompleteProgress is shown for a peer that has no recorded object or replica, but whose disk is not yet empty.
+	// maxIncompleteProgress is shown for a peer that has no recorded object, but whose disk is not yet empty.
 	maxIncompleteProgress = 0.99
 )
 
@@ -20,6 +21,7 @@ type sample struct {
 	Time                protocol.Timestamp `json:"time_ms"`
 	HandoffRate         float64            `json:"handoff_rate"`
 	HoldDurationSeconds float64            `json:"tenure_seconds"`
+	FollowsGap          bool               `json:"follows_gap,omitempty"` // No line may join it to the previous sample.
 }
 
 // counterReading is the sum of the handoff counters of the groups that answered one survey.
@@ -33,20 +35,30 @@ type counterReading struct {
 type trends struct {
 	samples  []sample
 	readings []counterReading // Oldest first. All have the same unresponsiveGroups.
-	// evacuationSizes has the objects and replicas of each peer when it began to evacuate, or when it was first seen evacuating.
+	hasGap   bool             // Since the last sample.
+	// evacuationSizes has the objects of each peer when it began to evacuate, or when it was first seen evacuating.
 	evacuationSizes map[protocol.PeerID]int64
+	// emptyTimes has the evacuating peers whose latest reply reported an empty disk.
+	emptyTimes map[protocol.PeerID]time.Time
 }
 
-// clearSeries makes the charts start again after a period without surveys.
-func (t *trends) clearSeries() { t.samples, t.readings = nil, nil }
+// markGap keeps the next survey from being compared with those before a period without surveys.
+func (t *trends) markGap() {
+	t.readings = nil
+	clear(t.evacuationSizes)
+}
 
 // addSample returns a copy of the retained samples. It adds none if the handoff rate is unknown.
 func (t *trends) addSample(survey *admin.Survey) []sample {
-	if rate, isKnown := t.addReading(survey); isKnown {
+	rate, isKnown := t.addReading(survey)
+	if isKnown {
 		t.samples = append(t.samples[max(0, len(t.samples)+1-maxSampleCount):], sample{
 			Time: protocol.NewTimestamp(survey.Status.Time), HandoffRate: rate, HoldDurationSeconds: survey.Status.LongestHoldDurationSeconds,
+			FollowsGap: t.hasGap,
 		})
 	}
+	t.hasGap = !isKnown
+	t.samples = slices.DeleteFunc(t.samples, func(s sample) bool { return survey.Status.Time.Sub(s.Time.GetTime()) > maxSampleAge })
 	return append([]sample{}, t.samples...)
 }
 
@@ -66,7 +78,7 @@ func (t *trends) addReading(survey *admin.Survey) (rate float64, isKnown bool) {
 	for len(t.readings) > 1 && reading.time.Sub(t.readings[1].time) >= rateWindow {
 		t.readings = t.readings[1:]
 	}
-	if len(t.readings) == 1 {
+	if len(t.readings) == 1 || len(reading.unresponsiveGroups) == len(survey.Groups) {
 		return 0, false
 	}
 	first := t.readings[0]
@@ -78,16 +90,24 @@ func (r counterReading) isSuccessorOf(previous counterReading) bool {
 }
 
 // trackEvacuation records the load of any peer, and returns the progress of an evacuating one.
-func (t *trends) trackEvacuation(peer *admin.Peer) (progress float64) {
+// Replicas are no part of it, because groups replace an unreachable witness whose disk keeps everything.
+func (t *trends) trackEvacuation(peer *admin.Peer, status *admin.Status) evacuationRow {
 	if t.evacuationSizes == nil {
-		t.evacuationSizes = map[protocol.PeerID]int64{}
+		t.evacuationSizes, t.emptyTimes = map[protocol.PeerID]int64{}, map[protocol.PeerID]time.Time{}
 	}
-	remainingCount := peer.ObjectCount + int64(peer.ReplicaCount)
-	if !peer.State.IsEvacuating() || remainingCount > t.evacuationSizes[peer.ID] {
-		t.evacuationSizes[peer.ID] = remainingCount
+	isEvacuating := peer.State.IsEvacuating()
+	if !isEvacuating || peer.ObjectCount > t.evacuationSizes[peer.ID] {
+		t.evacuationSizes[peer.ID] = peer.ObjectCount
 	}
-	if peer.IsEmpty && remainingCount == 0 {
-		return 1
+	if !isEvacuating || peer.IsReachable || peer.ObjectCount > 0 {
+		delete(t.emptyTimes, peer.ID)
 	}
-	return min(1-float64(remainingCount)/float64(max(t.evacuationSizes[peer.ID], 1)), maxIncompleteProgress)
+	var progress *float64
+	switch {
+	case isEvacuating && peer.IsEmpty:
+		progress, t.emptyTimes[peer.ID] = new(1.0), status.Time
+	case isEvacuating && peer.IsReachable && !status.IsPartial:
+		progress = new(min(1-float64(peer.ObjectCount)/float64(max(t.evacuationSizes[peer.ID], 1)), maxIncompleteProgress))
+	}
+	return evacuationRow{Peer: peer, Progress: progress, EmptyAt: t.emptyTimes[peer.ID]}
 }

@@ -40,7 +40,7 @@ func (s *Survey) AddVerdict() {
 	for _, rule := range verdictRules {
 		findings = append(findings, rule(s))
 	}
-	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and peer answers, and no document is lost or overdue", findings)
+	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and peer answers, and no document is overdue or known to be lost", findings)
 	for _, rule := range warningRules {
 		if finding := rule(s); finding != (health.Finding{}) {
 			s.Status.Warnings = append(s.Status.Warnings, finding.Summary+": "+finding.NextStep)

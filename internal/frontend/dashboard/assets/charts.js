@@ -8,10 +8,14 @@ const scaleValue = (value, maximum) => chartSize * (1 - value / maximum);
 // drawSeries draws samples, oldest first, into the paths `${prefix}-line` and `${prefix}-area`.
 export function drawSeries(prefix, samples, getValue, maximum) {
   const scaleTime = (sample) => (chartSize * (sample.time_ms - samples[0].time_ms)) / (samples.at(-1).time_ms - samples[0].time_ms);
-  const points = samples.map((sample) => `${scaleTime(sample)},${scaleValue(getValue(sample), maximum)}`);
-  const line = points.length > 1 ? `M${points.join("L")}` : "";
-  getElement(`${prefix}-line`).setAttribute("d", line);
-  getElement(`${prefix}-area`).setAttribute("d", line && `${line}V${chartSize}H0Z`);
+  const segments = []; // Runs of samples without a gap.
+  for (const sample of samples.length > 1 ? samples : []) {
+    if (segments.length === 0 || sample.follows_gap) segments.push([]);
+    segments.at(-1).push([scaleTime(sample), scaleValue(getValue(sample), maximum)]);
+  }
+  const formatLine = (points) => `M${points.join("L")}`;
+  getElement(`${prefix}-line`).setAttribute("d", segments.map(formatLine).join(""));
+  getElement(`${prefix}-area`).setAttribute("d", segments.map((points) => `${formatLine(points)}V${chartSize}H${points[0][0]}Z`).join(""));
 }
 
 export function drawThreshold(id, value, maximum) {

@@ -5,6 +5,16 @@ export const formatCount = (value) => countFormat.format(value);
 
 export const formatRate = (value) => (value < 100 ? fractionFormat : countFormat).format(value);
 
+// formatLowerBound never presents a sum over some of the groups as the total.
+export function formatLowerBound(value, isPartial, format = formatCount) {
+  if (!isPartial) return format(value);
+  return value > 0 ? `≥${format(value)}` : "unknown";
+}
+
+export const formatSentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+
+export const formatTime = (time) => new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "short" });
+
 export function formatSize(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];
   const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);

@@ -1,21 +1,36 @@
-import { fetchJSON } from "./api.js";
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatSize } from "./format.js";
+import { fetchJSON, RequestError } from "./api.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDuration, formatSentence, formatSize } from "./format.js";
+
+const damageDescriptions = {
+  holder_unreachable: ["warning", "Stranded: the holder has not confirmed its copy"],
+  unrecovered: ["warning", "Unrecovered: the rebuilt group has found no copy"],
+  holder_revoked: ["critical", "Lost: the holder is revoked"],
+  missing: ["critical", "Lost: the copy is missing"],
+  corrupt: ["critical", "Lost: the copy is corrupt"],
+};
 
 let followedName = ""; // While it is empty, the server selects an object.
 
-function createTenure(tenure, isCurrent, epochSeconds) {
+function createTenure(tenure, isCurrent, object) {
   const duration = formatDuration(tenure.duration_seconds);
   const item = createElement("li", { className: isCurrent ? "current" : "" },
     createElement("span", {}, `Epoch ${formatCount(tenure.epoch)} · ${new Date(tenure.committed_at).toLocaleTimeString()}`),
     createElement("code", {}, tenure.holder),
     createElement("span", {}, isCurrent ? `holder for ${duration}` : `held for ${duration}`));
-  if (isCurrent) item.append(createElement("progress", { value: tenure.duration_seconds / epochSeconds }));
+  if (isCurrent && object.damage) {
+    const [tone, description] = damageDescriptions[object.damage] ?? ["warning", object.damage];
+    item.classList.add(tone);
+    item.append(createElement("span", { className: "damage" }, description));
+  } else if (isCurrent) {
+    item.append(createElement("progress", { value: tenure.duration_seconds / object.epoch_seconds }));
+  }
   return item;
 }
 
-function showHistory(summary, items = []) {
-  setText("object-summary", summary);
+// showHistory isolates name, so that right-to-left text cannot reorder detail.
+function showHistory(name, detail, items = []) {
+  updateChildren(getElement("object-summary"), [createElement("bdi", {}, name), createElement("span", {}, name ? ` · ${detail}` : detail)]);
   updateChildren(getElement("history"), items);
 }
 
@@ -23,16 +38,19 @@ export async function refreshHistory() {
   const requestedName = followedName;
   const object = await fetchJSON("history", { name: requestedName }).catch((error) => error);
   if (requestedName !== followedName) return;
-  if (object instanceof Error) return showHistory(object.message);
+  if (object instanceof RequestError) return showHistory(requestedName, requestedName ? object.message : formatSentence(object.message));
+  if (object instanceof Error) return showHistory(requestedName, "The dashboard server has not answered.");
   followedName = object.name;
   showHistory(
-    `${object.name} · ${formatSize(object.size)} · witnessed by group ${object.group}`,
-    object.tenures.map((tenure, index) => createTenure(tenure, index === object.tenures.length - 1, object.epoch_seconds)),
+    object.name,
+    `${formatSize(object.size)} · witnessed by group ${object.group}`,
+    (object.tenures ?? []).map((tenure, index, tenures) => createTenure(tenure, index === tenures.length - 1, object)),
   );
 }
 
 getElement("object-form").addEventListener("submit", (event) => {
   event.preventDefault();
   followedName = getElement("object-name").value;
+  showHistory(followedName, "Looking up…");
   refreshHistory();
 });

@@ -1,25 +1,34 @@
-import { RequestError, saveToken } from "./api.js";
+import { RequestError } from "./api.js";
 import { getElement } from "./dom.js";
 import { refreshHistory } from "./history.js";
-import { refreshOverview, showStatus } from "./overview.js";
+import { refreshOverview } from "./overview.js";
 import { refreshTables } from "./tables.js";
+import { getToken, rejectToken } from "./token.js";
+import { createUnknownVerdict, showFailure, showSurvey, silentServerVerdict } from "./verdict.js";
 
 const refreshIntervalMilliseconds = 1000;
 const unauthorizedStatus = 401;
 
-// readTokenFromURL moves the token from the URL fragment, which browsers never send, to session storage.
-function readTokenFromURL() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  saveToken(token);
-  history.replaceState(null, "", location.pathname);
+function describeFailure(error) {
+  if (!(error instanceof RequestError)) return silentServerVerdict;
+  if (error.status === unauthorizedStatus) {
+    return createUnknownVerdict("this page needs its access token", "open the whole URL that 'custody dashboard' or 'custody dev' printed, or enter its token");
+  }
+  return createUnknownVerdict(`no current figures: ${error.message}`, "check the profile and the connection of 'custody dashboard', and that the peers are running");
 }
 
 async function refreshArchive() {
-  const error = await Promise.all([refreshOverview(), refreshTables()]).then(() => null, (error) => error);
-  if (error) showStatus(error instanceof RequestError ? error.message : "The dashboard server is unreachable", "critical");
-  document.querySelector("main").classList.toggle("stale", error !== null);
-  getElement("token-form").hidden = error?.status !== unauthorizedStatus;
+  const token = getToken();
+  let isUnauthorized = false;
+  try {
+    const [overview] = await Promise.all([refreshOverview(), refreshTables()]);
+    showSurvey(overview);
+  } catch (error) {
+    isUnauthorized = error.status === unauthorizedStatus;
+    if (isUnauthorized) rejectToken(token);
+    showFailure(describeFailure(error));
+  }
+  getElement("token-form").hidden = !isUnauthorized;
 }
 
 // repeatWhileVisible sends no request from a hidden tab, which lets the server stop polling the archive.
@@ -30,11 +39,5 @@ async function repeatWhileVisible(refresh) {
   }
 }
 
-getElement("token-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  saveToken(getElement("token").value.trim());
-});
-
-readTokenFromURL();
 repeatWhileVisible(refreshArchive);
 repeatWhileVisible(refreshHistory);

@@ -1,59 +1,38 @@
 import { fetchJSON } from "./api.js";
 import { drawGroupGrid, drawSeries, drawThreshold } from "./charts.js";
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatRate, formatSize } from "./format.js";
-
-export function showStatus(text, tone) {
-  setText("status", text);
-  getElement("status").className = `badge ${tone}`;
-}
-
-// findProblem returns the most severe condition as [text, tone].
-function findProblem(status) {
-  const conditions = [
-    [status.groups_without_majority, "Groups without a majority", "critical"],
-    [status.stranded_count, "Stranded objects", "critical"],
-    [status.damaged_count, "Damaged objects", "critical"],
-    [status.recovering_group_count, "Recovering groups", "warning"],
-    [status.overdue_count, "Overdue objects", "warning"],
-    [status.fleeing_peer_count, "Peers evacuating", "warning"],
-    [status.unreachable_peer_count, "Unreachable peers", "warning"],
-    [status.degraded_group_count, "Degraded groups", "warning"],
-  ];
-  const [count, label, tone] = conditions.find(([count]) => count > 0) ?? [];
-  return count ? [`${label}: ${formatCount(count)}`, tone] : ["Healthy", "healthy"];
-}
-
-function showProblemCount(id, count, tone) {
-  setText(id, formatCount(count));
-  getElement(id).className = count > 0 ? tone : "";
-}
+import { getElement, setText } from "./dom.js";
+import { formatCount, formatDuration, formatLowerBound, formatRate, formatSize } from "./format.js";
 
 function showTotals({ status, epoch_seconds: epochSeconds }) {
-  setText("settings", `Epoch ${formatDuration(epochSeconds)} · rotation ${status.rotation} · surveyed at ${new Date(status.time).toLocaleTimeString()}`);
-  setText("object-count", formatCount(status.object_count));
-  setText("object-detail", status.groups_without_majority > 0 ? "in the groups that answered" : formatSize(status.byte_count));
+  const showCount = (id, count, tone = "") => {
+    setText(id, formatLowerBound(count, status.is_partial));
+    getElement(id).className = count > 0 ? tone : "";
+  };
+  const completeGroupCount = status.group_count - status.groups_without_majority - status.recovering_group_count;
+  setText("settings", `Epoch ${formatDuration(epochSeconds)} · rotation ${status.rotation}`);
+  showCount("object-count", status.object_count);
+  setText("object-detail", status.is_partial ? `partial: ${formatCount(completeGroupCount)} of ${formatCount(status.group_count)} groups` : formatSize(status.byte_count));
   setText("peer-count", formatCount(status.peer_count));
-  setText("peer-detail", `${formatCount(status.unreachable_peer_count)} unreachable · ${formatCount(status.fleeing_peer_count)} evacuating`);
-  showProblemCount("overdue-count", status.overdue_count, "warning");
-  showProblemCount("stranded-count", status.stranded_count, "critical");
-  setText("transfer-count", formatCount(status.pending_transfer_count));
-  setText("transfer-detail", `${formatCount(status.unconfirmed_wipe_count)} unconfirmed wipes`);
-  updateChildren(getElement("warnings"), (status.warnings ?? []).map((warning) => createElement("p", { className: "badge warning" }, warning)));
+  setText("peer-detail", `${formatCount(status.unreachable_peer_count)} unreachable · ${formatCount(status.fleeing_peer_count)} in danger or leaving`);
+  showCount("lost-count", status.lost_count, "critical");
+  showCount("stranded-count", status.stranded_count, "warning");
+  showCount("overdue-count", status.overdue_count, "warning");
+  showCount("transfer-count", status.pending_transfer_count);
+  setText("transfer-detail", `unconfirmed wipes: ${formatLowerBound(status.unconfirmed_wipe_count, status.is_partial)}`);
 }
 
-function showHandoffRate({ status, samples }) {
+function showHandoffRate({ status, samples, is_rate_known: isRateKnown }) {
   const peakRate = Math.max(0, ...samples.map((sample) => sample.handoff_rate));
-  setText("handoff-rate", samples.length > 0 ? formatRate(samples.at(-1).handoff_rate) : "–");
-  setText("handoff-total", `${formatCount(status.handoff_count)} in total`);
+  setText("handoff-rate", isRateKnown ? formatLowerBound(samples.at(-1).handoff_rate, status.is_partial, formatRate) : "unknown");
+  setText("handoff-total", `total: ${formatLowerBound(status.handoff_count, status.is_partial)}`);
   setText("rate-span", samples.length > 1 ? `last ${formatDuration((samples.at(-1).time_ms - samples[0].time_ms) / 1000)}` : "measuring");
-  setText("rate-peak", `peak ${formatRate(peakRate)}`);
+  setText("rate-peak", samples.length > 0 ? `peak ${formatRate(peakRate)}` : "");
   drawSeries("rate", samples, (sample) => sample.handoff_rate, peakRate * 1.15 || 1);
 }
 
 function showTenure({ status, samples, epoch_seconds: epochSeconds, deadline_seconds: deadlineSeconds }) {
   const maximum = Math.max(deadlineSeconds, ...samples.map((sample) => sample.tenure_seconds));
-  setText("tenure", formatDuration(status.longest_tenure_seconds));
+  setText("tenure", formatLowerBound(status.longest_tenure_seconds, status.is_partial, formatDuration));
   getElement("tenure").className = status.longest_tenure_seconds > deadlineSeconds ? "critical" : "";
   setText("tenure-deadline", `deadline ${formatDuration(deadlineSeconds)}`);
   drawSeries("tenure", samples, (sample) => sample.tenure_seconds, maximum);
@@ -72,9 +51,10 @@ function showGroups({ group_health: health }) {
 
 export async function refreshOverview() {
   const overview = await fetchJSON("overview");
-  showStatus(...findProblem(overview.status));
+  document.querySelector("main").hidden = false; // A hidden canvas has no size.
   showTotals(overview);
   showHandoffRate(overview);
   showTenure(overview);
   showGroups(overview);
+  return overview;
 }

@@ -1,0 +1,33 @@
+import { getElement, setText } from "./dom.js";
+
+export const getToken = () => sessionStorage.getItem("token");
+
+// saveToken refuses a token that cannot be sent in a header.
+function saveToken(token) {
+  const isValid = /^[!-~]+$/.test(token);
+  if (isValid) sessionStorage.setItem("token", token);
+  setText("token-error", isValid ? "" : "A token has only Latin letters, digits and punctuation. Check the keyboard layout.");
+}
+
+// rejectToken does nothing if another token has been entered since the request.
+export function rejectToken(token) {
+  if (!token || token !== getToken()) return;
+  sessionStorage.removeItem("token");
+  setText("token-error", "That token is incorrect. It changes at each start, unless --token-file is given.");
+}
+
+// readTokenFromURL moves the token from the URL to session storage.
+function readTokenFromURL() {
+  const token = new URLSearchParams(location.hash.slice(1) || location.search).get("token");
+  if (!token) return;
+  saveToken(token);
+  history.replaceState(null, "", location.pathname);
+}
+
+getElement("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  saveToken(getElement("token").value.trim());
+  event.target.reset();
+});
+addEventListener("hashchange", readTokenFromURL);
+readTokenFromURL();
