@@ -48,6 +48,7 @@ var accessRules = map[string]accessRule{
 	"CompareDirectory": {roles: peerRole | administratorRole, path: controlPath},
 	"PullDirectory":    {roles: peerRole | administratorRole, path: controlPath},
 	"Splice":           {roles: allRoles, path: dataPath},
+	"ReadReplica":      {roles: allRoles, path: groupPath},
 	"ConfirmRead":      {roles: allRoles, path: groupPath},
 
 	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath, isForSalvage: true},

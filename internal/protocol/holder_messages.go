@@ -64,6 +64,8 @@ type ReadRequest struct {
 	Object ObjectID
 	Offset int64 // Within the sealed object; clamped to its size.
 	Length int64 // Negative means to the end; clamped likewise.
+	// Announcement is new for each request, and also travels in the ClientHello if the request needs a new connection.
+	Announcement ReadAnnouncement
 }
 
 // ReadHeader answers a ReadRequest with the majority-confirmed location.
@@ -77,7 +79,7 @@ type ReadHeader struct {
 }
 
 // ReadBatchRequest opens the reads of several objects on a data connection, so that they share
-// a ReadIndex round. Each object gets, in order, the reply of a ReadRequest for its first Length bytes.
+// a quorum read. Each object gets, in order, the reply of a ReadRequest for its first Length bytes.
 type ReadBatchRequest struct {
 	Objects []ObjectID // At most MaxReadBatchCount.
 	Length  int64

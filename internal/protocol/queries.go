@@ -32,13 +32,17 @@ type GroupResponse struct {
 	IsIsolated bool
 }
 
-// Locate returns an object's Location from the leader's state, which may be stale. It never proves absence.
+// Locate returns an object's Location from the state of one witness, which may be stale. It never proves absence.
 type Locate struct {
 	Object ObjectID
-	// DelayStores asks the leader to delay store commits of the object until the next
-	// ConfirmRead, for at most 2 s, so that reads of a hot key do not starve.
-	DelayStores bool
+	// DelayStores asks the leader to delay store commits of the object until a request
+	// with ReleaseStores, for at most 2 s, so that reads of a hot key do not starve.
+	DelayStores   bool
+	ReleaseStores bool
 }
+
+// NeedsLeader reports whether a follower must forward the request.
+func (l *Locate) NeedsLeader() bool { return l.DelayStores || l.ReleaseStores }
 
 // ConfirmRead returns an object's Location after a ReadIndex round that began after the request arrived.
 type ConfirmRead struct {
@@ -53,6 +57,12 @@ type Location struct {
 	Generation Generation
 	Contacts   []PeerRecord
 	IsIsolated bool
+
+	Tag    CopyTag
+	Damage Code // As in Record.
+	// The following fields are hints in the reply to Locate. A witness that lacks a leader names no holder.
+	IsHolderAbsent bool
+	LacksLeader    bool
 }
 
 // GetRecord returns an object's Record after a ReadIndex round.

@@ -61,6 +61,10 @@ func ListNamedPeers(reply Message) (peers []PeerID) {
 		return []PeerID{reply.Receiver}
 	case *Record:
 		return []PeerID{reply.GetHolder()}
+	case *ReplicaReport:
+		for index := range reply.Objects {
+			peers = append(peers, reply.Objects[index].Location.Holder)
+		}
 	case *RecordPage:
 		for index := range reply.Records {
 			peers = append(peers, reply.Records[index].GetHolder())

@@ -42,7 +42,7 @@ func TestForwardedRequestFailsWhenTheLeaderChanges(t *testing.T) {
 		leader.process.Pause()
 		c.RunFor(time.Second)
 		cl, isAnswered := c.clients[0], false
-		request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.Locate{Object: c.objects[0]}}}
+		request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ConfirmRead{Object: c.objects[0]}}}
 		cl.process.Run(func() {
 			reactor.Call(cl.process.Reactor, followers[0].record.ID, request, time.Minute, func(*protocol.GroupResponse, error) { isAnswered = true })
 		})
@@ -59,7 +59,7 @@ func TestCallIsAnsweredSoonAfterAnUnresponsiveLeaderIsReplaced(t *testing.T) {
 		leader.process.Pause()
 		cl, isAnswered := c.clients[0], false
 		cl.process.Run(func() {
-			callGroup(cl, c.objects[0], &protocol.Locate{Object: c.objects[0]}, c.GetNow()+time.Minute, func(_ *protocol.Location, err error) {
+			callGroup(cl, c.objects[0], &protocol.ConfirmRead{Object: c.objects[0]}, c.GetNow()+time.Minute, func(_ *protocol.Location, err error) {
 				isAnswered = err == nil
 			})
 		})

@@ -195,7 +195,7 @@ func TestSlowWitnessWaitsLongerForTheReplyToAForwardedRequest(t *testing.T) {
 		// The first reply comes after the base timeout, and shows the follower that the leader is slow.
 		var reply protocol.Message
 		for range 2 {
-			cl, request := c.clients[0], &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.Locate{Object: c.objects[0]}}}
+			cl, request := c.clients[0], &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ConfirmRead{Object: c.objects[0]}}}
 			cl.process.Run(func() {
 				reactor.Call(cl.process.Reactor, followers[0].record.ID, request, time.Minute, func(response *protocol.GroupResponse, err error) {
 					c.assertTrue(err == nil, "the follower did not answer: %v", err)

@@ -41,6 +41,7 @@ type Replica struct {
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
 	unsyncedResponses [][]*raftpb.Message
 	uncompactedSize   int
+	unapplied         []unappliedEntry // A cache of FindLastConflict.
 
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
 	lastSender     protocol.Member
@@ -70,6 +71,9 @@ func newReplica(host *Host, state *replicaState) *Replica {
 	r.pollTimer = host.reactor.NewTimer(r.startPoll)
 	return r
 }
+
+// GetID returns the ID of the replica.
+func (r *Replica) GetID() protocol.ReplicaID { return r.id }
 
 // GetLedger returns the applied state. The caller must not modify it.
 func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }

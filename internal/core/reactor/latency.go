@@ -42,6 +42,9 @@ func isLatencySample(reply protocol.Message) bool {
 	if !isResponse {
 		return true
 	}
+	if _, isReport := response.Body.Message.(*protocol.ReplicaReport); isReport {
+		return false // It costs its receiver as little as a ping.
+	}
 	failure, isError := response.Body.Message.(*protocol.Error)
 	return !isError || failure.Code != protocol.CodeNoMajority
 }

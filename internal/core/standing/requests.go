@@ -64,7 +64,7 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 }
 
 func markIsolated(reply protocol.Message) protocol.Message {
-	if original, isResponse := reply.(*protocol.GroupResponse); isResponse && original.Leader != 0 {
+	if original, isResponse := reply.(*protocol.GroupResponse); isResponse && !original.IsUnanswered() {
 		response := *original
 		response.IsIsolated = true
 		return &response
@@ -97,9 +97,23 @@ func (m *Monitor) proxyLocate(request reactor.Request, message *protocol.GroupRe
 		request.Reply(protocol.NewError(protocol.CodeDenied, "only a witness accepts %s", protocol.GetMessageName(message.Body.Message)))
 		return
 	}
+	if route := m.table.GetRoute(message.Group); m.isMajorityAbsent(route) {
+		request.Reply(&protocol.GroupResponse{Applied: route.Position, Route: route, Body: protocol.Operation{Message: &protocol.Location{LacksLeader: true}}})
+		return
+	}
 	m.proxyRequest(request, protocol.Caller{}, message, func(response *protocol.GroupResponse) {
 		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.GetRoute(message.Group)
 	})
+}
+
+func (m *Monitor) isMajorityAbsent(route protocol.Route) bool {
+	absentCount := 0
+	for _, member := range route.Members {
+		if !member.IsLearner && (m.table.IsAbsent(member.Peer) || m.table.IsRetired(member.Peer)) {
+			absentCount++
+		}
+	}
+	return absentCount > route.CountVoters()/2
 }
 
 // proxyRevokedRequest asks a group in the name of a revoked peer, which learns neither its members nor their addresses.

@@ -27,17 +27,19 @@ func (r *reader) answerQuery(caller protocol.PeerID, query protocol.Message, rep
 	case *protocol.Locate:
 		if request.DelayStores {
 			r.delayStores(request.Object)
+		} else if request.ReleaseStores {
+			r.releaseStores(request.Object)
 		}
-		location, _ := r.locateObject(request.Object)
-		reply(location)
+		location, _ := locateObject(r.leader.GetLedger(), request.Object)
+		reply(&location)
 	case *protocol.ConfirmRead:
 		r.answerConfirmed(reply, func() protocol.Message {
-			location, err := r.locateObject(request.Object)
+			location, err := locateObject(r.leader.GetLedger(), request.Object)
 			// A commit that preceded the delay may have replaced the caller, and then the reader needs one more attempt.
 			if err != nil || location.Holder == caller {
 				r.releaseStores(request.Object)
 			}
-			return selectReply(location, err)
+			return selectReply(&location, err)
 		})
 	case *protocol.GetRecord:
 		r.answerConfirmed(reply, func() protocol.Message {
@@ -62,12 +64,6 @@ func (r *reader) answerConfirmed(reply replyFunc, evaluate func() protocol.Messa
 			reply(evaluate())
 		}
 	})
-}
-
-// locateObject returns an empty Location beside any error.
-func (r *reader) locateObject(id protocol.ObjectID) (*protocol.Location, *protocol.Error) {
-	record, err := r.leader.GetLedger().GetRecord(id)
-	return &protocol.Location{Holder: record.GetHolder(), Copy: record.Label.GetRef()}, err
 }
 
 func (r *reader) getGroupStatus(query *protocol.GetGroupStatus) *protocol.GroupStatus {

@@ -37,6 +37,10 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		reply(denial)
 		return
 	}
+	if answer := s.answerLocally(replica, message.Body.Message); answer != nil {
+		reply(answer)
+		return
+	}
 	switch leader := replica.GetLeaderPeer(); {
 	case s.leaderships[message.Group] != nil:
 		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)

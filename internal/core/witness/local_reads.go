@@ -1,0 +1,63 @@
+package witness
+
+import (
+	"custody/internal/core/ledger"
+	"custody/internal/core/multiraft"
+	"custody/internal/protocol"
+)
+
+// answerLocally returns the reply to a query that any witness may answer from its own replica, or nil if the leader must.
+func (s *Service) answerLocally(replica *multiraft.Replica, query protocol.Message) protocol.Message {
+	switch query := query.(type) {
+	case *protocol.ReadReplica:
+		return s.reportObjects(replica, query.Objects)
+	case *protocol.Locate:
+		if query.NeedsLeader() {
+			return nil
+		}
+		leader := replica.GetLeaderPeer()
+		if leader == 0 {
+			return &protocol.Location{LacksLeader: true}
+		}
+		if conflict, isKnown := replica.FindLastConflict(query.Object); leader != s.reactor.Self && (conflict != 0 || !isKnown) {
+			return nil
+		}
+		location, _ := locateObject(replica.GetLedger(), query.Object)
+		location.IsHolderAbsent = s.table.IsAbsent(location.Holder) || s.table.IsRetired(location.Holder)
+		return &location
+	default:
+		return nil
+	}
+}
+
+func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.ObjectID) protocol.Message {
+	if len(objects) > protocol.MaxReplicaReadCount {
+		return protocol.NewError(protocol.CodeInvalid, "request names %d objects, expected at most %d", len(objects), protocol.MaxReplicaReadCount)
+	}
+	state := replica.GetLedger()
+	report := &protocol.ReplicaReport{Replica: replica.GetID(), Applied: state.GetApplied(), Objects: make([]protocol.ObjectReport, len(objects))}
+	report.Voters = make([]protocol.ReplicaID, 0, len(state.GetRoute().Members))
+	for _, member := range state.GetRoute().Members {
+		if !member.IsLearner {
+			report.Voters = append(report.Voters, member.Replica)
+		}
+	}
+	for index, id := range objects {
+		conflict, isKnown := replica.FindLastConflict(id)
+		if !isKnown {
+			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetRoute().Group)
+		}
+		location, refusal := locateObject(state, id)
+		report.Objects[index] = protocol.ObjectReport{Location: location, LastConflict: conflict}
+		if refusal != nil {
+			report.Objects[index].Refusal = *refusal
+		}
+	}
+	return report
+}
+
+// locateObject returns an empty Location beside any error.
+func locateObject(state *ledger.Ledger, id protocol.ObjectID) (protocol.Location, *protocol.Error) {
+	record, err := state.GetRecord(id)
+	return protocol.Location{Holder: record.GetHolder(), Copy: record.Label.GetRef(), Tag: record.Label.GetTag(), Damage: record.Damage}, err
+}
