@@ -72,6 +72,7 @@ var accessRules = map[string]accessRule{
 	"RaftBatch":         {roles: peerRole, path: controlPath, isNotification: true},
 	"ReplicaGone":       {roles: peerRole, path: controlPath, isNotification: true},
 	"RecordWatermarks":  {roles: peerRole, path: controlPath, isNotification: true},
+	"MergeSurvivor":     {roles: peerRole, path: groupPath},
 	"PrepareHandoff":    {roles: peerRole, path: groupPath, isForSalvage: true},
 	"Commit":            {roles: peerRole, path: groupPath},
 	"ReportDamage":      {roles: peerRole, path: groupPath, standings: protocol.StandingRevoked},

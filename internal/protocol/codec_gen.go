@@ -4782,8 +4782,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -4868,6 +4868,16 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0010 := range z.FormerWitnesses {
 		o = msgp.AppendUint64(o, uint64(z.FormerWitnesses[za0010]))
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedWitnesses)))
+	for za0011 := range z.AwaitedWitnesses {
+		o, err = z.AwaitedWitnesses[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses", za0011)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.MergingReplica))
+	o = msgp.AppendBytes(o, (z.MergeCursor)[:])
 	return
 }
 
@@ -5214,6 +5224,47 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses")
+			return
+		}
+		if cap(z.AwaitedWitnesses) >= int(zb0019) {
+			z.AwaitedWitnesses = (z.AwaitedWitnesses)[:zb0019]
+		} else {
+			z.AwaitedWitnesses = make([]Member, zb0019)
+		}
+		for za0011 := range z.AwaitedWitnesses {
+			bts, err = z.AwaitedWitnesses[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedWitnesses", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0020 uint64
+			zb0020, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MergingReplica")
+				return
+			}
+			z.MergingReplica = ReplicaID(zb0020)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MergeCursor)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MergeCursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5256,7 +5307,11 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0009 := range z.UndecidedCopies {
 		s += z.UndecidedCopies[za0009].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0011 := range z.AwaitedWitnesses {
+		s += z.AwaitedWitnesses[za0011].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 
@@ -6031,6 +6086,156 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Member) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Witness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.Start)[:])
+	o = msgp.AppendBytes(o, (z.End)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0003 := range z.Objects {
+		o, err = z.Objects[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.RecoveryBase))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecoveryHorizons)))
+	for za0004 := range z.RecoveryHorizons {
+		o = msgp.AppendUint64(o, uint64(z.RecoveryHorizons[za0004]))
+	}
+	o = msgp.AppendBool(o, z.LacksSurvivor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Witness.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Start)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.End)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects")
+			return
+		}
+		if cap(z.Objects) >= int(zb0002) {
+			z.Objects = (z.Objects)[:zb0002]
+		} else {
+			z.Objects = make([]SurvivorObject, zb0002)
+		}
+		for za0003 := range z.Objects {
+			bts, err = z.Objects[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveryBase")
+				return
+			}
+			z.RecoveryBase = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryHorizons")
+			return
+		}
+		if cap(z.RecoveryHorizons) >= int(zb0004) {
+			z.RecoveryHorizons = (z.RecoveryHorizons)[:zb0004]
+		} else {
+			z.RecoveryHorizons = make([]Position, zb0004)
+		}
+		for za0004 := range z.RecoveryHorizons {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoveryHorizons", za0004)
+					return
+				}
+				z.RecoveryHorizons[za0004] = Position(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksSurvivor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSurvivor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MergeSurvivor) Msgsize() (s int) {
+	s = 1 + z.Witness.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Objects {
+		s += z.Objects[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -9586,8 +9791,8 @@ func (z *RecordPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
@@ -9595,6 +9800,14 @@ func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.OpensGroup)
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReleasedWitnesses)))
+	for za0002 := range z.ReleasedWitnesses {
+		o, err = z.ReleasedWitnesses[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleasedWitnesses", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -9660,6 +9873,27 @@ func (z *RecordProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleasedWitnesses")
+			return
+		}
+		if cap(z.ReleasedWitnesses) >= int(zb0005) {
+			z.ReleasedWitnesses = (z.ReleasedWitnesses)[:zb0005]
+		} else {
+			z.ReleasedWitnesses = make([]Member, zb0005)
+		}
+		for za0002 := range z.ReleasedWitnesses {
+			bts, err = z.ReleasedWitnesses[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReleasedWitnesses", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9674,7 +9908,10 @@ func (z *RecordProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecordProgress) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.ReleasedWitnesses {
+		s += z.ReleasedWitnesses[za0002].Msgsize()
+	}
 	return
 }
 
@@ -9761,8 +9998,8 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
@@ -9770,6 +10007,14 @@ func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.LostMembers[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "LostMembers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedWitnesses)))
+	for za0002 := range z.AwaitedWitnesses {
+		o, err = z.AwaitedWitnesses[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses", za0002)
 			return
 		}
 	}
@@ -9830,6 +10075,27 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses")
+			return
+		}
+		if cap(z.AwaitedWitnesses) >= int(zb0005) {
+			z.AwaitedWitnesses = (z.AwaitedWitnesses)[:zb0005]
+		} else {
+			z.AwaitedWitnesses = make([]Member, zb0005)
+		}
+		for za0002 := range z.AwaitedWitnesses {
+			bts, err = z.AwaitedWitnesses[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedWitnesses", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9848,14 +10114,18 @@ func (z *RecoverGroup) Msgsize() (s int) {
 	for za0001 := range z.LostMembers {
 		s += z.LostMembers[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.AwaitedWitnesses {
+		s += z.AwaitedWitnesses[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
 		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
@@ -9867,6 +10137,14 @@ func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerWitnesses)))
 	for za0002 := range z.FormerWitnesses {
 		o = msgp.AppendUint64(o, uint64(z.FormerWitnesses[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedWitnesses)))
+	for za0003 := range z.AwaitedWitnesses {
+		o, err = z.AwaitedWitnesses[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses", za0003)
+			return
+		}
 	}
 	return
 }
@@ -9962,6 +10240,27 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedWitnesses")
+			return
+		}
+		if cap(z.AwaitedWitnesses) >= int(zb0006) {
+			z.AwaitedWitnesses = (z.AwaitedWitnesses)[:zb0006]
+		} else {
+			z.AwaitedWitnesses = make([]Member, zb0006)
+		}
+		for za0003 := range z.AwaitedWitnesses {
+			bts, err = z.AwaitedWitnesses[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedWitnesses", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9976,7 +10275,10 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryProgress) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AskedPeers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerWitnesses) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.AwaitedWitnesses {
+		s += z.AwaitedWitnesses[za0003].Msgsize()
+	}
 	return
 }
 
@@ -11996,6 +12298,96 @@ func (z *StreamHeader) Msgsize() (s int) {
 		s += z.Labels[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.MinVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedTransfers)))
+	for za0001 := range z.UndecidedTransfers {
+		o = msgp.AppendUint64(o, uint64(z.UndecidedTransfers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinVersion")
+				return
+			}
+			z.MinVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedTransfers")
+			return
+		}
+		if cap(z.UndecidedTransfers) >= int(zb0003) {
+			z.UndecidedTransfers = (z.UndecidedTransfers)[:zb0003]
+		} else {
+			z.UndecidedTransfers = make([]TransferID, zb0003)
+		}
+		for za0001 := range z.UndecidedTransfers {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UndecidedTransfers", za0001)
+					return
+				}
+				z.UndecidedTransfers[za0001] = TransferID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SurvivorObject) Msgsize() (s int) {
+	s = 1 + z.Record.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.UndecidedTransfers) * (msgp.Uint64Size))
 	return
 }
 

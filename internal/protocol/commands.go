@@ -142,6 +142,8 @@ type RecordProgress struct {
 	OpensGroup bool
 	// IsComplete says that every peer has been asked.
 	IsComplete bool
+	// ReleasedWitnesses are awaited no longer, because their replicas are gone or given up.
+	ReleasedWitnesses []Member
 }
 
 // RecoveryProgress is the result of all RecordProgress commands of one generation.
@@ -154,6 +156,8 @@ type RecoveryProgress struct {
 	LacksSurvivor bool
 	// FormerWitnesses were the members of the generation that left no survivor. They held none of its objects.
 	FormerWitnesses []PeerID
+	// AwaitedWitnesses were unreachable when the generation started, and have not finished their MergeSurvivor.
+	AwaitedWitnesses []Member
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.

@@ -1,11 +1,12 @@
 package protocol
 
-// recoveryRegistrations uses kinds 80 to 84.
+// recoveryRegistrations uses kinds 80 to 84, and 220.
 var recoveryRegistrations = []registration{
 	register[PollGroups](80, RoleAdministrator),
 	register[GroupStates](81, noRoles),
 	register[ClaimGenerations](82, RoleAdministrator),
 	register[ClaimGrants](83, noRoles),
+	register[MergeSurvivor](220, RolePeer),
 }
 
 // MaxRecoveryGroupCount is the largest number of groups that one request of a recovery may name.
@@ -40,3 +41,25 @@ type SavedGenerations struct {
 	Fences        []Route           // A route of the latest fenced generation of each group, in group order.
 	HasLostClaims bool              // As in ClaimGrants.
 }
+
+// MergeSurvivor adds one page of an awaited witness's ledger to the generation that has replaced its own. The reply is Done.
+// It is refused with CodeNotFound if Witness is not awaited, and with CodeSuperseded if it must start again at the first page.
+type MergeSurvivor struct {
+	Witness Member
+	// The page covers the IDs from Start on and below End. Start is zero in the first page, and End in the last.
+	Start, End ObjectID
+	Objects    []SurvivorObject // In ID order.
+
+	RecoveryBase     Position   // As in LedgerSnapshot.
+	RecoveryHorizons []Position // As in LedgerSnapshot.
+	LacksSurvivor    bool       // As in RecoveryProgress.
+}
+
+// SurvivorObject is what a surviving replica knows about one object.
+type SurvivorObject struct {
+	Record             Record  // Only Label.Object is set if the object has no record.
+	MinVersion         Version // As in Tombstone, or zero.
+	UndecidedTransfers []TransferID
+}
+
+func (*MergeSurvivor) markCommand() {}

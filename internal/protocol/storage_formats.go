@@ -27,6 +27,9 @@ type LedgerSnapshot struct {
 	RetainsEvidence  bool      // RecoveryBase, Tombstones, RecoveryHorizons and UndecidedCopies outlast the finished recovery.
 	LacksSurvivor    bool      // As in RecoveryProgress.
 	FormerWitnesses  []PeerID  // As in RecoveryProgress.
+	AwaitedWitnesses []Member  // As in RecoveryProgress.
+	MergingReplica   ReplicaID // That of the unfinished MergeSurvivor, or zero.
+	MergeCursor      ObjectID  // The Start of its next page.
 }
 
 // Tombstone records a delete during a recovery, or a later delete or overwrite of a recovered version.

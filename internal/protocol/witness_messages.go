@@ -146,4 +146,6 @@ type RecoverGroup struct {
 	Group       GroupID
 	Generation  Generation
 	LostMembers []Member // Of the newest known route.
+	// AwaitedWitnesses are those of LostMembers that are unreachable and not revoked.
+	AwaitedWitnesses []Member
 }
