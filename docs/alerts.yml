@@ -50,11 +50,11 @@ groups:
           summary: "{{ $labels.instance }} has been evacuating for 10 minutes and is not empty."
 
       - alert: CustodyPeerFault
-        expr: custody_refusal_info{reason=~"hung_disk|unwritable_disk|cannot_dial|failing_handoffs"}
+        expr: custody_accepting == 0 and custody_evacuating == 0 and custody_disk_damaged == 0 and custody_available_bytes > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} accepts nothing: {{ $labels.reason }}. Its volunteer should run 'custody doctor'."
+          summary: "{{ $labels.instance }} accepts nothing because of its disk or its connection. Its volunteer should run 'custody doctor'."
 
       - alert: CustodyStorageFull
         expr: custody_available_bytes < 16 * 1024 * 1024
