@@ -359,7 +359,7 @@ func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs the flag -mutations")
 	}
-	failurePattern := regexp.MustCompile(`seed \d+: (at |panic).*`)
+	failurePattern := regexp.MustCompile(`seed (\d+): (at |panic).*`)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
@@ -369,11 +369,16 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			output, err := exec.CommandContext(t.Context(),
 				"go", "test", "-overlay", m.writeOverlay(t), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
-			failure := failurePattern.Find(output)
+			failure := failurePattern.FindSubmatch(output)
 			if err == nil || failure == nil {
 				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
 			}
-			t.Logf("%s: %.160s", tests, failure)
+			// This executable has no mutation.
+			baseline := exec.CommandContext(t.Context(), os.Args[0], "-test.run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
+			if output, err := baseline.CombinedOutput(); err != nil {
+				t.Fatalf("%s fails without the mutation too: exit error %v, output:\n%s", tests, err, output)
+			}
+			t.Logf("%s: %.160s", tests, failure[0])
 		})
 	}
 }
