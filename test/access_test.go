@@ -63,6 +63,7 @@ var accessRules = map[string]accessRule{
 	"ProbeMembership":  {roles: peerRole, path: controlPath},
 
 	"MeasureMajorityDelay": {roles: peerRole, path: controlPath},
+	"ProbeDelay":           {roles: peerRole, path: controlPath},
 
 	"CreateReplica":     {roles: peerRole, path: controlPath},
 	"DialBack":          {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
@@ -109,7 +110,7 @@ var accessRules = map[string]accessRule{
 	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
-	"MajorityDelay": {}, "ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
+	"MajorityDelay": {}, "ProbeArrival": {}, "ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
 	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.StandingRevoked},
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 

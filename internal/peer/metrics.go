@@ -102,6 +102,13 @@ func (s metricSink) addHolderMetrics(counters protocol.HolderCounters) {
 	s.addCounter("received_objects_total", "Objects received and committed.", counters.ReceivedCount)
 	s.addCounter("wiped_copies_total", "Copies wiped.", counters.WipedCount)
 	s.addCounter("failed_handoffs_total", "Outgoing transfers that failed.", counters.FailedHandoffCount)
+	failures := prometheus.NewDesc("custody_handoff_failures_total", "Outgoing transfers that failed, by cause.", []string{"cause"}, nil)
+	for index, count := range counters.FailureCounts {
+		s <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(count), string(protocol.HandoffFailures[index]))
+	}
+	s.addGauge("uplink_bytes_per_second", "Measured goodput of the uplink, or 0 if unknown.", float64(counters.UploadRate))
+	s.addGauge("downlink_bytes_per_second", "Recent peak of the receive rate.", float64(counters.DownloadRate))
+	s.addGauge("handoff_pace_bytes_per_second", "Rate to which handoffs are paced, or 0 for none.", float64(counters.HandoffPace))
 	s.addCounter("reads_total", "Reads served.", counters.ReadCount)
 	s.addCounter("refused_reads_total", "Reads answered with an error.", counters.RefusedReadCount)
 }

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/base/fsutil"
 	"custody/internal/base/version"
 	"custody/internal/core/directory"
@@ -32,9 +30,6 @@ import (
 )
 
 const (
-	// An upload burst is two TLS records or the limit's bytes for uploadBurstPeriod, so that a late wake-up loses no bandwidth.
-	minUploadBurstSize = 32 << 10
-	uploadBurstPeriod  = 5 * time.Millisecond
 	// maintenanceInterval bounds how long an idle peer overlooks a vanished data directory or a newly recorded state.
 	maintenanceInterval = 5 * time.Second
 	// holderConnectionLimit leaves a margin below 200 for connections that are closing.
@@ -62,7 +57,7 @@ type Peer struct {
 	control      *control.Server
 	host         *eventloop.Host
 	reachability *reachability.Monitor
-	limiter      *rate.Limiter
+	shaper       *transport.Shaper
 
 	streamedByteCount   atomic.Uint64 // Of all outgoing transfers, finished or not.
 	outgoingStreamCount atomic.Int64
@@ -136,9 +131,9 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	if err := cmp.Or(directory.ValidatePeer(self), p.refuseDuplicateStart(address)); err != nil {
 		return err
 	}
-	p.limiter = rate.NewLimiter(rate.Inf, max(minUploadBurstSize, int(float64(p.config.Settings.MaxUpload)*uploadBurstPeriod.Seconds())))
+	p.shaper = transport.NewShaper()
 	p.host = eventloop.NewHost(eventloop.HostConfig{
-		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{UploadLimiter: p.limiter},
+		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{Shaper: p.shaper},
 	})
 	p.host.Run(func() {
 		p.tableSaver = p.startTableSaver()
@@ -153,7 +148,6 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.table.Observe(p.handleDirectoryChange)
 		p.table.Observe(func(directory.Change) { p.updateConnectionLimit() })
 		p.updateConnectionLimit()
-		p.updateUploadLimit()
 		p.logEvacuation()
 		p.scheduleMaintenance(&heapTuner{})
 		p.monitorReachability(bound)

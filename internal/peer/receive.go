@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"custody/internal/network/stream"
@@ -10,13 +12,32 @@ import (
 	"custody/internal/storage/blobstore"
 )
 
+// interruptTimeout is how long an interrupted transfer may wait for input before its connection is closed without a reply.
+const interruptTimeout = time.Second
+
+var errInterrupted = errors.New("the transfer was interrupted")
+
+// interruptibleExchange fails every read after an interruption, but can still send the reply.
+type interruptibleExchange struct {
+	*transport.Stream
+	isInterrupted atomic.Bool
+}
+
+func (e *interruptibleExchange) Read(destination []byte) (int, error) {
+	if e.isInterrupted.Load() {
+		return 0, errInterrupted
+	}
+	return e.Stream.Read(destination)
+}
+
 // incomingTransfer implements holder.IncomingStream. The holder's calls queue
 // steps, which the goroutine of the connection runs.
 type incomingTransfer struct {
-	peer   *Peer
-	header *protocol.StreamHeader
-	input  *stream.BatchReader
-	steps  chan func() // Never full: the holder requests a step only after the previous one has reported.
+	peer     *Peer
+	header   *protocol.StreamHeader
+	exchange *interruptibleExchange
+	input    *stream.BatchReader
+	steps    chan func() // Never full: the holder requests a step only after the previous one has reported.
 
 	writer     *blobstore.BatchWriter // Nil until receiveObjects has reserved space.
 	rejected   []int
@@ -24,7 +45,8 @@ type incomingTransfer struct {
 }
 
 func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.StreamHeader) {
-	t := &incomingTransfer{peer: p, header: header, input: stream.ReceiveBatch(exchange, header), steps: make(chan func(), 1)}
+	t := &incomingTransfer{peer: p, header: header, exchange: &interruptibleExchange{Stream: exchange}, steps: make(chan func(), 1)}
+	t.input = stream.ReceiveBatch(t.exchange, header)
 	defer t.discardBytes()
 	p.host.Run(func() { p.node.Holder.AcceptStream(exchange.GetRemote().Caller, header, t) })
 	for !t.isFinished {
@@ -46,6 +68,12 @@ func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
 			}
 			done(verified, t.peer.stopIfVanished(err))
 		})
+	}
+}
+
+func (t *incomingTransfer) Interrupt() {
+	if !t.exchange.isInterrupted.Swap(true) {
+		time.AfterFunc(interruptTimeout, t.exchange.Close)
 	}
 }
 
@@ -76,10 +104,19 @@ func (t *incomingTransfer) receiveObjects() (verified []protocol.Label, err erro
 		if errors.Is(writeErr, blobstore.ErrDigestMismatch) {
 			t.rejected = append(t.rejected, index)
 		} else if writeErr != nil && !errors.Is(writeErr, stream.ErrAborted) {
-			return nil, writeErr
+			return t.keepArrivedObjects(index, writeErr)
 		}
 	}
 	return t.writer.SyncBytes()
+}
+
+// keepArrivedObjects makes the first arrivedCount objects of a stream that failed with cause durable.
+func (t *incomingTransfer) keepArrivedObjects(arrivedCount int, cause error) ([]protocol.Label, error) {
+	if arrivedCount == 0 || t.exchange.isInterrupted.Load() {
+		return nil, cause
+	}
+	verified, err := t.writer.SyncBytes()
+	return verified, cmp.Or(err, cause)
 }
 
 // discardBytes frees the batch unless its keys were written.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/holder"
 	"custody/internal/network/stream"
 	"custody/internal/storage/blobstore"
@@ -13,7 +14,7 @@ import (
 // streamer implements holder.Streamer.
 type streamer struct{ peer *Peer }
 
-// outgoingTransfer implements holder.SendHandle.
+// outgoingTransfer implements bandwidth.Stream.
 type outgoingTransfer struct {
 	holder.OutgoingStream
 	cancel    context.CancelFunc
@@ -24,7 +25,14 @@ func (t *outgoingTransfer) GetSentBytes() int64 { return t.sentBytes.Load() }
 
 func (t *outgoingTransfer) Cancel() { t.cancel() }
 
-func (s streamer) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)) holder.SendHandle {
+func (s streamer) SetRates(rates bandwidth.Rates) { s.peer.shaper.SetRates(rates.Ceiling, rates.Pace) }
+
+func (s streamer) GetByteCounts() bandwidth.ByteCounts {
+	statistics := s.peer.host.Endpoint.GetStatistics()
+	return bandwidth.ByteCounts{Sent: statistics.SentByteCount, Received: statistics.ReceivedByteCount}
+}
+
+func (s streamer) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)) bandwidth.Stream {
 	ctx, cancel := context.WithCancel(s.peer.lifetime)
 	transfer := &outgoingTransfer{OutgoingStream: outgoing, cancel: cancel}
 	s.peer.tasks.Go(func() {
@@ -40,6 +48,7 @@ func (p *Peer) sendTransfer(ctx context.Context, transfer *outgoingTransfer) hol
 	if err != nil {
 		return holder.SendResult{Err: err}
 	}
+	exchange.EnablePacing()
 	p.outgoingStreamCount.Add(1)
 	defer p.outgoingStreamCount.Add(-1)
 	reader := p.disk.store.NewReader(transfer.Header.Group, transfer.Sources)
@@ -47,7 +56,12 @@ func (p *Peer) sendTransfer(ctx context.Context, transfer *outgoingTransfer) hol
 	sent, err := stream.SendBatch(exchange, stream.Batch{
 		Header:      &transfer.Header,
 		WriteObject: reader.CopyObject,
-		OnLastByte:  func() { p.host.Run(transfer.OnLastByte) },
+		OnLastByte: func() {
+			// The buffered bytes of a shaped stream may wait for a long time. After a failure the reply tells the cause.
+			if !exchange.IsShaped() || exchange.Flush() == nil {
+				p.host.Run(transfer.OnLastByte)
+			}
+		},
 		OnWrite: func(byteCount int) {
 			transfer.sentBytes.Add(int64(byteCount))
 			p.streamedByteCount.Add(uint64(byteCount))

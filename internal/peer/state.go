@@ -4,8 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -57,7 +55,6 @@ func (p *Peer) announceState(state protocol.PeerState) {
 
 func (p *Peer) handleDirectoryChange(change directory.Change) {
 	if change.Kind == directory.ChangeOrder || change.Kind == directory.ChangePeer && change.Peer == p.GetID() {
-		p.updateUploadLimit()
 		p.logEvacuation()
 	}
 }
@@ -87,13 +84,4 @@ func (p *Peer) logEvacuation() {
 			p.evacuationTimer.Reset(evacuationPollInterval)
 		}
 	})
-}
-
-// updateUploadLimit applies the volunteer's limit, except in danger.
-func (p *Peer) updateUploadLimit() {
-	limit := rate.Limit(p.config.Settings.MaxUpload)
-	if limit == 0 || p.node.Gossip.GetSelf().State == protocol.PeerDanger || p.table.IsAlerted(p.GetID()) {
-		limit = rate.Inf
-	}
-	p.limiter.SetLimit(limit)
 }

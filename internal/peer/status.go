@@ -43,7 +43,8 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			ActiveHandoffCount: copies.ActiveHandoffCount, BlockedGroupCount: copies.BlockedGroupCount,
 			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,
 			SentCount: copies.SentCount, ReceivedCount: copies.ReceivedCount, SentByteCount: copies.SentByteCount,
-			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount,
+			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount, FailureCounts: copies.FailureCounts[:],
+			DownloadRate: copies.DownloadRate, HandoffPace: copies.HandoffPace,
 			ReadCount: p.node.Reads.GetCounters().ServedCount, RefusedReadCount: p.node.Reads.GetCounters().RefusedCount,
 		},
 	}

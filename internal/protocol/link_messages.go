@@ -5,6 +5,8 @@ import "time"
 var linkRegistrations = []registration{
 	register[MeasureMajorityDelay](85, RolePeer),
 	register[MajorityDelay](86, noRoles),
+	register[ProbeDelay](185, RolePeer),
+	register[ProbeArrival](186, noRoles),
 }
 
 // MeasureMajorityDelay makes a witness ping the other voters of a group for a few seconds. Only another witness of the group

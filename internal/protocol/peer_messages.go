@@ -54,13 +54,16 @@ type HolderCounters struct {
 	ActiveHandoffCount int
 	BlockedGroupCount  int // Groups with copies here that do not answer.
 	LacksReceiver      bool
-	UploadRate         int64 // Bytes per second.
+	UploadRate         int64 // Bytes per second, as are the next two fields. Zero is unknown.
+	DownloadRate       int64
+	HandoffPace        int64 // Zero is unlimited.
 	OldestHoldDuration time.Duration
 	SentCount          uint64 // Cumulative, as are all following fields.
 	ReceivedCount      uint64
 	SentByteCount      uint64
 	WipedCount         uint64
 	FailedHandoffCount uint64
+	FailureCounts      []uint64 // In the order of HandoffFailures.
 	ReadCount          uint64
 	RefusedReadCount   uint64
 }

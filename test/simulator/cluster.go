@@ -63,6 +63,7 @@ type cluster struct {
 	clients   []*client
 	objects   []protocol.ObjectID
 	cuts      []*cut
+	links     linkModel
 
 	oracle  *oracle
 	history *history
@@ -92,7 +93,7 @@ func newCluster(world *simnet.World, size shape) *cluster {
 	}
 	c.bootstrapRoutes = witness.PlanBootstrapRoutes(c.bootstrapMembers, size.groupCount, size.witnessCount, c.Random)
 	c.oracle = newOracle(c)
-	c.IsCut, c.ObserveSend = c.isLinkCut, c.oracle.checkSend
+	c.IsCut, c.GetQueueDelay, c.ObserveSend = c.isLinkCut, c.getQueueDelay, c.oracle.checkSend
 	for _, bootstrapMember := range c.hosts {
 		bootstrapMember.contacts = c.bootstrapMembers
 		bootstrapMember.disk.records = witness.CreateBootstrapRecords(bootstrapMember.record.ID, c.bootstrapRoutes)

@@ -27,9 +27,10 @@ type host struct {
 	tableFile   []byte
 	generations protocol.SavedGenerations
 	// orders were given to this peer by the administrator, and saved at once.
-	orders          []protocol.SignedOrder
-	wallClockOffset time.Duration
-	downloadRate    int64
+	orders           []protocol.SignedOrder
+	wallClockOffset  time.Duration
+	uplink, downlink direction
+	pace             float64 // Of handoffs, in bytes per second. Zero is unlimited.
 	// hasFixedAddress holds for every second host, so that peers that move can still find each other.
 	hasFixedAddress bool
 	isDestroyed     bool
@@ -44,7 +45,7 @@ type host struct {
 
 func (c *cluster) addHost() *host {
 	index := len(c.hosts)
-	h := &host{cluster: c, downloadRate: defaultLinkRate, hasFixedAddress: index%2 == 0, record: protocol.PeerRecord{
+	h := &host{cluster: c, uplink: direction{rate: defaultLinkRate}, downlink: direction{rate: 5 * defaultLinkRate}, hasFixedAddress: index%2 == 0, record: protocol.PeerRecord{
 		// The low bits make traces readable, and the high bits spread peers over the ring of IDs.
 		ID:       protocol.PeerID(c.Random.Uint64()<<48 | uint64(index+1)),
 		Revision: revisionsPerBoot, Address: fmt.Sprintf("host%d:7100", index), Domain: fmt.Sprintf("domain%d", index%domainCount),
@@ -88,7 +89,7 @@ func (h *host) startPeer() {
 		h.mergeOrder(order)
 	}
 	h.process = c.startProcess(protocol.Caller{ID: h.record.ID, Role: protocol.RolePeer}, h.record.Address, h.table)
-	h.process.WallClockOffset = h.wallClockOffset
+	h.process.WallClockOffset, h.pace = h.wallClockOffset, 0
 	h.process.Run(func() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,

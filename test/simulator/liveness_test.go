@@ -50,7 +50,7 @@ func TestEvacuatingPeerGivesUpReplicasBeforeItsCopiesHaveLeft(t *testing.T) {
 		c.setRotationPaused(true)
 		c.loadObjects(16 << 20)
 		for _, h := range c.hosts {
-			h.downloadRate = 500_000
+			h.downlink.rate = 500_000
 		}
 		evacuating := c.getHolder(c.objects[0])
 		c.assertTrue(len(evacuating.disk.records) > 0, "the holder has no replica")
@@ -86,7 +86,7 @@ func TestSlowReceiverDoesNotDelayRotationPastGracePeriod(t *testing.T) {
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(16 << 20)
 		others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != c.getHolder(c.objects[0]) })
-		others[0].downloadRate, others[1].downloadRate = 125_000, 10_000
+		others[0].downlink.rate, others[1].downlink.rate = 125_000, 10_000
 		for range 4 {
 			c.waitForRotation()
 		}

@@ -262,8 +262,8 @@ var mutations = []mutation{
 		original: "protocol.GracePeriod / 2", replacement: "protocol.GracePeriod * 10",
 	},
 	{
-		name: "slow receiver never abandoned", file: "core/holder/uplink.go", tests: "SlowReceiver",
-		original: "m.handle.Cancel()", replacement: "",
+		name: "slow receiver never abandoned", file: "core/bandwidth/transfer.go", tests: "SlowReceiver",
+		original: "t.stream.Cancel()", replacement: "",
 	},
 	{
 		name: "refusal although a stream may have committed", file: "core/operation/write.go",

@@ -1,8 +1,10 @@
 package simulator
 
 import (
+	"math"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -14,9 +16,11 @@ const (
 	// streamReplyTimeout is how long a sender waits for the final reply after its last byte.
 	streamReplyTimeout = 45 * time.Second
 	streamStepInterval = 500 * time.Millisecond
+	// A stream of up to maxUnsharedSize bytes is shorter than a step of the link model, and bypasses it.
+	maxUnsharedSize = 64 << 10
 )
 
-// stream is one transfer on a data connection. It is the sender's holder.SendHandle and the receiver's holder.IncomingStream.
+// stream is one transfer on a data connection. It is the sender's bandwidth.Stream and the receiver's holder.IncomingStream.
 type stream struct {
 	cluster  *cluster
 	sender   *simnet.Process
@@ -29,15 +33,22 @@ type stream struct {
 	reportResult func(reply protocol.Message, err error)
 	onLastByte   func() // Nil for a store.
 
-	sentBytes    int64
-	deadline     time.Duration // When the sender stops waiting.
-	verified     []protocol.Label
-	hasKeysBegun bool
-	isFinished   bool
+	size, sentBytes int64
+	flow            flow
+	progressAt      time.Duration
+	// reportBytes is the callback of ReceiveBytes, until it has run.
+	reportBytes   func([]protocol.Label, error)
+	isInterrupted bool
+	deadline      time.Duration // When the sender stops waiting.
+	arrivedCount  int           // Of whole objects.
+	arrivedSize   int64
+	verified      []protocol.Label
+	hasKeysBegun  bool
+	isFinished    bool
 }
 
 // Send implements holder.Streamer.
-func (h *host) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)) holder.SendHandle {
+func (h *host) Send(outgoing holder.OutgoingStream, done func(holder.SendResult)) bandwidth.Stream {
 	h.cluster.oracle.checkStream(h, outgoing)
 	h.cluster.observeStep(stepStreamOpened, h)
 	var result holder.SendResult
@@ -132,61 +143,99 @@ func (s *stream) closeSender(delay time.Duration, reply protocol.Message, failur
 	})
 }
 
-// GetSentBytes implements holder.SendHandle.
+// GetSentBytes implements bandwidth.Stream.
 func (s *stream) GetSentBytes() int64 { return s.sentBytes }
 
-// Cancel implements holder.SendHandle.
+// Cancel implements bandwidth.Stream.
 func (s *stream) Cancel() { s.closeSender(0, nil, "was cancelled") }
 
 // ReceiveBytes implements holder.IncomingStream.
 func (s *stream) ReceiveBytes(done func([]protocol.Label, error)) {
-	var remainingBytes int64
+	c := s.cluster
 	for _, label := range s.header.Labels {
-		remainingBytes += label.Size
+		s.size += label.Size
 	}
-	s.moveBytes(remainingBytes, s.cluster.GetNow(), done)
+	s.reportBytes, s.progressAt = done, c.GetNow()
+	if s.size <= maxUnsharedSize {
+		s.target.Post(time.Duration(s.size*int64(time.Second)/defaultLinkRate)+time.Millisecond, s.checkProgress)
+		return
+	}
+	s.flow = flow{
+		uplink: &direction{}, downlink: &s.receiver.downlink, roundTrip: 2 * c.GetLatency(s.sender.Caller.ID, s.receiver.record.ID),
+		pacer: c.hostsByID[s.sender.Caller.ID], remainingBytes: float64(s.size), onLastByte: func() { s.target.Post(0, s.checkProgress) },
+		isSuspended: func() bool { return !s.isSenderUp() || s.reportResult == nil || s.target.IsPaused() },
+		isClosed:    s.target.IsCrashed,
+	}
+	if s.flow.pacer != nil {
+		s.flow.uplink = &s.flow.pacer.uplink
+	}
+	c.addFlow(&s.flow)
+	s.target.Post(streamStepInterval, s.checkProgress)
 }
 
-// moveBytes advances the stream by one step of at most streamStepInterval.
-func (s *stream) moveBytes(remainingBytes int64, lastProgressAt time.Duration, done func([]protocol.Label, error)) {
-	c, rate := s.cluster, s.receiver.downloadRate
-	stepBytes := min(remainingBytes, rate*int64(streamStepInterval)/int64(time.Second))
-	delay := time.Duration(stepBytes*int64(time.Second)/rate) + time.Millisecond
-	if lastProgressAt < c.GetNow() {
-		delay = streamStepInterval
+// Interrupt implements holder.IncomingStream.
+func (s *stream) Interrupt() {
+	s.isInterrupted = true
+	s.target.Post(0, s.checkProgress)
+}
+
+func (s *stream) isSenderUp() bool {
+	return s.isLinkUp() && !s.sender.IsCrashed() && !s.sender.IsPaused()
+}
+
+// checkProgress runs on the receiver after the last byte, and until then every streamStepInterval.
+func (s *stream) checkProgress() {
+	if s.reportBytes == nil {
+		return
 	}
-	s.target.Post(delay, func() {
-		isSenderUp := s.isLinkUp() && !s.sender.IsCrashed() && !s.sender.IsPaused()
-		switch {
-		case isSenderUp && s.reportResult == nil, c.GetNow()-lastProgressAt > streamStallTimeout, c.DrawChance(c.Conditions.LossProbability):
-			done(nil, protocol.NewError(protocol.CodeUnreachable, "stream from %s broke", s.sender.Caller.ID))
-		case !isSenderUp:
-			s.moveBytes(remainingBytes, lastProgressAt, done)
-		case stepBytes < remainingBytes:
-			s.sentBytes, s.deadline = s.sentBytes+stepBytes, c.GetNow()+streamStallTimeout
-			s.moveBytes(remainingBytes-stepBytes, c.GetNow(), done)
-		default:
-			s.sentBytes, s.deadline = s.sentBytes+stepBytes, c.GetNow()+streamReplyTimeout
-			for index, label := range s.header.Labels {
-				if s.readSource(index) {
-					s.verified = append(s.verified, label)
-				}
-			}
-			s.sender.Post(0, s.reportLastByte)
-			c.observeStep(stepBytesReceived, s.receiver)
-			if d := s.receiver.disk; d.drawFault(d.corruptionProbability) { // The damage that the read-back detects.
-				d.hasCausedDamage = true
-				s.receiver.node.Holder.ReportDamagedWrite()
-				done(nil, errWriteFailed)
-				return
-			}
-			if s.receiver.disk.isFull { // The store allocates the space of the labels with that of the bytes.
-				done(nil, errWriteFailed)
-				return
-			}
-			done(s.verified, nil)
+	c, sentBytes := s.cluster, s.size-int64(math.Ceil(s.flow.remainingBytes))
+	switch {
+	case s.isInterrupted, s.isSenderUp() && s.reportResult == nil, c.GetNow()-s.progressAt > streamStallTimeout, c.DrawChance(c.Conditions.LossProbability):
+		s.storeBytes(protocol.NewError(protocol.CodeUnreachable, "stream from %s broke", s.sender.Caller.ID))
+		return
+	case !s.isSenderUp():
+	case sentBytes == s.size:
+		s.sentBytes, s.deadline = sentBytes, c.GetNow()+streamReplyTimeout
+		s.sender.Post(0, s.reportLastByte)
+		s.storeBytes(nil)
+		return
+	case sentBytes > s.sentBytes:
+		s.sentBytes, s.progressAt, s.deadline = sentBytes, c.GetNow(), c.GetNow()+streamStallTimeout
+		s.verifyArrivedObjects()
+	}
+	s.target.Post(streamStepInterval, s.checkProgress)
+}
+
+func (s *stream) verifyArrivedObjects() {
+	for ; s.arrivedCount < len(s.header.Labels) && s.arrivedSize+s.header.Labels[s.arrivedCount].Size <= s.sentBytes; s.arrivedCount++ {
+		label := s.header.Labels[s.arrivedCount]
+		if s.arrivedSize += label.Size; s.readSource(s.arrivedCount) {
+			s.verified = append(s.verified, label)
 		}
-	})
+	}
+}
+
+// storeBytes ends ReceiveBytes. streamErr is nil if every byte has arrived.
+func (s *stream) storeBytes(streamErr error) {
+	done, d := s.reportBytes, s.receiver.disk
+	s.reportBytes, s.flow.remainingBytes = nil, 0
+	if streamErr == nil {
+		s.verifyArrivedObjects()
+	} else if len(s.verified) == 0 || s.isInterrupted {
+		done(nil, streamErr)
+		return
+	}
+	s.cluster.observeStep(stepBytesReceived, s.receiver)
+	switch {
+	case d.drawFault(d.corruptionProbability): // The damage that the read-back detects.
+		d.hasCausedDamage = true
+		s.receiver.node.Holder.ReportDamagedWrite()
+		done(nil, errWriteFailed)
+	case d.isFull: // The store allocates the space of the labels with that of the bytes.
+		done(nil, errWriteFailed)
+	default:
+		done(s.verified, streamErr)
+	}
 }
 
 func (s *stream) reportLastByte() {

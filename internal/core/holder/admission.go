@@ -10,8 +10,8 @@ import (
 
 const (
 	reservationLifetime = 10 * time.Second
-	// maxUploadShare is the share of the configured upload rate that rotation may need.
-	maxUploadShare = 0.8
+	// maxUploadShare is the share of the uplink that rotation may need.
+	maxUploadShare = 0.92
 )
 
 // maxIncomingCounts bounds the reservations and streams beyond which a transfer is refused.
@@ -127,13 +127,13 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 	for _, r := range h.admission.reservations {
 		incomingBytes += r.byteCount
 	}
-	rotatableBytes := maxUploadShare * float64(h.uplink.limit) * h.scheduler.epoch.Seconds()
+	rotatableBytes := maxUploadShare * float64(h.link.GetUplink()) * h.scheduler.epoch.Seconds()
 	switch transferCount := len(h.admission.reservations) + len(h.admission.streams); {
 	case incomingBytes > h.store.GetAvailableBytes():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
-	case h.uplink.limit > 0 && float64(h.inventory.byteCount+incomingBytes) > rotatableBytes:
-		return protocol.NewError(protocol.CodeIneligible, "peer %s could not rotate %d more bytes within its upload limit", self, offer.ByteCount)
-	case transferCount >= maxIncomingCounts[offer.Purpose]:
+	case rotatableBytes > 0 && offer.LoadLimit > 0 && float64(h.inventory.byteCount+incomingBytes) > rotatableBytes:
+		return protocol.NewError(protocol.CodeOverloaded, "peer %s could not rotate %d more bytes on its uplink", self, offer.ByteCount)
+	case transferCount >= maxIncomingCounts[offer.Purpose], offer.LoadLimit > 0 && h.link.IsDownlinkCongested():
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d transfers", self, transferCount)
 	case offer.LoadLimit > 0 && h.getExpectedCount()+offer.ObjectCount > offer.LoadLimit:
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s would hold more than %d objects", self, offer.LoadLimit)

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/membership"
 	"custody/internal/protocol"
 )
@@ -41,9 +42,10 @@ type StoredBatch struct {
 // Streamer sends copies to other peers.
 type Streamer interface {
 	membership.DialProber
+	bandwidth.Shaper
 	// Send streams the copies named by Sources and waits for the receiver's final reply.
 	// It fails if the stream stalls. It skips a copy that is unreadable or was wiped.
-	Send(stream OutgoingStream, done func(SendResult)) SendHandle
+	Send(stream OutgoingStream, done func(SendResult)) bandwidth.Stream
 }
 
 // OutgoingStream describes one handoff stream.
@@ -62,20 +64,15 @@ type SendResult struct {
 	Corrupt []protocol.CopyRef // Sources that failed authentication or the receiver's digest check.
 }
 
-// SendHandle controls a running Send.
-type SendHandle interface {
-	GetSentBytes() int64
-	// Cancel ends the stream early. The callback of Send still runs.
-	Cancel()
-}
-
 // IncomingStream is a transfer whose header has arrived.
 // The holder calls ReceiveBytes and WriteKeys at most once each, in that order, and then Finish exactly once.
 type IncomingStream interface {
 	// ReceiveBytes stores the objects, encrypted under keys that are still only in memory.
 	// verified holds the labels whose bytes match their digest; the rest are discarded.
-	// It fails if the stream stalls.
+	// If the stream breaks or stalls, err tells so, and verified holds the objects that had arrived.
 	ReceiveBytes(done func(verified []protocol.Label, err error))
+	// Interrupt makes a running ReceiveBytes fail soon. It may be called at any time.
+	Interrupt()
 	// WriteKeys makes the bytes and keys of the verified objects durable and readable.
 	// After a failure some copies may be readable, so the holder treats all of them as present.
 	WriteKeys(done func(error))

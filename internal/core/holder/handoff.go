@@ -1,13 +1,18 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
+
+// partialCommitTimeout is how long the sender of a broken stream lets its receiver commit the objects that arrived.
+const partialCommitTimeout = 3 * time.Second
 
 // handoff is the sender's side of one transfer.
 type handoff struct {
@@ -17,6 +22,7 @@ type handoff struct {
 	size     int64
 	deadline reactor.Instant
 	receiver protocol.PeerID
+	claim    *bandwidth.Transfer
 	isRescue bool // The copies are not the recognized ones.
 
 	isAwaitingCopyStatuses bool
@@ -31,7 +37,7 @@ func (h *Holder) startHandoff(head *batch) {
 	} else if now-head.deadline > h.scheduler.epoch/2 {
 		outgoing.purpose = protocol.PurposeBacklog
 	}
-	outgoing.copies, outgoing.size = selectCopies(head, hints.BatchLimit, now)
+	outgoing.copies, outgoing.size = h.selectCopies(head, hints.BatchLimit)
 	h.runHandoff(outgoing, hints)
 }
 
@@ -40,11 +46,15 @@ func (h *Holder) runHandoff(outgoing *handoff, hints *protocol.PlacementHints) {
 	for _, held := range outgoing.copies {
 		held.setState(stateSending)
 	}
-	h.scheduler.handoffCount++
-	h.scheduler.handoffBytes += outgoing.size
+	outgoing.claim = h.link.StartTransfer(outgoing.size, outgoing.deadline)
+	if outgoing.isRescue {
+		h.scheduler.rescueCount++
+	}
 	h.requestScheduling()
 	h.findReceiver(outgoing, hints, func(receiver protocol.PeerID) {
+		outgoing.copies[0].batch.adjustSizeLimit(outgoing.size, receiver != 0)
 		if h.counters.LacksReceiver = receiver == 0; receiver == 0 {
+			h.recordFailure(outgoing, protocol.FailureNoReceiver, nil)
 			h.finishHandoff(outgoing, stateCurrent, false)
 			return
 		}
@@ -64,6 +74,7 @@ func (h *Holder) prepareHandoff(outgoing *handoff) {
 	routing.Call(h.router, outgoing.group.id, command, h.router.ScaleTimeout(outgoing.group.id, commandTimeout), func(prepared *protocol.Prepared, err error) {
 		h.recordGroupResult(outgoing.group, err)
 		if err != nil || len(prepared.Codes) != len(outgoing.copies) || !slices.Contains(prepared.Codes, protocol.CodeOK) || !h.maySend() {
+			h.recordFailure(outgoing, protocol.FailurePrepare, err)
 			h.finishHandoff(outgoing, stateUnconfirmed, false)
 			return
 		}
@@ -78,7 +89,11 @@ func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 			Group: outgoing.group.id, Transfer: prepared.Transfer, Purpose: outgoing.purpose, Labels: make([]protocol.Label, 0, len(outgoing.copies)),
 			Leader: h.router.GetLeader(outgoing.group.id),
 		},
-		OnLastByte: func() { h.awaitCopyStatuses(outgoing, prepared.Transfer) },
+		OnLastByte: func() {
+			outgoing.claim.MarkSent()
+			h.markSent(outgoing)
+			h.awaitCopyStatuses(outgoing, prepared.Transfer, func(bool) {})
+		},
 	}
 	for index, held := range outgoing.copies {
 		if prepared.Codes[index] == protocol.CodeOK {
@@ -87,37 +102,66 @@ func (h *Holder) streamHandoff(outgoing *handoff, prepared *protocol.Prepared) {
 			stream.Header.Labels, stream.Sources = append(stream.Header.Labels, label), append(stream.Sources, held.label.GetRef())
 		}
 	}
-	var monitor *streamMonitor
-	handle := h.streamer.Send(stream, func(result SendResult) {
-		monitor.finishMonitoring(result)
-		h.health.RecordHandoff(outgoing.receiver, monitor.startedAt, result.Err)
+	startedAt := h.reactor.GetNow()
+	var handle bandwidth.Stream
+	handle = h.streamer.Send(stream, func(result SendResult) {
+		cancelCause := outgoing.claim.EndStream(result.Err == nil)
+		h.health.RecordHandoff(outgoing.receiver, startedAt, result.Err)
 		h.ReportDamage(outgoing.group.id, protocol.CodeMissing, result.Missing)
 		h.ReportDamage(outgoing.group.id, protocol.CodeCorrupt, result.Corrupt)
-		if result.Err != nil {
-			h.reactor.Logger.Debug("handoff stream failed", "group", outgoing.group.id, "receiver", outgoing.receiver, "error", result.Err)
-			h.reactor.MarkSuspect(outgoing.receiver)
-			h.abortTransfer(outgoing.group.id, prepared.Transfer, func() { h.finishHandoff(outgoing, stateUnconfirmed, false) })
+		if result.Err == nil {
+			// The receiver's reply is only a hint. The group's copy status decides each copy.
+			h.finishHandoff(outgoing, stateUnconfirmed, true)
 			return
 		}
-		// The receiver's reply is only a hint. The group's copy status decides each copy.
-		h.finishHandoff(outgoing, stateUnconfirmed, true)
+		h.recordFailure(outgoing, cmp.Or(cancelCause, classifyStreamError(result.Err)), result.Err)
+		h.reactor.MarkSuspect(outgoing.receiver)
+		abortAt := h.reactor.GetNow()
+		if protocol.GetCode(result.Err) == protocol.CodeUnreachable && handle.GetSentBytes() >= stream.Header.Labels[0].Size {
+			abortAt += h.reactor.ScaleTimeout(partialCommitTimeout)
+			h.markSent(outgoing)
+		}
+		h.abortHandoff(outgoing, prepared.Transfer, abortAt)
 	})
-	monitor = h.monitorStream(outgoing, handle)
+	outgoing.claim.BeginStream(handle, outgoing.receiver, outgoing.copies[0].batch.failureCount)
+}
+
+// abortHandoff closes the transfer of a failed stream at abortAt, unless its receiver has ended it by then.
+func (h *Holder) abortHandoff(outgoing *handoff, transfer protocol.TransferID, abortAt reactor.Instant) {
+	abortTransfer := func() {
+		h.abortTransfer(outgoing.group.id, transfer, func() { h.finishHandoff(outgoing, stateUnconfirmed, false) })
+	}
+	if h.reactor.GetNow() >= abortAt {
+		abortTransfer()
+		return
+	}
+	h.awaitCopyStatuses(outgoing, transfer, func(isPending bool) {
+		if !isPending {
+			abortTransfer()
+			return
+		}
+		h.reactor.RunAfter(handoffBackoff.Min, func() { h.abortHandoff(outgoing, transfer, abortAt) })
+	})
+}
+
+// markSent records the time from which the receiver may have readable copies.
+func (h *Holder) markSent(outgoing *handoff) {
+	now := h.reactor.GetNow()
+	for _, held := range outgoing.copies {
+		held.sentAt = cmp.Or(held.sentAt, now)
+	}
 }
 
 // awaitCopyStatuses asks the group to answer when the transfer ends. Asking only after the
 // receiver's reply would leave two readable copies for one and a half round trips longer.
-func (h *Holder) awaitCopyStatuses(outgoing *handoff, transfer protocol.TransferID) {
-	now := h.reactor.GetNow()
-	for _, held := range outgoing.copies {
-		held.sentAt = now
-	}
+func (h *Holder) awaitCopyStatuses(outgoing *handoff, transfer protocol.TransferID, done func(isPending bool)) {
 	outgoing.isAwaitingCopyStatuses = true
 	check := &protocol.CheckCopies{Copies: getRefs(outgoing.copies), AwaitedTransfer: transfer}
 	h.requestCopyStatuses(outgoing.group, check, outgoing.copies, func(statuses []protocol.CopyStatus) {
 		if outgoing.isAwaitingCopyStatuses = false; statuses != nil {
 			h.applyCopyStatuses(outgoing.group, outgoing.copies, statuses)
 		}
+		done(slices.Contains(statuses, protocol.CopyStatusLeaving))
 	})
 }
 
@@ -125,16 +169,13 @@ func (h *Holder) awaitCopyStatuses(outgoing *handoff, transfer protocol.Transfer
 func (h *Holder) finishHandoff(outgoing *handoff, next copyState, isSuccess bool) {
 	if outgoing.isRescue {
 		next = stateUnconfirmed
+		h.scheduler.rescueCount--
 		// The rescue may have replaced another copy on this peer.
 		for _, b := range outgoing.group.batches {
 			h.requestCheck(b, recheckInterval)
 		}
 	}
-	h.scheduler.handoffCount--
-	h.scheduler.handoffBytes -= outgoing.size
-	if !isSuccess {
-		h.counters.FailedHandoffCount++
-	}
+	outgoing.claim.Finish()
 	for _, held := range outgoing.copies {
 		if held.state == stateSending {
 			held.setState(next)

@@ -6,7 +6,7 @@
 //
 // One handoff, in the order of the code:
 //
-//	schedule.go   picks the copies with the earliest deadline
+//	schedule.go   picks the copies with the earliest deadline, when package bandwidth lets them start
 //	offer.go      finds a receiver
 //	admission.go  (on the receiver) reserves space, or refuses
 //	handoff.go    prepares the transfer at the group, and streams the copies
@@ -20,6 +20,7 @@ package holder
 import (
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
 	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
@@ -58,7 +59,8 @@ type Holder struct {
 	scheduler scheduler
 	salvage   salvageState
 	dialQueue *reactor.CallQueue
-	uplink    uplinkEstimate
+	link      *bandwidth.Link
+	receiving []*incomingTransfer // Those whose bytes are arriving.
 	damage    damageState
 
 	isStopping      bool
@@ -73,10 +75,12 @@ func New(config Config, stored []StoredBatch) *Holder {
 		reactor: config.Reactor, table: config.Table, router: config.Router, health: config.Health, store: config.Store, streamer: config.Streamer,
 		inventory: inventory{groups: map[protocol.GroupID]*group{}},
 		admission: admission{streams: map[transferKey]bool{}},
-		uplink:    uplinkEstimate{limit: config.MaxUploadRate},
 	}
 	h.dialQueue = h.reactor.NewCallQueue(maxContactSlotCount, contactSlotTimeout)
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
+	h.link = bandwidth.New(bandwidth.Config{
+		Reactor: h.reactor, Shaper: config.Streamer, MaxUploadRate: config.MaxUploadRate, IsDialable: h.isDialable, OnChange: h.requestScheduling,
+	})
 	h.startDamageTracking()
 	h.announceDamage()
 	for _, found := range stored {
@@ -107,6 +111,11 @@ func (h *Holder) isEvacuating() bool {
 	return h.isStopping || h.isDiskDamaging() || h.table.IsEvacuating(h.reactor.Self) || h.table.IsRevoked(h.reactor.Self)
 }
 
+func (h *Holder) isDialable(id protocol.PeerID) bool {
+	record, isKnown := h.table.GetPeer(id)
+	return isKnown && !record.Reachability.IsOutboundOnly && !h.table.IsRevoked(id) && !h.table.IsRevoked(h.reactor.Self)
+}
+
 func (h *Holder) isWitness(id protocol.GroupID) bool {
 	return h.table.GetRoute(id).HasPeer(h.reactor.Self)
 }
@@ -125,6 +134,7 @@ func (h *Holder) handleDirectoryChange(change directory.Change) {
 		}
 	case directory.ChangeRoute:
 		// A witness holds no data of its group.
+		h.interruptIneligibleStreams()
 		if held := h.inventory.groups[change.Group]; held != nil && h.isWitness(change.Group) {
 			for _, b := range held.batches {
 				h.expediteBatch(b)

@@ -47,9 +47,10 @@ type batch struct {
 	currentSize  int64
 
 	acquiredAt   reactor.Instant
-	deadline     reactor.Instant // When the next handoff should start.
+	deadline     reactor.Instant // When the last byte of the next handoff should leave.
 	retryAt      reactor.Instant
 	failureCount int
+	sizeLimit    int64 // Of one handoff, since no peer accepted a larger one. Zero is no limit.
 
 	needsCheck bool
 	checkAt    reactor.Instant // When the check is due, if needsCheck is set.

@@ -30,7 +30,7 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 	candidates := placement.ChoosePeers(h.reactor, h.table, h.table.GetRoute(outgoing.group.id), placement.CandidateCount,
 		canReceive,
 		func(record protocol.PeerRecord) (penalty int) {
-			if h.uplink.isSlowReceiver(record.ID) {
+			if h.link.IsSlowReceiver(record.ID) {
 				penalty += 4
 			}
 			if record.ID == previousHolder {
@@ -42,7 +42,7 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 			return penalty
 		})
 	count, collector := len(outgoing.copies), hints.Collector
-	if count <= hints.CollectorRoom && canReceive(collector) && !h.reactor.IsSuspect(collector) && !h.uplink.isSlowReceiver(collector) {
+	if count <= hints.CollectorRoom && canReceive(collector) && !h.reactor.IsSuspect(collector) && !h.link.IsSlowReceiver(collector) {
 		candidates = slices.Insert(candidates, 0, collector)
 		hints.CollectorRoom -= count
 	}

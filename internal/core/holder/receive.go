@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
@@ -27,13 +29,21 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 	h.admission.streams[incoming.transferKey] = true
 	h.admission.streamed.objectCount += claimed.objectCount
 	h.admission.streamed.byteCount += claimed.byteCount
+	h.receiving = append(h.receiving, incoming)
+	h.link.SetIncomingCount(len(h.receiving))
 	stream.ReceiveBytes(func(verified []protocol.Label, err error) {
+		h.receiving = slices.DeleteFunc(h.receiving, func(other *incomingTransfer) bool { return other == incoming })
+		h.link.SetIncomingCount(len(h.receiving))
+		// A broken handoff commits the objects that arrived. A store does not, because its request has one outcome.
+		if len(verified) > 0 && incoming.purpose != protocol.PurposeStore {
+			err = nil
+		}
 		h.admission.streamed.objectCount -= claimed.objectCount
 		h.admission.streamed.byteCount -= claimed.byteCount
 		if err == nil && len(verified) == 0 {
 			err = protocol.NewError(protocol.CodeCorrupt, "no object of transfer %d matches its digest", incoming.transfer)
 		}
-		if refusal := h.checkEligibility(incoming.group, incoming.purpose); err == nil && refusal != nil {
+		if refusal := h.checkEligibility(incoming.group, incoming.purpose); refusal != nil {
 			err = refusal
 		}
 		if err != nil {
@@ -44,6 +54,15 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		}
 		h.writeKeysAndCommit(incoming, verified)
 	})
+}
+
+// interruptIneligibleStreams ends the streams whose objects the peer would discard on arrival.
+func (h *Holder) interruptIneligibleStreams() {
+	for _, incoming := range h.receiving {
+		if h.checkEligibility(incoming.group, incoming.purpose) != nil {
+			incoming.stream.Interrupt()
+		}
+	}
 }
 
 // admitStream checks a header and claims capacity for its objects.

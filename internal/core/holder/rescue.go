@@ -27,10 +27,11 @@ func (h *Holder) isHandoffDue(b *batch) bool {
 func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
 	now := h.reactor.GetNow()
 	spares = slices.DeleteFunc(spares, func(held *heldCopy) bool { return held.batch.retryAt > now })
-	for len(spares) > 0 && h.hasFreeSlot() {
+	// Rotation can keep the link full, so one rescue does not wait for it.
+	for len(spares) > 0 && (h.hasFreeSlot() || h.maySend() && h.scheduler.rescueCount == 0) {
 		outgoing := &handoff{group: g, purpose: protocol.PurposeEvacuation, deadline: now, isRescue: true}
 		for _, held := range spares[:min(len(spares), protocol.MaxBatchCount)] {
-			if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > protocol.MaxBatchSize {
+			if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > h.link.GetBatchSize() {
 				break
 			}
 			outgoing.copies, outgoing.size = append(outgoing.copies, held), outgoing.size+held.label.Size

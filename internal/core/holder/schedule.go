@@ -6,23 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
 const (
-	// The holder runs minHandoffCount handoffs of any size, and more while they total less than
-	// maxHandoffBytes. That fills the link without delaying the end of every transfer to the last moment.
-	minHandoffCount = 3
-	maxHandoffCount = 16
-	maxHandoffBytes = 8 << 20
-	// An evacuation starts everything at once, so it runs minEvacuationCount handoffs, and more only up to the
-	// bandwidth-delay product at evacuationRate bytes per second. Further ones would only queue ahead of reads.
-	minEvacuationCount = 2
-	evacuationRate     = 50e6
 	// hintsLifetime is how recently a group must have answered for its batches to start.
 	hintsLifetime = 3 * time.Second
+	// maxLeadShare is the share of an epoch by which a handoff may precede its deadline.
+	maxLeadShare = 0.9
 )
 
 // handoffBackoff is the pause after a failed handoff of a batch.
@@ -33,11 +27,11 @@ type scheduler struct {
 	timer *reactor.Timer
 	epoch time.Duration // The epoch that the deadlines were computed for.
 
-	handoffCount int
-	handoffBytes int64
+	rescueCount    int
+	recentFailures [len(protocol.HandoffFailures)]recentFailures
 }
 
-// drawHoldDuration returns the time until a handoff should start: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
+// drawHoldDuration returns the time until a handoff should end: slightly less than an epoch, with jitter that spreads simultaneous deadlines.
 func (h *Holder) drawHoldDuration() time.Duration {
 	return time.Duration(float64(h.scheduler.epoch) * (0.98 - 0.02*h.reactor.Random.Float64()))
 }
@@ -72,28 +66,30 @@ func (h *Holder) expediteBatch(b *batch) {
 
 func (h *Holder) requestScheduling() { h.scheduler.timer.RunWithin(0) }
 
-func (h *Holder) hasFreeSlot() bool {
-	if !h.maySend() {
-		return false
+func (h *Holder) hasFreeSlot() bool { return h.maySend() && h.link.MayStartTransfer() }
+
+func (h *Holder) getUrgency() bandwidth.Urgency {
+	switch self, _ := h.table.GetPeer(h.reactor.Self); {
+	case self.State == protocol.PeerDanger || h.table.IsAlerted(h.reactor.Self):
+		return bandwidth.UrgencyDanger
+	case h.isEvacuating():
+		return bandwidth.UrgencyEvacuation
+	default:
+		return bandwidth.UrgencyRotation
 	}
-	count, minCount, maxBytes := h.scheduler.handoffCount, minHandoffCount, int64(maxHandoffBytes)
-	if h.isEvacuating() {
-		minCount, maxBytes = minEvacuationCount, min(maxBytes, int64(evacuationRate*h.reactor.GetLatency().Seconds()))
-	}
-	return count <= h.reactor.ScaleConcurrency(maxHandoffCount-1) && (count < minCount || h.scheduler.handoffBytes < maxBytes)
 }
 
-// startDueHandoffs starts what is due while slots are free, and sets the timer for the next start.
+// startDueHandoffs starts what is due while the link has room, and sets the timer for the next start.
 func (h *Holder) startDueHandoffs() {
-	now := h.reactor.GetNow()
-	isEvacuating, isPaused := h.isEvacuating(), h.table.GetSettings().RotationPaused
-	if isPaused && !isEvacuating {
-		return
+	h.interruptIneligibleStreams()
+	now, urgency, dueCount := h.reactor.GetNow(), h.getUrgency(), 0
+	plan := h.link.BeginPlan(urgency, float64(h.inventory.byteCount)/h.scheduler.epoch.Seconds())
+	if urgency != bandwidth.UrgencyRotation {
+		dueCount = len(h.inventory.batches)
+	} else if !h.table.GetSettings().RotationPaused {
+		dueCount = h.countDueBatches(&plan, now)
 	}
-	dueCount := len(h.inventory.batches)
-	if !isEvacuating {
-		dueCount = h.countDueBatches(now)
-	}
+	plan.ApplyRate()
 	hintsBudget := h.getHintsBudget()
 	for _, b := range h.inventory.batches[:dueCount] {
 		g := b.group
@@ -122,32 +118,22 @@ func (h *Holder) startDueHandoffs() {
 
 // countDueBatches returns how many batches, in deadline order, must start now so that each
 // later one can follow in time at the uplink's rate. It sets the timer for the next of them.
-func (h *Holder) countDueBatches(now reactor.Instant) int {
-	maxLead := h.scheduler.epoch / 4
-	dueCount, queuedBytes := 0, int64(0)
+func (h *Holder) countDueBatches(plan *bandwidth.Plan, now reactor.Instant) (dueCount int) {
+	maxLead := time.Duration(maxLeadShare * float64(h.scheduler.epoch))
 	for index, b := range h.inventory.batches {
 		if b.deadline-maxLead > now {
 			h.scheduler.timer.RunWithin(b.deadline - maxLead - now)
 			break
 		}
-		if b.deadline <= now {
+		startAt := b.deadline
+		if b.currentCount > 0 && !b.group.isBlocked && b.retryAt <= now {
+			startAt = plan.AddBatch(b.currentSize, b.deadline)
+		}
+		if startAt <= now {
 			dueCount = index + 1
-			continue
-		}
-		if b.currentCount == 0 || b.group.isBlocked {
-			h.scheduler.timer.RunWithin(b.deadline - now)
-			continue
-		}
-		queuedBytes += b.currentSize
-		if startAt := b.deadline - h.uplink.estimateDuration(queuedBytes); startAt > now {
+		} else {
 			h.scheduler.timer.RunWithin(startAt - now)
-			continue
 		}
-		// Starting the first waiting batch is enough for now; its start schedules again.
-		for dueCount < index && h.inventory.batches[dueCount].currentCount == 0 {
-			dueCount++
-		}
-		return dueCount + 1
 	}
 	return dueCount
 }
@@ -155,7 +141,7 @@ func (h *Holder) countDueBatches(now reactor.Instant) int {
 // getHintsBudget returns how many more groups may be asked for placement hints. With a backlog nearly every group is due,
 // and placement hints beyond the handoffs that can start would expire unused. An unresponsive group counts only for contactSlotTimeout.
 func (h *Holder) getHintsBudget() int {
-	budget := h.reactor.ScaleConcurrency(maxHandoffCount)
+	budget := h.reactor.ScaleConcurrency(bandwidth.MaxTransferCount)
 	for _, g := range h.inventory.groups {
 		if g.isRequestingHints && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
 			budget--
@@ -204,31 +190,50 @@ func (h *Holder) countBlockedGroups() int {
 	return count
 }
 
-// selectCopies returns the copies for one handoff: those of head, or an even part of
-// them if they exceed limit, and then whole other batches of the group that still fit.
-func selectCopies(head *batch, limit int, now reactor.Instant) (copies []*heldCopy, size int64) {
-	limit = min(max(limit, 1), protocol.MaxBatchCount)
-	takeCopies := func(b *batch, count int) {
+// selectCopies returns the copies for one handoff: those of head, or an even part of them if they
+// exceed countLimit or the link's batch size, and then whole other batches of the group that still fit.
+func (h *Holder) selectCopies(head *batch, countLimit int) (copies []*heldCopy, size int64) {
+	now, sizeLimit := h.reactor.GetNow(), h.link.GetBatchSize()
+	countLimit = min(max(countLimit, 1), protocol.MaxBatchCount)
+	if head.sizeLimit > 0 {
+		sizeLimit = min(sizeLimit, head.sizeLimit)
+	}
+	takeCopies := func(b *batch, count int, targetSize int64) {
 		for _, held := range b.copies {
-			if held.state == stateCurrent && count > 0 && (len(copies) == 0 || size+held.label.Size <= protocol.MaxBatchSize) {
+			fits := size+held.label.Size/2 <= targetSize && size+held.label.Size <= protocol.MaxBatchSize
+			if held.state == stateCurrent && count > 0 && (len(copies) == 0 || fits) {
 				copies, size, count = append(copies, held), size+held.label.Size, count-1
 			}
 		}
 	}
-	// The tolerance keeps batches from being split and merged as the limit fluctuates.
-	if head.currentCount > limit*3/2 {
-		partCount := (head.currentCount + limit - 1) / limit
-		takeCopies(head, (head.currentCount+partCount-1)/partCount)
+	// The tolerance keeps batches from being split and merged as the limits fluctuate.
+	if head.currentCount > countLimit*3/2 || head.currentSize > sizeLimit*3/2 {
+		partCount := max((head.currentCount+countLimit-1)/countLimit, int((head.currentSize+sizeLimit-1)/sizeLimit))
+		if head.currentSize > sizeLimit*3/2 {
+			takeCopies(head, countLimit, head.currentSize/int64(partCount))
+		} else {
+			takeCopies(head, (head.currentCount+partCount-1)/partCount, protocol.MaxBatchSize)
+		}
 		return copies, size
 	}
-	takeCopies(head, head.currentCount)
+	takeCopies(head, head.currentCount, protocol.MaxBatchSize)
 	others := slices.SortedStableFunc(slices.Values(head.group.batches), func(left, right *batch) int { return cmp.Compare(left.deadline, right.deadline) })
 	for _, b := range others {
-		if b != head && b.retryAt <= now && len(copies)+b.currentCount <= limit && size+b.currentSize <= protocol.MaxBatchSize {
-			takeCopies(b, b.currentCount)
+		fits := b != head && b.retryAt <= now && len(copies)+b.currentCount <= countLimit && size+b.currentSize <= sizeLimit
+		if fits && (h.isEvacuating() || h.link.IsWorthMerging(b.currentSize, float64(b.deadline-head.deadline)/float64(h.scheduler.epoch))) {
+			takeCopies(b, b.currentCount, protocol.MaxBatchSize)
 		}
 	}
 	return copies, size
+}
+
+// adjustSizeLimit halves the handoffs of a batch while no peer accepts them, and doubles them again after each acceptance.
+func (b *batch) adjustSizeLimit(offeredSize int64, isAccepted bool) {
+	if !isAccepted {
+		b.sizeLimit = offeredSize/2 + 1
+	} else if b.sizeLimit *= 2; b.sizeLimit > protocol.MaxBatchSize {
+		b.sizeLimit = 0
+	}
 }
 
 // delayRetry backs off a batch whose handoff failed.

@@ -17,6 +17,8 @@ type Status struct {
 	DamagedLabelCount  int           // Labels that are set aside. Their copies are unknown, or count as missing.
 	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
+	DownloadRate       int64         // Likewise, but only a lower bound.
+	HandoffPace        int64         // Bytes per second, or 0 if unlimited.
 	OldestHoldDuration time.Duration
 
 	SentCount          uint64
@@ -24,6 +26,7 @@ type Status struct {
 	ReceivedCount      uint64
 	WipedCount         uint64
 	FailedHandoffCount uint64
+	FailureCounts      [len(protocol.HandoffFailures)]uint64
 }
 
 // DamagedCopy is a current copy that is missing or corrupt.
@@ -45,7 +48,8 @@ type CompletedHandoff struct {
 func (h *Holder) GetStatus() Status {
 	status, now := h.counters, h.reactor.GetNow()
 	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
-	status.ActiveHandoffCount, status.BlockedGroupCount, status.UploadRate = h.scheduler.handoffCount, h.countBlockedGroups(), h.uplink.rate
+	status.ActiveHandoffCount, status.BlockedGroupCount = h.link.GetTransferCount(), h.countBlockedGroups()
+	status.UploadRate, status.DownloadRate, status.HandoffPace = h.link.GetUploadRate(), h.link.GetDownlink(), h.link.GetPace()
 	status.DamagedLabelCount = h.damage.labelCount
 	for _, b := range h.inventory.batches {
 		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)

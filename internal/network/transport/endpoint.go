@@ -34,8 +34,8 @@ type Options struct {
 	StallTimeout      time.Duration // The initial value of Stream.SetStallTimeout. Default 30 s.
 	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
 	IgnoresExpiry bool
-	// UploadLimiter, if not nil, paces the bytes of all Streams. Its limit may change at any time.
-	UploadLimiter *rate.Limiter
+	// Shaper, if not nil, limits the rates of data connections.
+	Shaper *Shaper
 }
 
 func (o Options) applyDefaults() Options {

@@ -106,7 +106,7 @@ func (e *Endpoint) serveChannelLocked(c *connection, channel identity.Channel) {
 		c.socket.setRetransmissionTimeout(retransmissionTimeout)
 		startControlLocked(c)
 	case identity.ChannelData:
-		c.socket.limitUnsentBytes()
+		c.socket.limitUnsentBytes(defaultUnsentSize)
 		e.startLocked(func() { serveStreams(c, e.handler) })
 	case identity.ChannelReversed:
 		e.acceptReversalLocked(c)

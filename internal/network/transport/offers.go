@@ -37,7 +37,7 @@ func (e *Endpoint) exchangeMessage(ctx context.Context, peer protocol.PeerID, re
 		return Remote{}, nil, err
 	}
 	defer stream.Close()
-	stream.limiter = nil
+	stream.shaper = nil
 	if err := stream.WriteMessage(request); err != nil {
 		return Remote{}, nil, err
 	}
@@ -51,7 +51,7 @@ func (e *Endpoint) exchangeMessage(ctx context.Context, peer protocol.PeerID, re
 
 // serveOffer is the StreamHandler of an offer. It closes the connection unless Deliver replies before it returns.
 func serveOffer(stream *Stream, offer protocol.Message) {
-	stream.limiter = nil
+	stream.shaper = nil
 	replies := make(chan protocol.Message, 1)
 	request := protocol.Envelope{Call: 1, Body: protocol.Payload{Message: offer}}
 	stream.endpoint.config.Deliver(stream.remote, []protocol.Envelope{request}, func(reply protocol.Envelope) { replies <- reply.Body.Message })

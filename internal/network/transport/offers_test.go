@@ -2,8 +2,7 @@ package transport
 
 import (
 	"testing"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -38,7 +37,9 @@ func TestOfferAndStreamShareOneHandshake(t *testing.T) {
 }
 
 func TestOfferIgnoresTheUploadLimit(t *testing.T) {
-	archive, exhausted := newTestArchive(t), Options{UploadLimiter: rate.NewLimiter(0, 0)}
+	archive, exhausted := newTestArchive(t), Options{Shaper: NewShaper()}
+	exhausted.Shaper.SetRates(1, 1)
+	reserveBytes(exhausted.Shaper.ceiling, time.Now(), bulkSize)
 	archive.startPeer(2, exhausted)
 	expectOfferReply(t, archive.startPeer(1, exhausted), 2)
 }

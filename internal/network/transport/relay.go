@@ -195,7 +195,7 @@ func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connec
 			break
 		}
 		e.traffic.relayedByteCount.Add(uint64(length))
-		if limiter := e.config.UploadLimiter; limiter != nil && limiter.WaitN(ctx, length) != nil {
+		if e.config.Shaper.waitForBytes(ctx, length, false) != nil {
 			break
 		}
 		_ = destination.socket.SetWriteDeadline(time.Now().Add(2 * e.config.StallTimeout)) // If the socket is closed, the write fails too.
@@ -211,7 +211,7 @@ func serveIntroduce(stream *Stream, request *protocol.Introduce) {
 	if err := stream.endpoint.passIntroduction(stream.remote.ID, request); err != nil {
 		reply = protocol.ConvertError(err)
 	}
-	if stream.limiter = nil; stream.WriteMessage(reply) == nil {
+	if stream.shaper = nil; stream.WriteMessage(reply) == nil {
 		stream.Release()
 	}
 }

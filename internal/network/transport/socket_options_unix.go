@@ -5,7 +5,7 @@ package transport
 import "golang.org/x/sys/unix"
 
 // limitUnsentBytes keeps the kernel's send queue short, so that a completed write indicates progress on the link.
-func (s *socket) limitUnsentBytes() { s.setOption(unix.TCP_NOTSENT_LOWAT, 4*bulkSize) }
+func (s *socket) limitUnsentBytes(size int) { s.setOption(unix.TCP_NOTSENT_LOWAT, size) }
 
 // setOption sets a TCP option. Each option only tunes timing, so a kernel may refuse it.
 func (s *socket) setOption(option, value int) {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/protocol"
 )
 
@@ -24,11 +22,13 @@ type Stream struct {
 	cancel        context.CancelCauseFunc
 	stopAborting  func() bool
 	stallTimeout  time.Duration
-	limiter       *rate.Limiter // Nil if the output is not paced.
-	output        *buffer       // Plaintext that is not yet sent, or that may have to be sent again.
-	sentLength    int           // The number of bytes of output that are already sent.
-	mayBeStale    bool          // The connection came from the idle pool and has not responded since.
-	isUploading   bool          // The retransmission timeout of the dialled connection is suspended.
+	shaper        *Shaper // Nil if the output is never delayed.
+	isPaced       bool
+	isQueueShort  bool    // The kernel's send queue is limited to a few chunks.
+	output        *buffer // Plaintext that is not yet sent, or that may have to be sent again.
+	sentLength    int     // The number of bytes of output that are already sent.
+	mayBeStale    bool    // The connection came from the idle pool and has not responded since.
+	isUploading   bool    // The retransmission timeout of the dialled connection is suspended.
 	writeFailure  error
 	hasReadFailed bool
 
@@ -38,7 +38,7 @@ type Stream struct {
 }
 
 func newStream(ctx context.Context, c *connection) *Stream {
-	s := &Stream{endpoint: c.endpoint, remote: c.remote, connection: c, limiter: c.endpoint.config.UploadLimiter}
+	s := &Stream{endpoint: c.endpoint, remote: c.remote, connection: c, shaper: c.endpoint.config.Shaper}
 	s.lifetime, s.cancel = context.WithCancelCause(ctx)
 	s.SetStallTimeout(c.endpoint.config.StallTimeout)
 	s.stopAborting = context.AfterFunc(s.lifetime, s.Close)
@@ -153,6 +153,9 @@ func (s *Stream) Release() {
 	s.stopAborting()
 	s.cancel(errClosed)
 	s.writeFailure = errClosed
+	if s.isQueueShort {
+		s.connection.socket.limitUnsentBytes(defaultUnsentSize)
+	}
 	if c := s.connection; c.isOutbound() {
 		if s.isUploading {
 			c.socket.setRetransmissionTimeout(retransmissionTimeout)

@@ -4,13 +4,21 @@ import (
 	"errors"
 	"os"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/protocol"
 )
 
-// maxRecordSize is the largest plaintext of one TLS record.
-const maxRecordSize = 16 << 10
+const (
+	// maxRecordSize is the largest plaintext of one TLS record.
+	maxRecordSize = 16 << 10
+	// defaultUnsentSize is what the kernel may queue for a stream that no Shaper limits.
+	defaultUnsentSize = 4 * bulkSize
+)
+
+// EnablePacing makes the stream wait for the pace of the Shaper, and so yield to all other streams.
+func (s *Stream) EnablePacing() { s.isPaced = true }
+
+// IsShaped reports whether a limit of the Shaper has applied to bulk output of the stream.
+func (s *Stream) IsShaped() bool { return s.isQueueShort }
 
 // WriteMessage buffers one message.
 func (s *Stream) WriteMessage(message protocol.Message) error {
@@ -79,14 +87,18 @@ func (s *Stream) suspendRetransmissionTimeout() {
 	}
 }
 
-// sendOutput sends the part of the output that is not yet sent, at the pace of the upload limiter.
+// sendOutput sends the part of the output that is not yet sent, within the limits of the Shaper.
 func (s *Stream) sendOutput() error {
-	limiter := s.limiter
 	for s.output != nil && s.sentLength < len(s.output.bytes) {
 		chunk := s.output.bytes[s.sentLength:]
-		if limiter != nil && limiter.Limit() != rate.Inf {
-			chunk = chunk[:min(len(chunk), maxRecordSize, max(limiter.Burst(), 1))]
-			if err := limiter.WaitN(s.lifetime, len(chunk)); err != nil {
+		if chunkSize := s.shaper.getChunkSize(); chunkSize > 0 {
+			// TCP would send a long queue in a burst whenever its window grows.
+			if !s.isQueueShort && len(chunk) > 2*minUnsentSize {
+				s.isQueueShort = true
+				s.connection.socket.limitUnsentBytes(max(chunkSize, minUnsentSize))
+			}
+			chunk = chunk[:min(len(chunk), chunkSize)]
+			if err := s.shaper.waitForBytes(s.lifetime, len(chunk), s.isPaced); err != nil {
 				return protocol.NewError(protocol.CodeUnreachable, "wait for the upload limit: %v", err)
 			}
 		}

@@ -33,7 +33,7 @@ func (e *Endpoint) dialData(ctx context.Context, peer protocol.PeerID) (*connect
 	if err != nil {
 		return nil, wrapPeerError(peer, err)
 	}
-	c.socket.limitUnsentBytes()
+	c.socket.limitUnsentBytes(defaultUnsentSize)
 	return c, nil
 }
 

@@ -128,12 +128,16 @@ func TestUploadLimiterCountsEveryByte(t *testing.T) {
 	const size, burst = 300 << 10, 1 << 20
 	archive := newTestArchive(t)
 	archive.startPeer(1, Options{})
+	shaper := NewShaper()
+	shaper.SetRates(1, 0)
 	limiter, start := rate.NewLimiter(1, burst), time.Now()
-	testassert.RequireCode(t, archive.createClient(Options{UploadLimiter: limiter}).exchangeEcho(t, 1, size), protocol.CodeOK)
+	shaper.ceiling = limiter
+	testassert.RequireCode(t, archive.createClient(Options{Shaper: shaper}).exchangeEcho(t, 1, size), protocol.CodeOK)
 	if usedCount := burst - limiter.Tokens() + time.Since(start).Seconds(); usedCount < size {
 		t.Errorf("the limiter counted %.0f bytes, expected at least %d", usedCount, size)
 	}
-	smallBurst := archive.createClient(Options{UploadLimiter: rate.NewLimiter(1e9, 1000)})
+	shaper.ceiling = rate.NewLimiter(1e9, minChunkSize)
+	smallBurst := archive.createClient(Options{Shaper: shaper})
 	testassert.RequireCode(t, smallBurst.exchangeEcho(t, 1, size), protocol.CodeOK)
 }
 

@@ -27,9 +27,14 @@ const minLatency = 500 * time.Microsecond
 
 var errConnectionClosed = errors.New("connection closed")
 
+// GetLatency returns the one-way latency between two identities on idle links.
+func (w *World) GetLatency(from, to protocol.PeerID) time.Duration {
+	return minLatency + time.Duration(mixBits(uint64(from^to))%uint64(w.Conditions.MaxLatency+1))
+}
+
 // DrawDelay returns the time that one message takes between two identities.
 func (w *World) DrawDelay(from, to protocol.PeerID) time.Duration {
-	delay := minLatency + time.Duration(mixBits(uint64(from^to))%uint64(w.Conditions.MaxLatency+1))
+	delay := w.GetLatency(from, to) + w.GetQueueDelay(from, to)
 	if w.DrawChance(w.Conditions.DelayProbability) {
 		delay += w.DrawDuration(0, w.DrawDuration(0, w.Conditions.MaxDelay))
 	}

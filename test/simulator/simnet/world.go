@@ -17,6 +17,8 @@ type World struct {
 	Conditions Conditions
 	// IsCut reports whether traffic from one identity to another is dropped.
 	IsCut func(from, to protocol.PeerID) bool
+	// GetQueueDelay returns how long a message waits in the queues of loaded links.
+	GetQueueDelay func(from, to protocol.PeerID) time.Duration
 	// ObserveSend runs for each envelope that a process sends, with its encoded size.
 	ObserveSend func(from *Process, to protocol.PeerID, envelope protocol.Envelope, size int)
 	// Intercept may take over a message by returning true. Each call of deliver, then or later, sends one copy.
@@ -34,13 +36,14 @@ type World struct {
 // NewWorld returns a world at time zero with a reliable network.
 func NewWorld(seed uint64) *World {
 	return &World{
-		Random:      rand.New(rand.NewPCG(seed, 0)),
-		Conditions:  Conditions{MaxLatency: 40 * time.Millisecond},
-		IsCut:       func(_, _ protocol.PeerID) bool { return false },
-		ObserveSend: func(*Process, protocol.PeerID, protocol.Envelope, int) {},
-		Intercept:   func(_, _ protocol.PeerID, _ protocol.Envelope, _ func()) bool { return false },
-		Logger:      slog.New(slog.DiscardHandler),
-		processes:   map[protocol.PeerID]*Process{},
+		Random:        rand.New(rand.NewPCG(seed, 0)),
+		Conditions:    Conditions{MaxLatency: 40 * time.Millisecond},
+		GetQueueDelay: func(_, _ protocol.PeerID) time.Duration { return 0 },
+		IsCut:         func(_, _ protocol.PeerID) bool { return false },
+		ObserveSend:   func(*Process, protocol.PeerID, protocol.Envelope, int) {},
+		Intercept:     func(_, _ protocol.PeerID, _ protocol.Envelope, _ func()) bool { return false },
+		Logger:        slog.New(slog.DiscardHandler),
+		processes:     map[protocol.PeerID]*Process{},
 	}
 }
 

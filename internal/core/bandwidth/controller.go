@@ -1,0 +1,160 @@
+package bandwidth
+
+import (
+	"math"
+	"time"
+
+	"custody/internal/core/reactor"
+)
+
+// journal/bandwidth-scheduler.md has the measurements behind these values.
+const (
+	// maxQueueDelay is the longest queue that does not count as congestion.
+	maxQueueDelay = 30 * time.Millisecond
+	// A congested link gets a pace that would empty its queue in drainDuration, and at least minDrainGain times what it delivers.
+	drainDuration = time.Second
+	minDrainGain  = 0.85
+	// maxReduction bounds the effect of one sample, which may be noise.
+	maxReduction = 0.75
+	// The pace grows by growthStep in the first tick without a queue, by twice that in the second, and so on.
+	// Far below the measured uplink it grows by recoveryGain.
+	growthStep   = 0.005
+	recoveryGain = 1.25
+	// A queue that outlasts yieldDuration belongs to another program. The test is repeated every contentionPeriod.
+	yieldDuration    = 2 * time.Second
+	contentionPeriod = 12 * time.Second
+	// windowDuration is the shortest time over which a rate is measured.
+	windowDuration = 1500 * time.Millisecond
+	// saturatingStreamCount streams to different receivers are limited by the link rather than by the receivers.
+	saturatingStreamCount = 3
+	// Rates in bytes per second. Above maxPace a router's queue is too short to matter.
+	minPace = 256e3 / 8
+	maxPace = 400e6 / 8
+)
+
+var unlimited = math.Inf(1)
+
+// sample is the state of the link at one tick.
+type sample struct {
+	ByteCounts
+	queueDelays
+	time        reactor.Instant
+	busyPeriod  int     // Equal in two samples if some stream had bytes to send all the time between them.
+	streamCount int     // Streams that have bytes to send.
+	isAtPace    bool    // The bytes since the previous tick used up the pace.
+	paceBytes   float64 // What the pace has allowed so far. It does not grow while the pace is unlimited.
+}
+
+func (s sample) isCongested() bool { return s.uplink > maxQueueDelay }
+
+// getDeliveryRate returns the rate at which bytes left the uplink's queue: those
+// written between two probes passed the bottleneck between the probes' own passages.
+func (s sample) getDeliveryRate(earlier sample) float64 {
+	elapsed := s.time - earlier.time
+	return float64(s.Sent-earlier.Sent) / max(elapsed+s.uplink-earlier.uplink, elapsed/2).Seconds()
+}
+
+// controller derives the uplink's rate, and the highest pace that causes no queue, from samples. Rates are in bytes per second.
+type controller struct {
+	uplink     float64 // A lower bound until isMeasured.
+	isMeasured bool
+	delayLimit float64 // It is unlimited until a queue is seen, so a fast link is used at once.
+
+	growthCount    int
+	congestedSince reactor.Instant // The time of the last sample without a queue.
+	recent         [2]sample       // The latest first.
+	window         window
+}
+
+// window summarizes the consecutive samples of one busy period that follow first.
+type window struct {
+	first                                       sample
+	sampleCount, congestedCount, minStreamCount int
+}
+
+func (c *controller) addSample(s sample) {
+	previous, earliest := c.recent[0], c.recent[1]
+	if s.time <= previous.time {
+		return
+	}
+	c.recent = [2]sample{s, previous}
+	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
+	if !s.isCongested() || !previous.isCongested() {
+		c.congestedSince = s.time
+	}
+	if !isContinuous {
+		c.growthCount, c.window = 0, window{first: s, minStreamCount: s.streamCount}
+		return
+	}
+	if earliest.busyPeriod != s.busyPeriod || c.delayLimit == unlimited {
+		earliest = previous
+	}
+	switch {
+	case s.isCongested() && (c.delayLimit != unlimited || previous.isCongested()):
+		c.reduceLimit(s.getDeliveryRate(earliest), s.uplink)
+	case !s.isCongested() && s.isAtPace:
+		c.raiseLimit()
+	}
+	c.extendWindow(s)
+}
+
+func (c *controller) reduceLimit(deliveryRate float64, queueDelay time.Duration) {
+	limit := deliveryRate * max(1-float64(queueDelay)/float64(drainDuration), minDrainGain)
+	if c.delayLimit != unlimited {
+		limit = min(max(limit, c.delayLimit*maxReduction), c.delayLimit)
+	}
+	c.delayLimit, c.growthCount = max(limit, minPace), 0
+}
+
+func (c *controller) raiseLimit() {
+	c.growthCount++
+	c.delayLimit = max(c.delayLimit*(1+growthStep*float64(c.growthCount)), min(c.delayLimit*recoveryGain, c.uplink))
+	if c.delayLimit > maxPace {
+		c.delayLimit = unlimited
+	}
+}
+
+func (c *controller) extendWindow(s sample) {
+	w := &c.window
+	w.sampleCount, w.minStreamCount = w.sampleCount+1, min(w.minStreamCount, s.streamCount)
+	if s.isCongested() {
+		w.congestedCount++
+	}
+	if s.time-w.first.time < windowDuration {
+		return
+	}
+	var isSaturated bool
+	if isAtPace(s.Sent-w.first.Sent, s.paceBytes-w.first.paceBytes) {
+		// A queue that comes and goes shows a pace near the link's rate. With a lasting one, the pace is yielding to other traffic.
+		isSaturated = w.congestedCount > 0 && w.congestedCount < w.sampleCount
+	} else {
+		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
+	}
+	switch rate := s.getDeliveryRate(w.first); {
+	case isSaturated && !c.isMeasured:
+		c.uplink, c.isMeasured = rate, true
+	case rate > c.uplink, isSaturated && rate < c.uplink/2:
+		c.uplink += (rate - c.uplink) / 2
+	case isSaturated:
+		c.uplink += (rate - c.uplink) / 8
+	}
+	*w = window{first: s, minStreamCount: s.streamCount}
+}
+
+// isAtPace reports whether the pace, rather than TCP or the supply of batches, limited the bytes sent.
+func isAtPace(sentBytes uint64, paceBytes float64) bool {
+	return paceBytes > 0 && float64(sentBytes) >= 0.9*paceBytes
+}
+
+// isContended reports whether another program keeps the uplink's queue full, so that yielding would only starve the handoffs.
+func (c *controller) isContended() bool {
+	return (c.recent[0].time-c.congestedSince)%contentionPeriod >= yieldDuration
+}
+
+// getPace returns the highest pace without a queue, or requiredRate if that is higher and does not itself cause the queue.
+func (c *controller) getPace(requiredRate float64) float64 {
+	if !c.isContended() {
+		requiredRate = min(requiredRate, minDrainGain*c.uplink)
+	}
+	return max(c.delayLimit, requiredRate)
+}

@@ -1,0 +1,88 @@
+package bandwidth
+
+import (
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// planningShare is the share of the uplink that start times count on. The rest covers reads, control and slow starts.
+	planningShare = 0.8
+	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
+	requiredRateGain = 1.2
+	toleratedDelay   = 3 * time.Second
+	// batchDuration is the link time of a full batch.
+	batchDuration = 2 * time.Second
+	// mergeDuration is about the link time that the messages and the slow start of one more handoff cost.
+	mergeDuration = 100 * time.Millisecond
+	// unmeasuredBatchSize is the least size limit while the link may be fast.
+	unmeasuredBatchSize = 2 << 20
+)
+
+// Urgency is the reason for which a peer hands off its copies.
+type Urgency uint8
+
+// The urgencies.
+const (
+	UrgencyRotation   Urgency = iota
+	UrgencyEvacuation         // Every copy is due now.
+	UrgencyDanger             // An evacuation that ignores the volunteer's limit.
+)
+
+// Plan queues batches behind the running transfers, in the order of their deadlines.
+type Plan struct {
+	link         *Link
+	now          reactor.Instant
+	rate         float64
+	queuedBytes  int64
+	requiredRate float64
+}
+
+// BeginPlan returns a plan of the running transfers. rotationRate is the mean rate that rotation needs over an epoch.
+func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
+	isMoreUrgent := urgency > l.urgency
+	if l.urgency, l.rotationRate = urgency, rotationRate; isMoreUrgent {
+		l.controller.delayLimit = unlimited // An outdated limit must not slow an evacuation.
+	}
+	l.updateRates()
+	p := Plan{link: l, now: l.reactor.GetNow(), rate: planningShare * l.getExpectedRate(), requiredRate: rotationRate}
+	for _, t := range l.transfers {
+		p.AddBatch(t.getUnsentBytes(), t.deadline)
+	}
+	return p
+}
+
+// AddBatch returns the time from which the link must be busy for this batch to leave by its deadline.
+func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.Instant) {
+	p.queuedBytes += size
+	p.requiredRate = max(p.requiredRate, float64(p.queuedBytes)/max(deadline+toleratedDelay-p.now, toleratedDelay).Seconds())
+	// A large object travels as one TCP flow, which may not fill the link, or need a second attempt.
+	reserveBytes := max(size-protocol.MaxBatchSize, 0) / 2
+	return deadline - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
+}
+
+// ApplyRate makes the rate that the plan needs the floor of the pace.
+func (p *Plan) ApplyRate() {
+	l := p.link
+	if l.requiredRate = requiredRateGain * p.requiredRate; l.urgency != UrgencyRotation {
+		l.requiredRate = unlimited
+	}
+	l.updateRates()
+}
+
+// GetBatchSize returns the size of a full batch.
+func (l *Link) GetBatchSize() int64 {
+	size := int64(l.getExpectedRate() * batchDuration.Seconds())
+	if l.GetUplink() == 0 {
+		size = max(size, unmeasuredBatchSize)
+	}
+	return min(size, protocol.MaxBatchSize)
+}
+
+// IsWorthMerging reports whether it is cheaper to send size bytes early, by epochShare of an epoch, than in a handoff of their own.
+func (l *Link) IsWorthMerging(size int64, epochShare float64) bool {
+	uplink := l.GetUplink()
+	return uplink == 0 || float64(size)*epochShare <= float64(uplink)*mergeDuration.Seconds()
+}

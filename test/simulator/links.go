@@ -1,0 +1,152 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/bandwidth"
+	"custody/internal/protocol"
+)
+
+// Links are a fluid model. Each stream offers bytes at the rate of its congestion window, or at its share of the pace. A link
+// delivers the offers in proportion, and queues the excess. A full queue shrinks the windows. Messages wait for the queues.
+const (
+	linkStepInterval  = 50 * time.Millisecond
+	routerBufferDelay = 250 * time.Millisecond
+	initialWindowSize = 14_480
+	// A window doubles in each round trip until its first loss, and then grows by windowGrowth.
+	windowGrowth  = 0.05
+	windowBackoff = 0.7
+)
+
+// direction is the uplink or the downlink of a host.
+type direction struct {
+	rate        float64 // Bytes per second. Zero is unlimited.
+	queueDelay  time.Duration
+	offeredRate float64
+	byteCount   uint64 // Of the peer's own streams.
+}
+
+// flow is one TCP connection with bytes to send.
+type flow struct {
+	uplink, downlink      *direction
+	roundTrip             time.Duration
+	pacer                 *host // Nil unless the flow is a handoff.
+	isForeign             bool  // It belongs to another program in the household.
+	isSuspended, isClosed func() bool
+	onLastByte            func()
+
+	remainingBytes, windowSize, offeredRate float64
+	lossAt                                  time.Duration
+}
+
+// linkModel moves the bytes of all flows.
+type linkModel struct {
+	flows     []*flow
+	isRunning bool
+}
+
+// SetRates implements bandwidth.Shaper. Only handoffs send bytes, and the pace never exceeds the ceiling.
+func (h *host) SetRates(rates bandwidth.Rates) { h.pace = float64(rates.Pace) }
+
+// GetByteCounts implements bandwidth.Shaper.
+func (h *host) GetByteCounts() bandwidth.ByteCounts {
+	return bandwidth.ByteCounts{Sent: h.uplink.byteCount, Received: h.downlink.byteCount}
+}
+
+// getQueueDelay returns how long a message waits in the routers of both identities.
+func (c *cluster) getQueueDelay(from, to protocol.PeerID) (delay time.Duration) {
+	if !c.links.isRunning {
+		return 0
+	}
+	if sender := c.hostsByID[from]; sender != nil {
+		delay += sender.uplink.queueDelay
+	}
+	if receiver := c.hostsByID[to]; receiver != nil {
+		delay += receiver.downlink.queueDelay
+	}
+	return delay
+}
+
+func (c *cluster) addFlow(added *flow) {
+	added.windowSize = initialWindowSize
+	if c.links.flows = append(c.links.flows, added); !c.links.isRunning {
+		c.links.isRunning = true
+		c.Schedule(linkStepInterval, c.stepLinks)
+	}
+}
+
+func (c *cluster) stepLinks() {
+	c.links.flows = slices.DeleteFunc(c.links.flows, func(f *flow) bool { return f.remainingBytes <= 0 || f.isClosed() })
+	flows := slices.DeleteFunc(slices.Clone(c.links.flows), func(f *flow) bool { return f.isSuspended() })
+	computeOffers(flows)
+	for _, f := range flows {
+		f.moveBytes(c.GetNow())
+	}
+	c.links.isRunning = len(c.links.flows) > 0
+	for _, h := range c.hosts {
+		for _, d := range []*direction{&h.uplink, &h.downlink} {
+			if d.rate > 0 {
+				d.queueDelay = min(max(d.queueDelay+time.Duration((d.offeredRate/d.rate-1)*float64(linkStepInterval)), 0), routerBufferDelay)
+			}
+			d.offeredRate, c.links.isRunning = 0, c.links.isRunning || d.queueDelay > 0
+		}
+	}
+	if c.links.isRunning {
+		c.Schedule(linkStepInterval, c.stepLinks)
+	}
+}
+
+func computeOffers(flows []*flow) {
+	windowRates := map[*host]float64{}
+	for _, f := range flows {
+		f.offeredRate = f.windowSize / f.getRoundTrip().Seconds()
+		windowRates[f.pacer] += f.offeredRate
+	}
+	for _, f := range flows {
+		if f.pacer != nil && f.pacer.pace > 0 {
+			f.offeredRate *= min(f.pacer.pace/windowRates[f.pacer], 1)
+		} else if f.pacer == nil && !f.isForeign {
+			f.offeredRate = min(f.offeredRate, defaultLinkRate) // A client's uplink.
+		}
+		f.uplink.offeredRate += f.offeredRate
+		f.downlink.offeredRate += f.offeredRate
+	}
+}
+
+// getRoundTrip is at least one step, which keeps the model stable.
+func (f *flow) getRoundTrip() time.Duration {
+	return max(f.roundTrip, linkStepInterval) + f.uplink.queueDelay + f.downlink.queueDelay
+}
+
+func (f *flow) moveBytes(now time.Duration) {
+	roundTrip, offeredBytes := f.getRoundTrip(), f.offeredRate*linkStepInterval.Seconds()
+	deliveredBytes := min(offeredBytes*min(f.uplink.getDeliveredShare(), f.downlink.getDeliveredShare()), f.remainingBytes)
+	isLosing := max(f.uplink.queueDelay, f.downlink.queueDelay) == routerBufferDelay
+	if !f.isForeign {
+		writtenBytes := min(offeredBytes, f.remainingBytes)
+		if isLosing {
+			writtenBytes = deliveredBytes
+		}
+		f.uplink.byteCount, f.downlink.byteCount = f.uplink.byteCount+uint64(writtenBytes), f.downlink.byteCount+uint64(deliveredBytes)
+	}
+	switch {
+	case isLosing && now-f.lossAt > roundTrip:
+		f.windowSize, f.lossAt = max(f.offeredRate*roundTrip.Seconds()*windowBackoff, initialWindowSize/4), now
+	case f.windowSize > 2*f.offeredRate*roundTrip.Seconds(): // The pace limits the flow.
+	case f.lossAt == 0:
+		f.windowSize += deliveredBytes
+	default:
+		f.windowSize += deliveredBytes * windowGrowth
+	}
+	if f.remainingBytes -= deliveredBytes; f.remainingBytes <= 0 {
+		f.onLastByte()
+	}
+}
+
+func (d *direction) getDeliveredShare() float64 {
+	if d.rate == 0 || d.queueDelay == 0 && d.offeredRate <= d.rate {
+		return 1
+	}
+	return min(d.rate, d.offeredRate+d.rate*float64(d.queueDelay)/float64(linkStepInterval)) / d.offeredRate
+}
