@@ -83,7 +83,6 @@ func TestFailedElectionIsRetriedBeforeTheElectionTimeout(t *testing.T) {
 func TestReceiverSendsItsCommitStraightToTheLeader(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
-		c.RunFor(40 * time.Second) // A call from before the leader started takes 10 s to time out, and makes it suspect for 30 s.
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
 			c.assertTrue(!isGroupRequest[*protocol.Commit](from, to, message) || isLeader(to), "a Commit went to a follower")
 			return false
