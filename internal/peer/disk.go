@@ -57,13 +57,14 @@ func openDisk(config Config) (*disk, *diskContents, error) {
 func (d *disk) loadContents(config Config) (contents *diskContents, err error) {
 	contents = &diskContents{}
 	if contents.state, err = d.ReadState(); err != nil {
-		return nil, err
+		config.Logger.Error("the recorded state is unreadable, so the peer is in danger until 'custody danger --clear'", "error", err)
+		contents.state = protocol.PeerDanger
 	}
 	if contents.state == protocol.PeerLeft {
 		return nil, fmt.Errorf("peer %s has left the archive: delete %s, and ask for a new invitation to join again", d.Identity.ID, d.Path)
 	}
-	if contents.revision, err = d.RaiseRevision(protocol.NewTimestamp(time.Now())); fsutil.IsNoSpace(err) {
-		config.Logger.Warn("the disk is full, so the next start takes its revision from the clock", "error", err)
+	if contents.revision, err = d.RaiseRevision(protocol.NewTimestamp(time.Now())); fsutil.IsUnwritable(err) {
+		config.Logger.Warn("the disk cannot be written, so the next start takes its revision from the clock", "error", err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,14 @@ func (d *disk) saveDamageRecord() error {
 		d.unsavedDamage.CompareAndSwap(record, nil)
 	}
 	return err
+}
+
+// probeWrites also fails once the file system is writable again, if the copies were opened read-only.
+func (d *disk) probeWrites() error {
+	if d.store.IsReadOnly() {
+		return errors.New("the file system was read-only when the peer started: repair it, and then restart the peer")
+	}
+	return d.ProbeDisk()
 }
 
 func (d *disk) close() (err error) {

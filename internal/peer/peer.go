@@ -111,11 +111,14 @@ func (p *Peer) startServices() (err error) {
 	}
 	p.closers = append(p.closers, p.control.Close)
 	// Without a socket the peer still serves, and applies the recorded state.
-	if err := p.control.EnsureSocket(); err != nil && !fsutil.IsNoSpace(err) {
+	if err := p.control.EnsureSocket(); fsutil.IgnoreUnwritable(err) != nil {
 		return err
 	}
 	// A command may have recorded a state while the control socket did not yet exist.
-	return errors.Join(p.applyRecordedState(), p.serveMetrics())
+	if err := p.applyRecordedState(); err != nil {
+		p.logger.Error("applying the recorded state failed, and will be repeated", "error", err)
+	}
+	return p.serveMetrics()
 }
 
 func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err error) {

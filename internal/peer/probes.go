@@ -7,7 +7,7 @@ import (
 	"custody/internal/protocol"
 )
 
-func (s copyStore) ProbeDisk(done func(error)) { s.peer.runInBackground(s.peer.disk.ProbeDisk, done) }
+func (s copyStore) ProbeDisk(done func(error)) { s.peer.runInBackground(s.peer.disk.probeWrites, done) }
 
 func (s streamer) ProbeDial(target protocol.PeerRecord, done func(error)) {
 	addresses := []string{target.Address}

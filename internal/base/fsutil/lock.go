@@ -29,7 +29,7 @@ type Lock struct {
 
 // LockDirectory locks an existing directory without waiting for its owner to exit.
 func LockDirectory(directory string) (*Lock, error) {
-	file, err := os.OpenFile(filepath.Join(directory, LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, _, err := OpenOrCreate(filepath.Join(directory, LockFileName), 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock directory %s: %w", directory, err)
 	}

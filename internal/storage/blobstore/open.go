@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -20,7 +19,7 @@ const (
 )
 
 // Open opens the store in an existing directory, which only one process may use at a time.
-// It returns every batch, ordered by group and transfer, and makes them durable.
+// It returns every batch, ordered by group and transfer, and makes them durable if the disk can be written.
 // It changes no byte of the files.
 func Open(directory string, options Options) (*Store, []Batch, error) {
 	return openStore(directory, options, func(file systemFile) diskFile { return file })
@@ -47,17 +46,18 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		return err
 	}
 	for _, name := range []string{objectFileName, labelFileName} {
-		file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
+		file, isReadOnly, err := fsutil.OpenOrCreate(filepath.Join(directory, name), 0o600)
 		if err != nil {
 			return err
 		}
+		s.isReadOnly = s.isReadOnly || isReadOnly
 		device, err := fsutil.OpenDeviceReader(file.Name())
 		if err != nil {
 			return errors.Join(err, file.Close())
 		}
 		opened := systemFile{file, device}
 		s.files = append(s.files, opened)
-		if err := errors.Join(wrapFile(opened).SyncData(), fsutil.DropCache(file)); err != nil {
+		if err := errors.Join(fsutil.IgnoreUnwritable(wrapFile(opened).SyncData()), fsutil.DropCache(file)); err != nil {
 			return err
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		labels:                 fileSpace{file: labelFile, alignment: slotSize, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
 		objects:                fileSpace{file: objectFile, alignment: fsutil.PageSize, minIdleLimit: minIdleObjectLimit},
 	}
-	return fsutil.SyncDirectory(directory)
+	return fsutil.IgnoreUnwritable(fsutil.SyncDirectory(directory))
 }
 
 func (s *Store) loadCopies() ([]Batch, error) {

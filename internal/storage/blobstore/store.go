@@ -85,6 +85,7 @@ type Store struct {
 	labels, objects sharedFile
 	allocator       allocator
 	readBackBudget  *rate.Limiter
+	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
 	wipeMutex sync.Mutex
@@ -122,6 +123,9 @@ func (s *Store) CheckFiles() (err error) {
 	}
 	return err
 }
+
+// IsReadOnly reports whether Open found the file system unwritable. Every write then fails until the store is opened again.
+func (s *Store) IsReadOnly() bool { return s.isReadOnly }
 
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
 func (s *Store) Close() (err error) {

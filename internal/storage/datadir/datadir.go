@@ -113,7 +113,7 @@ func (d *Directory) Lock() (*Locked, error) {
 		fsutil.RemoveTemporaryFiles(d.getFilePath(identityFileName)),
 		d.createSubdirectories(),
 		fsutil.SyncDirectory(d.Path))
-	if err != nil {
+	if fsutil.IgnoreUnwritable(err) != nil {
 		lock.Close()
 		return nil, err
 	}

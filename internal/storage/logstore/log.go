@@ -47,7 +47,8 @@ type Log struct {
 // Open opens the log in an existing directory and returns its records, which are durable.
 // It drops a torn last record, and neither creates nor changes the file.
 //
-// A nil record stands for records that damage has destroyed. Append then fails until a Rewrite succeeds.
+// A nil record stands for records that damage has destroyed, or follows records that could not be made durable.
+// Append then fails until a Rewrite succeeds.
 func Open(directory string) (*Log, [][]byte, error) {
 	log := &Log{path: filepath.Join(directory, FileName), syncData: fsutil.SyncData}
 	records, err := log.recoverRecords()
@@ -58,20 +59,22 @@ func Open(directory string) (*Log, [][]byte, error) {
 }
 
 func (l *Log) recoverRecords() ([][]byte, error) {
-	if err := fsutil.RemoveTemporaryFiles(l.path); err != nil {
-		return nil, err
+	directoryErr := errors.Join(fsutil.RemoveTemporaryFiles(l.path), fsutil.SyncDirectory(filepath.Dir(l.path)))
+	if fsutil.IgnoreUnwritable(directoryErr) != nil {
+		return nil, directoryErr
 	}
-	if err := fsutil.SyncDirectory(filepath.Dir(l.path)); err != nil {
-		return nil, err
-	}
-	if err := l.openFile(); errors.Is(err, fs.ErrNotExist) {
+	openErr := l.openFile()
+	if errors.Is(openErr, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
+	} else if fsutil.IgnoreUnwritable(openErr) != nil {
+		return nil, openErr
 	}
 	decoded, err := readFile(l.path)
 	if err != nil {
 		return nil, err
+	}
+	if directoryErr != nil || openErr != nil {
+		decoded.records = append(decoded.records, nil)
 	}
 	// The first append overwrites whatever follows the last record.
 	l.header, l.end, l.fileSize, l.needsRewrite = decoded.header, int64(decoded.end), int64(decoded.end), decoded.isDamaged()

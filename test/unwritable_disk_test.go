@@ -1,0 +1,47 @@
+package test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/internal/storage/blobstore"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+	"custody/test/testdisk"
+)
+
+func TestPeerStartsOnAReadOnlyFileSystemAndHandsOff(t *testing.T) {
+	t.Parallel()
+	disk := testdisk.MountTmpfs(t, 2*blobstore.DefaultReserveBytes)
+	cluster, peer := startWithFirstPeerOn(t, disk)
+	documents, held := fillPeer(t, cluster, peer, 5, 1000)
+	peer.Kill()
+	testassert.RequireNoError(t, exec.Command("mount", "-o", "remount,ro", disk.Path).Run())
+	cluster.StartPeer(peer)
+	cluster.ExpectDocuments(held)
+	waitForListedPeer(cluster, peer, "the peer reports its fault", func(row admin.Peer) bool { return row.Reason == protocol.RefusalUnwritableDisk })
+	cluster.ResumeRotation()
+	for name := range held {
+		cluster.WaitForHandoffs(1, name)
+	}
+	peer.Kill()
+	cluster.ExpectDocuments(documents)
+}
+
+func TestPeerWithADamagedStateFileStartsInDanger(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	peer := cluster.GetPeers()[0]
+	documents, _ := fillPeer(t, cluster, peer, 5, 1000)
+	runOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+	peer.Kill()
+	flipFileBit(t, filepath.Join(peer.DataDirectory, "state"), 0)
+	cluster.StartPeer(peer)
+	waitForListedPeer(cluster, peer, "the peer accepts nothing", func(row admin.Peer) bool { return !row.IsAccepting })
+	runOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0)
+	peer.Kill()
+	cluster.ExpectDocuments(documents)
+}
