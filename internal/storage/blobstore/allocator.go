@@ -81,12 +81,12 @@ func (a *allocator) getAvailableBytes() int64 {
 	return max(min(a.limitBytes, measurement.limitBytes)-a.busyBytes.Load(), 0)
 }
 
-// reserveSpace allocates contiguous slots and contiguous bytes.
+// reserveSpace allocates contiguous slots and contiguous bytes, each in pages that are entirely free.
 func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	defer a.publishUsage()
-	slots, bytes, err := a.planReservation(int64(slotCount)*slotSize, byteCount)
+	slots, bytes, err := a.planReservation(fsutil.AlignUp(int64(slotCount)*slotSize, fsutil.PageSize), byteCount)
 	if err != nil {
 		return reservation{}, err
 	}

@@ -13,7 +13,6 @@ import (
 // Overwriting an idle page changes no file system metadata, which makes writes and fsync cheap.
 type fileSpace struct {
 	file              *os.File
-	alignment         int64 // Of the start of an allocated extent.
 	minIdleLimit      int64 // The idle bytes that even a nearly empty file may retain.
 	overwritesInPlace bool  // Whether to disable copy-on-write.
 
@@ -75,7 +74,7 @@ func (s *fileSpace) planAllocation(length int64) allocation {
 	if length == 0 {
 		return allocation{}
 	}
-	fit, container := s.free.findFirstFit(length, s.alignment)
+	fit, container := s.free.findFirstFit(length, fsutil.PageSize)
 	pages := fit.getOuterPages().getIntersection(container.getInnerPages())
 	return allocation{extent: fit, pages: pages, growthBytes: pages.getLength() - s.idle.getOverlapLength(pages)}
 }

@@ -26,7 +26,7 @@ func Open(directory string, options Options) (*Store, []Batch, error) {
 }
 
 func openStore(directory string, options Options, wrapFile func(systemFile) diskFile) (*Store, []Batch, error) {
-	store := &Store{batches: map[batchID]*storedBatch{}, readBackBudget: rate.NewLimiter(readBackRate, readBackBurstSize)}
+	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}, readBackBudget: rate.NewLimiter(readBackRate, readBackBurstSize)}
 	var batches []Batch
 	err := store.openFiles(directory, options, wrapFile)
 	if err == nil {
@@ -68,8 +68,8 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		limitBytes:             getUsageLimit(options.QuotaBytes),
 		reserveBytes:           options.ReserveBytes,
 		releaseUnlabelledSpace: s.releaseUnlabelledSpace,
-		labels:                 fileSpace{file: labelFile, alignment: slotSize, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
-		objects:                fileSpace{file: objectFile, alignment: fsutil.PageSize, minIdleLimit: minIdleObjectLimit},
+		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
+		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
 	}
 	return fsutil.IgnoreUnwritable(fsutil.SyncDirectory(directory))
 }
@@ -123,13 +123,16 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 		if s.batches[id] == nil {
 			s.batches[id] = &storedBatch{id: id}
 		}
-		if i == 0 || id != slots[i-1].batch {
+		if s.addDuplicate(s.batches[id], &slots[i]) {
+			continue
+		}
+		if last := len(batches) - 1; last < 0 || id != (batchID{batches[last].Group, batches[last].Transfer}) {
 			batches = append(batches, Batch{Group: id.group, Transfer: id.transfer, StoredAt: slots[i].storedAt})
 		}
 		stored, listed := s.batches[id], &batches[len(batches)-1]
 		stored.copies = append(stored.copies, slots[i].storedCopy)
 		listed.Labels = append(listed.Labels, slots[i].getLabel(id.transfer))
+		s.copyCount++
 	}
-	s.copyCount += len(slots)
 	return batches
 }

@@ -41,8 +41,9 @@ func Scan(directory string, options ScanOptions) (ScanResult, error) {
 	if err != nil {
 		return ScanResult{}, fmt.Errorf("scan the copies in %s: %w", directory, err)
 	}
-	for _, copies := range [][]ScannedCopy{result.Copies, result.Unreadable} {
-		slices.SortFunc(copies, func(a, b ScannedCopy) int { return compareRefs(a.Label.GetRef(), b.Label.GetRef()) })
+	for _, copies := range []*[]ScannedCopy{&result.Copies, &result.Unreadable} {
+		slices.SortFunc(*copies, func(a, b ScannedCopy) int { return compareRefs(a.Label.GetRef(), b.Label.GetRef()) })
+		*copies = slices.Compact(*copies) // A slot may have a backup.
 	}
 	return result, nil
 }

@@ -53,7 +53,7 @@ func TestQuotaHoldsUnderConcurrentWriters(t *testing.T) {
 	const quotaBytes = 4 << 20
 	store, _ := openTestStore(t, t.TempDir(), Options{QuotaBytes: quotaBytes})
 	stored := fillStore(t, store, 100_000)
-	requireEqual(t, "stored count", len(stored), 40)
+	requireEqual(t, "stored count", len(stored), 39) // Each has 25 pages of bytes and one of labels.
 	for i := range 10 {
 		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stored[i])))
 		stored = slices.Delete(stored, i, i+1) // Every second object, so no hole fits a larger batch.

@@ -7,8 +7,8 @@
 //  1. A copy exists if and only if its slot is valid.
 //  2. A slot is written only after the copy's bytes are durable.
 //  3. A slot and its bytes are reused only after the slot is durably zero.
-//  4. A write changes no byte of another copy or slot. The disk must not damage
-//     the unchanged bytes of a sector that it is rewriting when power fails.
+//  4. A write touches no 4 KiB sector with the bytes or the only slot of another copy,
+//     except for a wipe on a full file system.
 //
 // All methods block. A Store is safe for concurrent use and has no background activity.
 package blobstore
@@ -90,9 +90,10 @@ type Store struct {
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
 	wipeMutex sync.Mutex
 
-	mutex     sync.RWMutex // Never held during a system call.
-	batches   map[batchID]*storedBatch
-	copyCount int
+	mutex          sync.RWMutex // Never held during a system call.
+	batches        map[batchID]*storedBatch
+	copyCount      int
+	duplicateSlots map[int64][]extent // The further slots of a copy, by its slotOffset.
 }
 
 // GetAvailableBytes returns how many more object bytes fit within the quota and

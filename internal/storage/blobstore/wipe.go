@@ -8,15 +8,15 @@ import (
 	"custody/internal/protocol"
 )
 
-// Wipe durably overwrites the keys and labels of the copies, with one fsync, and then frees their bytes.
+// Wipe durably overwrites the keys and labels of the copies, and then frees their bytes. Whole batches take one fsync.
 // It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
 // After a crash or an error any subset of the copies may remain; repeating the call is safe.
 // Reads of the copies fail with ErrWiped from the start of the call.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	mark := s.labels.beginWrites()
-	handles, err := s.overwriteSlots(group, refs)
+	handles, isDurable, err := s.overwriteSlots(group, refs)
 	defer clear(handles)
-	if err == nil && len(handles) > 0 {
+	if err == nil && len(handles) > 0 && !isDurable {
 		err = s.labels.syncWrites(mark)
 	}
 	if err != nil {
@@ -37,23 +37,25 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 }
 
 // overwriteSlots returns the handles of the copies that exist.
-func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) ([]copyHandle, error) {
+func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) (handles []copyHandle, isDurable bool, err error) {
 	s.wipeMutex.Lock()
 	defer s.wipeMutex.Unlock()
-	handles := slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
+	handles = slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
 	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping = true })
 	var slots extentSet
+	s.mutex.RLock()
 	for i := range handles {
-		slots.addExtent(handles[i].getSlotExtent())
+		s.addSlots(&slots, &handles[i].storedCopy)
 	}
-	err := s.labels.zeroExtents(slots)
+	s.mutex.RUnlock()
+	isDurable, err = s.zeroSlots(slots)
 	if fsutil.IsNoSpace(err) {
 		for _, pages := range s.deallocateWipingPages() {
 			slots.removeExtent(pages)
 		}
 		err = s.labels.zeroExtents(slots)
 	}
-	return handles, err
+	return handles, isDurable, err
 }
 
 // updateCopies applies update to those of the copies that are still stored.
@@ -80,7 +82,8 @@ func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
 		if index < 0 || batch.copies[index].slotOffset != handle.slotOffset {
 			continue
 		}
-		slots.addExtent(handle.getSlotExtent())
+		s.addSlots(&slots, &handle.storedCopy)
+		delete(s.duplicateSlots, handle.slotOffset)
 		if !handle.isOverlapped {
 			bytes.addExtent(handle.getExtent())
 		}

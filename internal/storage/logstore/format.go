@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -29,6 +30,7 @@ const (
 	magic              = "custodyW"
 	sectorSize         = 4096
 	version1SectorSize = 512
+	logicalSectorSize  = 512
 	fileHeaderSize     = 32
 	frameHeaderSize    = 12
 	// paddingByte follows a record, so that the written sectors can be told from the zeros that extend the file.
@@ -133,6 +135,29 @@ func (h fileHeader) decodeFrame(contents []byte, offset int) ([]byte, frameState
 	return record, compareChecksum(record, frame[4:], frameIncomplete)
 }
 
+// isWrittenWhole reports whether an invalid frame shows that its write finished: it has a valid header or its padding,
+// and none of its logical sectors has only the zeros that precede an append.
+func (h fileHeader) isWrittenWhole(frame []byte, state frameState) bool {
+	const minPaddingSize = 8
+	size := h.sectorSize
+	if state == frameIncomplete {
+		size = fsutil.AlignUp(frameHeaderSize+int(binary.LittleEndian.Uint32(frame)), h.sectorSize)
+	}
+	if size > len(frame) {
+		return false
+	}
+	// Erased flash memory reads as padding.
+	if frame = frame[:size]; state == frameAbsent && (!bytes.HasSuffix(frame, padding[:minPaddingSize]) || bytes.HasPrefix(padding, frame)) {
+		return false
+	}
+	for logicalSector := range slices.Chunk(frame, logicalSectorSize) {
+		if bytes.Count(logicalSector, []byte{0}) == len(logicalSector) {
+			return false
+		}
+	}
+	return true
+}
+
 // compareChecksum returns frameValid, frameBitFlipped, or else mismatchState.
 func compareChecksum(data, encodedChecksum []byte, mismatchState frameState) frameState {
 	checksum := binary.LittleEndian.Uint32(encodedChecksum)
@@ -168,7 +193,8 @@ func decodeFile(contents []byte, unreadableOffsets []int64) (decodedFile, error)
 	for offset := file.end; offset < len(contents); {
 		record, state := header.decodeFrame(contents, offset)
 		if state != frameValid {
-			lacksTail = lacksTail || state == frameBitFlipped && offset == file.end || state == frameIncomplete && offset > file.end
+			lacksTail = lacksTail || offset == file.end && (state == frameBitFlipped || header.isWrittenWhole(contents[offset:], state)) ||
+				state == frameIncomplete && offset > file.end
 			offset += header.sectorSize
 			continue
 		}

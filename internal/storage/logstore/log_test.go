@@ -140,16 +140,18 @@ func TestDamageIsMarkedAndSparesTheOtherRecords(t *testing.T) {
 		contents []byte
 		expected [][]byte
 	}{
-		"empty file":            {nil, [][]byte{nil}},
-		"version":               {flipBit(appended, 8), [][]byte{first, second, third, nil}},
-		"salt":                  {flipBit(appended, 12), [][]byte{first, second, third, nil}},
-		"first record":          {flipBit(appended, sectorSize+50), [][]byte{nil, second, third}},
-		"appended length":       {flipBit(appended, 2*sectorSize+1), [][]byte{first, nil, third}},
-		"appended record":       {flipBit(appended, 2*sectorSize+50), [][]byte{first, nil, third}},
-		"last appended length":  {flipBit(appended, 3*sectorSize+1), [][]byte{first, second, nil}},
-		"last appended record":  {flipBit(appended, 3*sectorSize+50), [][]byte{first, second, nil}},
-		"last rewritten record": {flipBit(rewritten, 3*sectorSize+50), [][]byte{first, second, nil}},
-		"truncated rewrite":     {rewritten[:3*sectorSize], [][]byte{first, second, nil}},
+		"empty file":                  {nil, [][]byte{nil}},
+		"version":                     {flipBit(appended, 8), [][]byte{first, second, third, nil}},
+		"salt":                        {flipBit(appended, 12), [][]byte{first, second, third, nil}},
+		"first record":                {flipBit(appended, sectorSize+50), [][]byte{nil, second, third}},
+		"appended length":             {flipBit(appended, 2*sectorSize+1), [][]byte{first, nil, third}},
+		"appended record":             {flipBit(appended, 2*sectorSize+50), [][]byte{first, nil, third}},
+		"last appended length":        {flipBit(appended, 3*sectorSize+1), [][]byte{first, second, nil}},
+		"last appended record":        {flipBit(appended, 3*sectorSize+50), [][]byte{first, second, nil}},
+		"two bits in the last record": {flipBit(flipBit(appended, 3*sectorSize+50), 3*sectorSize+70), [][]byte{first, second, nil}},
+		"two bits in the last header": {flipBit(flipBit(appended, 3*sectorSize+1), 3*sectorSize+5), [][]byte{first, second, nil}},
+		"last rewritten record":       {flipBit(rewritten, 3*sectorSize+50), [][]byte{first, second, nil}},
+		"truncated rewrite":           {rewritten[:3*sectorSize], [][]byte{first, second, nil}},
 	} {
 		directory := createDirectory(t, test.contents)
 		log, actual, err := Open(directory)
