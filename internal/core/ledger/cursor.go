@@ -9,16 +9,16 @@ type objectCursor struct {
 	previous *object
 }
 
-// findObject returns the same result as Ledger.findObject.
+// findObject returns nil if id has no record. The caller must not change the replicated fields of the result.
 func (c *objectCursor) findObject(id protocol.ObjectID) *object {
+	l := c.ledger
 	if c.previous == nil {
-		c.previous = c.ledger.findObject(id)
+		c.previous = l.getObject(l.findIndex(id))
 		return c.previous
 	}
-	// A removed object has no holder.
-	if hint := c.previous.successor; hint == nil || hint.Label.Object != id || hint.GetHolder() == 0 {
-		c.previous.successor = c.ledger.findObject(id)
+	if hint := l.getObject(c.previous.successor); hint == nil || hint.Label.Object != id || hint.history == 0 {
+		c.previous.successor = l.findIndex(id)
 	}
-	c.previous = c.previous.successor
+	c.previous = l.getObject(c.previous.successor)
 	return c.previous
 }

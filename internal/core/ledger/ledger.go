@@ -28,7 +28,12 @@ type Ledger struct {
 	applied protocol.Position
 	route   protocol.Route
 
-	objects   *btree.BTreeG[indexEntry]
+	// A record is an object, the history that it shares with its batch, and its details.
+	index     *btree.BTreeG[indexEntry]
+	objects   slab[objectIndex, object]
+	histories historyTable
+	details   detailsArena
+
 	transfers []*transfer // Pending, in ID order.
 	outcomes  outcomeWindow
 	keys      outcomeWindow              // Of the applied store items that have a key.
@@ -36,39 +41,28 @@ type Ledger struct {
 	recovery  recoveryState
 
 	byteCount        int64 // Sum of the current copies' sizes.
+	namedCount       int
+	unrecoveredCount int64
 	handoffCount     uint64
 	handoffByteCount uint64
 
 	// These fields are not replicated state.
-	commitObserver func(*protocol.Record)
+	commitObserver func(protocol.Event)
 	encoders       []*SnapshotEncoder
-}
-
-// indexEntry repeats the ID so that a search does not dereference objects.
-type indexEntry struct {
-	id     protocol.ObjectID
-	object *object
-}
-
-type object struct {
-	handoff   *transfer // The pending handoff, or nil.
-	successor *object   // A hint for objectCursor, which is not replicated state.
-	protocol.Record
+	searchedID     protocol.ObjectID
 }
 
 // New returns an empty ledger whose applied position is that of route.
 func New(route protocol.Route) *Ledger {
-	isLess := func(left, right indexEntry) bool { return left.id.IsLess(right.id) }
-	return &Ledger{
-		applied: route.Position,
-		route:   route,
-		objects: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}),
-	}
+	l := &Ledger{applied: route.Position, route: route}
+	l.index = btree.NewBTreeGOptions(l.isEntryLess, btree.Options{NoLocks: true})
+	return l
 }
 
 // Apply executes the committed entry at a Raft index and returns the command's reply.
 func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
 	l.Skip(index)
+	l.histories.recent = nil
 	switch command := entry.Command.Message.(type) {
 	case *protocol.PrepareHandoff:
 		return l.prepareHandoff(entry, command)
@@ -109,50 +103,7 @@ func (l *Ledger) SetMembers(index uint64, members []protocol.Member) {
 }
 
 // ObserveCommits sets a callback, or nil, that Apply runs for each new custody epoch.
-func (l *Ledger) ObserveCommits(observer func(*protocol.Record)) { l.commitObserver = observer }
-
-// findObject returns nil if id has no record. The caller may then insert one, or else change or remove the result.
-func (l *Ledger) findObject(id protocol.ObjectID) *object {
-	entry, _ := l.objects.Get(indexEntry{id: id})
-	l.preserveObject(id, entry.object)
-	return entry.object
-}
-
-// isHeld reports whether the object, which may be nil, is in holder's custody with ref as its current copy.
-func (o *object) isHeld(holder protocol.PeerID, ref protocol.CopyRef) bool {
-	return o != nil && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder && o.Damage != protocol.CodeUnrecovered
-}
-
-func (l *Ledger) insertObject(record protocol.Record) *object {
-	inserted := &object{Record: record}
-	l.byteCount += record.Label.Size
-	l.objects.Load(indexEntry{id: record.Label.Object, object: inserted})
-	return inserted
-}
-
-// removeObject also zeroes the object, to which a successor hint may still point.
-func (l *Ledger) removeObject(removed *object) {
-	l.byteCount -= removed.Label.Size
-	l.objects.Delete(indexEntry{id: removed.Label.Object})
-	*removed = object{}
-}
-
-// beginEpoch makes the labelled copy on holder the current one.
-func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protocol.PeerID, now protocol.Timestamp) {
-	l.preserveObject(label.Object, target) // A pending handoff may have found the target before an encoder began.
-	if target.GetHolder() != holder {
-		target.HeldSince = now
-	}
-	copy(target.History[1:], target.History[:])
-	target.History[0] = protocol.EpochRecord{Holder: holder, CommittedAt: now}
-	target.Epoch++
-	l.byteCount += label.Size - target.Label.Size
-	target.Label = label
-	target.Damage = protocol.CodeOK
-	if l.commitObserver != nil {
-		l.commitObserver(&target.Record)
-	}
-}
+func (l *Ledger) ObserveCommits(observer func(protocol.Event)) { l.commitObserver = observer }
 
 // releaseCopy cancels the handoff of a copy that is about to be replaced or deleted, and lists it for wiping.
 func (l *Ledger) releaseCopy(target *object) {
@@ -161,7 +112,7 @@ func (l *Ledger) releaseCopy(target *object) {
 		// The holder's periodic check still finds a copy that drops off this list.
 		l.wipes = l.wipes[1:]
 	}
-	l.wipes = append(l.wipes, protocol.UnconfirmedWipe{Holder: target.GetHolder(), Copy: target.Label.GetRef()})
+	l.wipes = append(l.wipes, protocol.UnconfirmedWipe{Holder: l.getHolder(target), Copy: target.Label.GetRef()})
 }
 
 func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
@@ -175,8 +126,8 @@ func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
 
 func (l *Ledger) recordDamage(holder protocol.PeerID, command *protocol.ReportDamage) protocol.Message {
 	for _, ref := range command.Copies {
-		if held := l.findObject(ref.Object); held.isHeld(holder, ref) {
-			held.Damage = command.Damage
+		if held := l.findObject(ref.Object); l.isHeld(held, holder, ref) {
+			l.setDamage(held, command.Damage)
 		}
 	}
 	return l.CheckCopies(command.Copies)

@@ -21,10 +21,10 @@ func (l *Ledger) GetApplied() protocol.Position { return l.applied }
 func (l *Ledger) GetRoute() protocol.Route { return l.route }
 
 // GetObjectCount returns the number of records.
-func (l *Ledger) GetObjectCount() int { return l.objects.Len() }
+func (l *Ledger) GetObjectCount() int { return l.index.Len() }
 
 // GetMeanObjectSize returns the mean size of the current copies, and at least 1.
-func (l *Ledger) GetMeanObjectSize() int64 { return max(1, l.byteCount/int64(max(1, l.objects.Len()))) }
+func (l *Ledger) GetMeanObjectSize() int64 { return max(1, l.byteCount/int64(max(1, l.index.Len()))) }
 
 // GetUnconfirmedWipes returns a slice that is valid until the next Apply.
 func (l *Ledger) GetUnconfirmedWipes() []protocol.UnconfirmedWipe { return l.wipes }
@@ -32,7 +32,11 @@ func (l *Ledger) GetUnconfirmedWipes() []protocol.UnconfirmedWipe { return l.wip
 // IterateRecords yields the records in object ID order. The caller must not modify or retain them.
 func (l *Ledger) IterateRecords() iter.Seq[*protocol.Record] {
 	return func(yield func(*protocol.Record) bool) {
-		l.objects.Scan(func(entry indexEntry) bool { return yield(&entry.object.Record) })
+		var record protocol.Record
+		l.ascendObjects(protocol.ObjectID{}, func(current *object) bool {
+			record = l.buildRecord(current)
+			return yield(&record)
+		})
 	}
 }
 
@@ -69,7 +73,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	case found == nil:
 		return protocol.Record{}, protocol.NewError(protocol.CodeNotFound, "object %s does not exist", id)
 	default:
-		return found.Record, nil
+		return l.buildRecord(found), nil
 	}
 }
 
@@ -89,13 +93,13 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.C
 		return protocol.CopyStatusUnknown
 	}
 	if current != nil && current.Label.Transfer == ref.Transfer && current.Damage != protocol.CodeUnrecovered {
-		if current.handoff != nil {
+		if current.handoff != 0 {
 			return protocol.CopyStatusLeaving
 		}
 		return protocol.CopyStatusCurrent
 	}
 	if pending := l.findTransfer(ref.Transfer); pending != nil {
-		if pending.isStore() || current != nil && current.handoff == pending {
+		if pending.isStore() || current != nil && current.handoff == pending.ID {
 			return protocol.CopyStatusPending
 		}
 	}
@@ -107,16 +111,16 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	page := &protocol.RecordPage{Incomplete: l.recovery.isActive}
 	directories := map[string]bool{}
 	size, scanCount := 0, 0
-	l.objects.Ascend(indexEntry{id: query.Start}, func(entry indexEntry) bool {
+	l.ascendObjects(query.Start, func(current *object) bool {
 		if size >= maxPageSize || scanCount == maxPageScanCount {
-			page.HasMore, page.Next = true, entry.id
+			page.HasMore, page.Next = true, current.Label.Object
 			return false
 		}
 		scanCount++
-		record := &entry.object.Record
-		if query.Holder != 0 && record.GetHolder() != query.Holder {
+		if query.Holder != 0 && l.getHolder(current) != query.Holder {
 			return true
 		}
+		record := l.buildRecord(current)
 		if len(record.Name) == 0 && (len(query.Prefix) > 0 || query.Shallow) {
 			return true
 		}
@@ -131,15 +135,14 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			}
 			return true
 		}
-		listed := *record
 		if l.recovery.isClosed {
-			listed.Damage = protocol.CodeUnrecovered
+			record.Damage = protocol.CodeUnrecovered
 		}
 		if query.OmitDetails {
-			listed.Name, listed.Attributes = nil, nil
+			record.Name, record.Attributes = nil, nil
 		}
-		page.Records = append(page.Records, listed)
-		size += listed.Msgsize()
+		page.Records = append(page.Records, record)
+		size += record.Msgsize()
 		return true
 	})
 	return page

@@ -112,8 +112,8 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 	}
 	l.recovery.isClosed, l.recovery.askedPeers = true, nil
 	l.recovery.isComplete = false
-	l.objects.Scan(func(entry indexEntry) bool {
-		entry.object.Damage = protocol.CodeUnrecovered
+	l.ascendObjects(protocol.ObjectID{}, func(inherited *object) bool {
+		l.setDamage(inherited, protocol.CodeUnrecovered)
 		return true
 	})
 	l.applied, l.route = route.Position, route
@@ -232,11 +232,11 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 			target = l.insertObject(protocol.Record{Label: label})
 		} else if target.Label.Version != label.Version {
 			l.releaseCopy(target)
-			target.Name, target.Attributes = nil, nil
+			l.removeDetails(target)
 		}
 		l.beginEpoch(target, label, command.Holder, now)
 		if command.LacksBytes {
-			target.Damage = protocol.CodeUnrecovered
+			l.setDamage(target, protocol.CodeUnrecovered)
 		}
 	}
 	return &protocol.Outcome{Codes: codes}
@@ -249,16 +249,10 @@ func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Messa
 		state.isClosed = state.isClosed && !command.OpensGroup
 		state.isComplete = state.isComplete || command.IsComplete
 	}
-	progress := &protocol.RecoveryProgress{
+	return &protocol.RecoveryProgress{
 		AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive,
-		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses,
+		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses, UnrecoveredCount: l.unrecoveredCount,
 	}
-	for record := range l.IterateRecords() {
-		if record.Damage == protocol.CodeUnrecovered {
-			progress.UnrecoveredCount++
-		}
-	}
-	return progress
 }
 
 func (l *Ledger) finishRecovery(command *protocol.FinishRecovery) protocol.Message {
@@ -277,8 +271,10 @@ func (l *Ledger) finishRecovery(command *protocol.FinishRecovery) protocol.Messa
 }
 
 func (l *Ledger) describeObject(command *protocol.Describe) protocol.Message {
-	if target := l.findObject(command.Object); target != nil && target.Label.Version == command.Version && len(target.Name) == 0 {
-		target.Name, target.Attributes = command.Name, command.Attributes
+	if target := l.findObject(command.Object); target != nil && target.Label.Version == command.Version {
+		if name, _ := l.getDetails(target); len(name) == 0 {
+			l.setDetails(target, command.Name, command.Attributes)
+		}
 	}
 	return &protocol.Done{}
 }

@@ -1,61 +1,111 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"custody/internal/protocol"
 )
 
-// A snapshot is an encoded protocol.LedgerSnapshot. Its records are nearly all of it,
-// so they are encoded and decoded one at a time, apart from the other fields.
+// A snapshot is the byte snapshotVersion, each record after its length as a varint, a zero length, and a
+// protocol.LedgerSnapshot without records. Version 1 is a protocol.LedgerSnapshot alone, with the records in it.
+const snapshotVersion = 2
 
-// noRecords is the encoding of an empty LedgerSnapshot.Records.
-var noRecords = msgp.AppendArrayHeader(nil, 0)
-
-// cutAtRecords splits a snapshot before its Records field.
-func cutAtRecords(encoded []byte) (header, rest []byte, err error) {
-	const precedingFieldCount = 2
-	_, rest, err = msgp.ReadArrayHeaderBytes(encoded)
-	for index := 0; index < precedingFieldCount && err == nil; index++ {
-		rest, err = msgp.Skip(rest)
-	}
-	return encoded[:len(encoded)-len(rest)], rest, err
+// SnapshotDecoder rebuilds a ledger from consecutive parts of a snapshot, which may be cut anywhere.
+// It must not be used after an error.
+type SnapshotDecoder struct {
+	ledger         *Ledger
+	records        recordDecoder
+	undecoded      []byte
+	hasReadVersion bool
+	hasReadRecords bool
 }
 
-// decodeRecords inserts the records of a snapshot, and returns the snapshot without them.
-func (l *Ledger) decodeRecords(encoded []byte) ([]byte, error) {
-	header, rest, err := cutAtRecords(encoded)
-	if err != nil {
-		return nil, err
-	}
-	recordCount, rest, err := msgp.ReadArrayHeaderBytes(rest)
-	if err != nil {
-		return nil, err
-	}
-	for range recordCount {
-		var record protocol.Record
-		if rest, err = record.UnmarshalMsg(rest); err != nil {
-			return nil, err
-		}
-		l.insertObject(record)
-	}
-	return slices.Concat(header, noRecords, rest), nil
-}
+// NewSnapshotDecoder returns a decoder that expects the first part.
+func NewSnapshotDecoder() *SnapshotDecoder { return &SnapshotDecoder{ledger: New(protocol.Route{})} }
 
 // DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot, or from all parts of a SnapshotEncoder.
 func DecodeSnapshot(encoded []byte) (*Ledger, error) {
-	l := New(protocol.Route{})
-	otherFields, err := l.decodeRecords(encoded)
-	if err != nil {
-		return nil, protocol.NewError(protocol.CodeInvalid, "malformed snapshot records: %v", err)
-	}
-	var snapshot protocol.LedgerSnapshot
-	if err := protocol.Decode(otherFields, &snapshot); err != nil {
+	decoder := NewSnapshotDecoder()
+	if err := decoder.DecodePart(encoded); err != nil {
 		return nil, err
 	}
+	return decoder.FinishLedger()
+}
+
+// DecodePart inserts the records that part completes. It does not retain part.
+func (d *SnapshotDecoder) DecodePart(part []byte) error {
+	if d.hasReadRecords {
+		d.undecoded = append(d.undecoded, part...)
+		return nil
+	}
+	if len(d.undecoded) > 0 {
+		d.undecoded = append(d.undecoded, part...)
+		part = d.undecoded
+	}
+	switch {
+	case d.hasReadVersion || len(part) == 0:
+	case part[0] == snapshotVersion:
+		d.hasReadVersion, part = true, part[1:]
+	case msgp.NextType(part) == msgp.ArrayType:
+		d.hasReadRecords = true
+	default:
+		return newInvalidError("ledger snapshot has version %d, expected at most %d", part[0], snapshotVersion)
+	}
+	for !d.hasReadRecords {
+		size, start := binary.Uvarint(part)
+		if start < 0 {
+			return newInvalidError("the length of snapshot record %d exceeds 64 bits", d.ledger.index.Len())
+		}
+		if start == 0 || size > uint64(len(part)-start) {
+			break
+		}
+		fields := part[start : start+int(size)]
+		if part, d.hasReadRecords = part[start+len(fields):], size == 0; d.hasReadRecords {
+			break
+		}
+		record, isValid := d.records.decodeRecord(fields)
+		if !isValid {
+			return newInvalidError("snapshot record %d is malformed", d.ledger.index.Len())
+		}
+		if err := d.ledger.restoreRecord(record); err != nil {
+			return err
+		}
+	}
+	d.undecoded = append(d.undecoded[:0], part...)
+	return nil
+}
+
+func (l *Ledger) restoreRecord(record protocol.Record) error {
+	if len(record.Name) > protocol.MaxSealedNameSize || len(record.Attributes) > protocol.MaxAttributesSize {
+		return newInvalidError("snapshot record of object %s has a name of %d bytes and attributes of %d, expected at most %d and %d",
+			record.Label.Object, len(record.Name), len(record.Attributes), protocol.MaxSealedNameSize, protocol.MaxAttributesSize)
+	}
+	if l.findIndex(record.Label.Object) != 0 {
+		return newInvalidError("snapshot has two records of object %s", record.Label.Object)
+	}
+	l.insertObject(record)
+	return nil
+}
+
+// FinishLedger returns the ledger after the last part.
+func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
+	l := d.ledger
+	if !d.hasReadRecords {
+		return nil, newInvalidError("snapshot is truncated after %d records", l.index.Len())
+	}
+	var snapshot protocol.LedgerSnapshot
+	if err := protocol.Decode(d.undecoded, &snapshot); err != nil {
+		return nil, err
+	}
+	for _, record := range snapshot.Records {
+		if err := l.restoreRecord(record); err != nil {
+			return nil, err
+		}
+	}
+	l.histories.recent = nil
 	l.applied, l.route, l.wipes = snapshot.Applied, snapshot.Route, snapshot.Wipes
 	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
 	for _, pending := range snapshot.Transfers {
@@ -87,6 +137,9 @@ func (l *Ledger) restoreTransfer(pending protocol.PendingTransfer) error {
 		return fmt.Errorf("snapshot transfer %d has %d objects, %d codes and %d items",
 			pending.ID, objectCount, len(pending.Codes), len(pending.Items))
 	}
+	if last := len(l.transfers) - 1; protocol.Position(pending.ID) > l.applied || last >= 0 && pending.ID <= l.transfers[last].ID {
+		return fmt.Errorf("snapshot transfer %d is out of order at position %d", pending.ID, l.applied)
+	}
 	l.transfers = append(l.transfers, restored)
 	if restored.isStore() {
 		return nil
@@ -97,8 +150,8 @@ func (l *Ledger) restoreTransfer(pending protocol.PendingTransfer) error {
 			continue
 		}
 		target := l.findObject(id)
-		if target == nil {
-			return fmt.Errorf("snapshot transfer %d names object %s, which has no record", pending.ID, id)
+		if target == nil || target.handoff != 0 {
+			return fmt.Errorf("snapshot transfer %d names object %s, which has no record or another handoff", pending.ID, id)
 		}
 		restored.attachObject(index, target)
 	}

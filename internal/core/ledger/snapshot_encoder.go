@@ -3,12 +3,9 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"custody/internal/protocol"
 )
@@ -17,6 +14,7 @@ import (
 // continue to apply. A record that may be about to change is encoded at once, out of ID order.
 type SnapshotEncoder struct {
 	ledger    *Ledger
+	records   recordEncoder
 	pending   []byte                     // Starts the next part.
 	trailer   []byte                     // Follows the last record.
 	nextID    protocol.ObjectID          // Every record with a lower ID is encoded.
@@ -26,24 +24,22 @@ type SnapshotEncoder struct {
 // EncodeSnapshot returns the complete state. Equal states have equal encodings.
 func (l *Ledger) EncodeSnapshot() []byte {
 	encoder := l.BeginSnapshot()
-	estimatedSize := len(encoder.pending) + len(encoder.trailer)
-	if first, found := l.objects.Min(); found {
-		estimatedSize += l.objects.Len() * first.object.Msgsize()
-	}
-	encoded, _ := encoder.AppendPart(make([]byte, 0, estimatedSize), math.MaxInt)
+	encoded, _ := encoder.AppendPart(make([]byte, 0, encoder.EstimateSize()), math.MaxInt)
 	return encoded
+}
+
+// EstimateSize returns a capacity that usually suffices for the whole snapshot.
+func (e *SnapshotEncoder) EstimateSize() int {
+	const fixedFieldsSize = 56
+	return len(e.pending) + e.ledger.index.Len()*fixedFieldsSize + e.ledger.details.liveSize + 1 + len(e.trailer)
 }
 
 // BeginSnapshot returns an encoder of the current state. The caller must read its last part or cancel it,
 // and must not use it after BeginGeneration.
 func (l *Ledger) BeginSnapshot() *SnapshotEncoder {
-	header, rest, err := cutAtRecords(l.encodeWithoutRecords())
-	if err != nil {
-		panic(fmt.Sprintf("ledger invariant violated: %v", err))
-	}
 	encoder := &SnapshotEncoder{
-		ledger: l, preserved: map[protocol.ObjectID]bool{},
-		pending: msgp.AppendArrayHeader(slices.Clip(header), uint32(l.objects.Len())), trailer: rest[len(noRecords):],
+		ledger: l, records: newRecordEncoder(), preserved: map[protocol.ObjectID]bool{},
+		pending: []byte{snapshotVersion}, trailer: l.encodeWithoutRecords(),
 	}
 	l.encoders = append(l.encoders, encoder)
 	return encoder
@@ -52,17 +48,17 @@ func (l *Ledger) BeginSnapshot() *SnapshotEncoder {
 // AppendPart appends the next part of the snapshot to buffer. It appends no record in ID order once buffer has sizeLimit bytes.
 func (e *SnapshotEncoder) AppendPart(buffer []byte, sizeLimit int) (extended []byte, isLast bool) {
 	buffer, e.pending, isLast = append(buffer, e.pending...), nil, true
-	e.ledger.objects.Ascend(indexEntry{id: e.nextID}, func(entry indexEntry) bool {
+	e.ledger.ascendObjects(e.nextID, func(current *object) bool {
 		if len(buffer) >= sizeLimit {
-			e.nextID, isLast = entry.id, false
-		} else if !e.preserved[entry.id] {
-			buffer = appendRecord(buffer, &entry.object.Record)
+			e.nextID, isLast = current.Label.Object, false
+		} else if !e.preserved[current.Label.Object] {
+			buffer = e.records.appendRecord(buffer, e.ledger.buildRecord(current))
 		}
 		return isLast
 	})
 	if isLast {
 		e.Cancel()
-		buffer = append(buffer, e.trailer...)
+		buffer = append(append(buffer, 0), e.trailer...)
 	}
 	return buffer, isLast
 }
@@ -80,17 +76,9 @@ func (l *Ledger) preserveObject(id protocol.ObjectID, current *object) {
 		}
 		encoder.preserved[id] = true
 		if current != nil {
-			encoder.pending = appendRecord(encoder.pending, &current.Record)
+			encoder.pending = encoder.records.appendRecord(encoder.pending, l.buildRecord(current))
 		}
 	}
-}
-
-func appendRecord(buffer []byte, record *protocol.Record) []byte {
-	extended, err := record.MarshalMsg(buffer)
-	if err != nil {
-		panic(fmt.Sprintf("encode the record of object %s: %v", record.Label.Object, err))
-	}
-	return extended
 }
 
 func (l *Ledger) encodeWithoutRecords() []byte {

@@ -3,11 +3,10 @@ package ledger
 import (
 	"bytes"
 	"math"
+	"os"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
-
-	"custody/internal/protocol"
 )
 
 // beginPartialSnapshots leaves an encoder before each of the first records. verify finishes them, and requires the state at this call.
@@ -56,32 +55,45 @@ func TestSnapshotInPartsIgnoresSeveralChangesToOneObject(t *testing.T) {
 	f.expectSnapshot(encoded, expected)
 }
 
-// newFullScaleLedger returns a ledger with a group's share of 40 million objects in 1,024 groups.
-func newFullScaleLedger() *Ledger {
-	l := New(protocol.Route{Position: 1})
-	for index := range 40_000_000 / 1024 {
-		name := strconv.Itoa(index)
-		label := protocol.Label{Object: getObjectID(name), Transfer: 1 << 20, Version: 1 << 20, Size: 4096}
-		inserted := l.insertObject(protocol.Record{Label: label, Name: make([]byte, 60), Attributes: make([]byte, 50)})
-		for holder := range protocol.PeerID(protocol.HistoryLength) {
-			l.beginEpoch(inserted, label, 1<<60+holder, 1<<40)
+func TestSnapshotDecodesFromPartsOfAnySize(t *testing.T) {
+	f := newFixture(t)
+	encoded := newRotatedArchive(100, 8).EncodeSnapshot()
+	for _, partSize := range []int{1, 2, 127, 1000} {
+		decoder := NewSnapshotDecoder()
+		for part := range slices.Chunk(encoded, partSize) {
+			if err := decoder.DecodePart(part); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	return l
-}
-
-func BenchmarkEncodeSnapshot(b *testing.B) {
-	l := newFullScaleLedger()
-	for b.Loop() {
-		b.SetBytes(int64(len(l.EncodeSnapshot())))
+		restored, err := decoder.FinishLedger()
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.expectSnapshot(restored.EncodeSnapshot(), encoded)
 	}
 }
 
-func BenchmarkDecodeSnapshot(b *testing.B) {
-	encoded := newFullScaleLedger().EncodeSnapshot()
-	for b.Loop() {
-		if _, err := DecodeSnapshot(encoded); err != nil {
-			b.Fatal(err)
+func TestTruncatedOrNewerSnapshotIsRefused(t *testing.T) {
+	encoded := newRotatedArchive(10, 4).EncodeSnapshot()
+	for size := range encoded {
+		if _, err := DecodeSnapshot(encoded[:size]); err == nil {
+			t.Fatalf("%d of %d bytes decoded without an error", size, len(encoded))
 		}
+	}
+	encoded[0]++
+	if _, err := DecodeSnapshot(encoded); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("the error is %v, expected one that names version 3", err)
+	}
+}
+
+// Each fixture is the snapshot of newRotatedArchive(20, 8) by the first release with its version.
+func TestSnapshotOfEachVersionOpens(t *testing.T) {
+	f, expected := newFixture(t), newRotatedArchive(20, 8).EncodeSnapshot()
+	for _, path := range []string{"testdata/v1/snapshot", "testdata/v2/snapshot"} {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.expectSnapshot(encoded, expected)
 	}
 }

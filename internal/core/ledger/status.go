@@ -6,33 +6,31 @@ import (
 	"custody/internal/protocol"
 )
 
-// GetStatus summarizes the ledger. An object is overdue once it has had one holder for longer than maxHoldDuration.
+// GetStatus summarizes the ledger without reading its records.
+// An object is overdue once it has had one holder for longer than maxHoldDuration.
 func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
 	status := &protocol.GroupStatus{
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		PendingTransferCount: int64(len(l.transfers)), UnconfirmedWipeCount: int64(len(l.wipes)),
-		Time: now, Recovering: l.recovery.isActive,
+		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive,
 	}
 	var total protocol.HolderLoad
 	holderIndexes := map[protocol.PeerID]int{}
-	for record := range l.IterateRecords() {
-		isOverdue := now.Sub(record.HeldSince) > maxHoldDuration
-		addRecordLoad(&total, record, isOverdue)
-		if status.OldestHeldSince == 0 || record.HeldSince < status.OldestHeldSince {
-			status.OldestHeldSince = record.HeldSince
-		}
-		if len(record.Name) == 0 {
-			status.NamelessCount++
+	for shared := range l.histories.iterateHistories() {
+		isOverdue := now.Sub(shared.heldSince) > maxHoldDuration
+		addHistoryLoad(&total, shared, isOverdue)
+		if status.OldestHeldSince == 0 || shared.heldSince < status.OldestHeldSince {
+			status.OldestHeldSince = shared.heldSince
 		}
 		if !query.IncludeHolders {
 			continue
 		}
-		index, found := holderIndexes[record.GetHolder()]
+		index, found := holderIndexes[shared.getHolder()]
 		if !found {
-			index, holderIndexes[record.GetHolder()] = len(status.Holders), len(status.Holders)
-			status.Holders = append(status.Holders, protocol.HolderLoad{Holder: record.GetHolder()})
+			index, holderIndexes[shared.getHolder()] = len(status.Holders), len(status.Holders)
+			status.Holders = append(status.Holders, protocol.HolderLoad{Holder: shared.getHolder()})
 		}
-		addRecordLoad(&status.Holders[index], record, isOverdue)
+		addHistoryLoad(&status.Holders[index], shared, isOverdue)
 	}
 	status.ObjectCount, status.ByteCount = total.ObjectCount, total.ByteCount
 	status.OverdueCount, status.DamagedCount = total.OverdueCount, total.DamagedCount
@@ -47,13 +45,11 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	return status
 }
 
-func addRecordLoad(load *protocol.HolderLoad, record *protocol.Record, isOverdue bool) {
-	load.ObjectCount++
-	load.ByteCount += record.Label.Size
+func addHistoryLoad(load *protocol.HolderLoad, shared *sharedHistory, isOverdue bool) {
+	load.ObjectCount += int64(shared.objectCount)
+	load.ByteCount += shared.byteCount
+	load.DamagedCount += int64(shared.damagedCount)
 	if isOverdue {
-		load.OverdueCount++
-	}
-	if record.Damage != protocol.CodeOK {
-		load.DamagedCount++
+		load.OverdueCount += int64(shared.objectCount)
 	}
 }

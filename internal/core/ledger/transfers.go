@@ -46,8 +46,8 @@ func (l *Ledger) openTransfer(opened *transfer) *protocol.Prepared {
 
 func (l *Ledger) closeTransfer(closed *transfer) {
 	for _, target := range closed.handoffObjects {
-		if target != nil && target.handoff == closed {
-			target.handoff = nil
+		if target != nil && target.handoff == closed.ID {
+			target.handoff = 0
 		}
 	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t *transfer) bool { return t == closed })
@@ -62,8 +62,9 @@ func (l *Ledger) cancelObject(pending *transfer, index int) {
 }
 
 func (l *Ledger) cancelHandoff(target *object) {
-	if pending := target.handoff; pending != nil {
-		target.handoff = nil
+	if target.handoff != 0 {
+		pending := l.findTransfer(target.handoff)
+		target.handoff = 0
 		l.cancelObject(pending, slices.Index(pending.handoffObjects, target))
 	}
 }
@@ -92,9 +93,9 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 		opened.Objects[index] = ref.Object
 		held := cursor.findObject(ref.Object)
 		switch {
-		case !held.isHeld(sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)):
+		case !l.isHeld(held, sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)):
 			opened.Codes[index] = protocol.CodeNotHolder
-		case held.handoff != nil && (held.handoff.Sender != sender || !held.handoff.Attempt.IsLess(command.Attempt)):
+		case held.handoff == opened.ID, held.handoff != 0 && !l.findTransfer(held.handoff).isEarlierAttempt(opened):
 			opened.Codes[index] = protocol.CodeSuperseded
 		default:
 			l.cancelHandoff(held)
@@ -105,7 +106,11 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 }
 
 func (t *transfer) attachObject(index int, target *object) {
-	t.handoffObjects[index], target.handoff = target, t
+	t.handoffObjects[index], target.handoff = target, t.ID
+}
+
+func (t *transfer) isEarlierAttempt(other *transfer) bool {
+	return t.Sender == other.Sender && t.Attempt.IsLess(other.Attempt)
 }
 
 // getExpectedDigest returns the digest of a pending object, which cannot change while it is pending.
@@ -173,7 +178,7 @@ func (l *Ledger) commitHandoffObject(pending *transfer, target *object, digest p
 	if digest != target.Label.Digest {
 		return protocol.CodeCorrupt
 	}
-	if target.GetHolder() != pending.Sender {
+	if l.getHolder(target) != pending.Sender {
 		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
 	}
 	label := target.Label

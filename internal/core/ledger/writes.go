@@ -93,11 +93,11 @@ func (l *Ledger) commitStoreItem(
 		// Versions must increase, because recovery orders copies by their labels alone.
 		return protocol.CodeSuperseded
 	default:
-		outcome.KeptHolder = outcome.KeptHolder || target.GetHolder() == pending.Receiver
+		outcome.KeptHolder = outcome.KeptHolder || l.getHolder(target) == pending.Receiver
 		l.recordSupersession(target)
 		l.releaseCopy(target)
 	}
-	target.Name, target.Attributes = item.Name, item.Attributes
+	l.setDetails(target, item.Name, item.Attributes)
 	l.beginEpoch(target, label, pending.Receiver, now)
 	l.recordKey(item, pending.ID)
 	return protocol.CodeOK

@@ -14,6 +14,8 @@ const (
 	ElectionTimeout = 5 * TickInterval
 	// GroupRequestTimeout is the longest that a leader works on one request, and a follower waits for a leader that is not slow.
 	GroupRequestTimeout = 5 * time.Second
+	// PartInterval separates the events of a job that reads a whole ledger, so that heartbeats and requests run between them.
+	PartInterval = time.Millisecond
 )
 
 // Each conversion fails to compile if its operand is negative, which asserts the relation above it.

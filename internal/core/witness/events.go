@@ -41,12 +41,12 @@ func (f *eventFeed) getEvents(after protocol.Position) *protocol.EventPage {
 	return &protocol.EventPage{Events: slices.Clone(f.buffer.events[first:]), Next: max(applied, after), HasGap: after < f.buffer.horizon}
 }
 
-func (f *eventFeed) recordEvent(record *protocol.Record) {
+func (f *eventFeed) recordEvent(event protocol.Event) {
 	buffer := f.buffer
 	if len(buffer.events) == maxEventCount {
 		buffer.horizon, buffer.events, buffer.positions = buffer.positions[0], buffer.events[1:], buffer.positions[1:]
 	}
-	buffer.events = append(buffer.events, protocol.Event{Object: record.Label.Object, Epoch: record.Epoch, EpochRecord: record.History[0]})
+	buffer.events = append(buffer.events, event)
 	buffer.positions = append(buffer.positions, f.leader.GetLedger().GetApplied())
 }
 

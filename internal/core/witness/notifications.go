@@ -3,7 +3,9 @@ package witness
 import (
 	"time"
 
+	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -34,6 +36,7 @@ type notifier struct {
 	queue             *reactor.CallQueue
 	nextOverdueScanAt reactor.Instant
 	epoch             time.Duration // The setting at the last tick.
+	isScanning        bool
 }
 
 func newNotifier(shared leaderContext, changes peerChanges) *notifier {
@@ -60,39 +63,73 @@ func (n *notifier) notifyHolders() {
 		n.queue.DiscardWaiting(reactor.PriorityLow)
 	}
 	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && n.queue.GetWaitingCount(reactor.PriorityLow) == 0
-	if n.queue.GetWaitingCount(reactor.PriorityHigh) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
+	if n.isScanning || n.queue.GetWaitingCount(reactor.PriorityHigh) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
 		return
 	}
 	if scansOverdue {
 		n.nextOverdueScanAt = now + n.reactor.ScaleTimeout(overdueScanInterval)
 	}
-	changed, overdue := n.findCopiesToNotify(scansOverdue)
 	// A Commit that the peer sent before its restart may still add records.
 	for pending := range n.leader.GetLedger().IterateTransfers() {
 		if n.changedHolders[pending.Receiver] {
 			n.repeatNotification(pending.Receiver)
 		}
 	}
-	clear(n.changedHolders)
-	n.enqueueNotifications(changed, reactor.PriorityHigh, false)
-	n.enqueueNotifications(overdue, reactor.PriorityLow, true)
+	scan := &notificationScan{
+		changedHolders: n.changedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epoch: n.epoch,
+		changed: copiesByHolder{}, overdue: copiesByHolder{},
+	}
+	n.changedHolders = map[protocol.PeerID]bool{}
+	if n.leader.GetLedger().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp) bool {
+		return scan.selectList(ledger.HeldCopy{Holder: holder, HeldSince: heldSince}) != nil
+	}) {
+		n.continueScan(scan)
+	}
 }
 
-func (n *notifier) findCopiesToNotify(scansOverdue bool) (changed, overdue copiesByHolder) {
-	changed, overdue = copiesByHolder{}, copiesByHolder{}
-	now := n.reactor.Clock.GetWallTime()
-	for record := range n.leader.GetLedger().IterateRecords() {
-		holder := record.GetHolder()
-		switch {
-		case record.Damage == protocol.CodeUnrecovered:
-		// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
-		case n.changedHolders[holder], scansOverdue && record.Damage == protocol.CodeOK && record.HeldSince.Sub(now) > overdueScanInterval:
-			changed[holder] = append(changed[holder], record.Label.GetRef())
-		case scansOverdue && record.Damage == protocol.CodeOK && now.Sub(record.HeldSince) > n.epoch+overdueScanInterval:
-			overdue[holder] = append(overdue[holder], record.Label.GetRef())
-		}
+// notificationScan collects the copies to notify, over several events.
+type notificationScan struct {
+	changedHolders map[protocol.PeerID]bool
+	scansOverdue   bool
+	now            protocol.Timestamp
+	epoch          time.Duration
+
+	cursor           ledger.ScanCursor
+	changed, overdue copiesByHolder
+}
+
+// selectList returns nil if the copy needs no notification.
+func (s *notificationScan) selectList(held ledger.HeldCopy) copiesByHolder {
+	switch checksAge := s.scansOverdue && held.Damage == protocol.CodeOK; {
+	case held.Damage == protocol.CodeUnrecovered:
+		return nil
+	// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
+	case s.changedHolders[held.Holder], checksAge && held.HeldSince.Sub(s.now) > overdueScanInterval:
+		return s.changed
+	case checksAge && s.now.Sub(held.HeldSince) > s.epoch+overdueScanInterval:
+		return s.overdue
+	default:
+		return nil
 	}
-	return changed, overdue
+}
+
+func (n *notifier) continueScan(scan *notificationScan) {
+	if !n.leader.IsCurrent() {
+		return
+	}
+	n.isScanning = !n.leader.GetLedger().ScanCopies(&scan.cursor, func(held ledger.HeldCopy) {
+		if list := scan.selectList(held); list != nil {
+			list[held.Holder] = append(list[held.Holder], held.Ref)
+		}
+	})
+	if n.isScanning {
+		n.reactor.RunAfter(timing.PartInterval, func() { n.continueScan(scan) })
+		return
+	}
+	n.enqueueNotifications(scan.changed, reactor.PriorityHigh, false)
+	if scan.epoch == n.epoch {
+		n.enqueueNotifications(scan.overdue, reactor.PriorityLow, true)
+	}
 }
 
 // enqueueNotifications puts suspect holders last, because each occupies a slot until its timeout.

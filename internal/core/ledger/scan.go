@@ -1,0 +1,40 @@
+package ledger
+
+import "custody/internal/protocol"
+
+// scanPartLength is the number of records that one call of ScanCopies visits.
+const scanPartLength = 8192
+
+// HeldCopy is a current copy and its custody.
+type HeldCopy struct {
+	Ref       protocol.CopyRef
+	Holder    protocol.PeerID
+	HeldSince protocol.Timestamp
+	Damage    protocol.Code
+}
+
+// ScanCursor is the progress of a scan of one ledger. A scan starts from the zero value.
+type ScanCursor struct{ visited objectIndex }
+
+// ScanCopies visits a bounded number of copies, and reports whether the scan is complete. Commands may apply between
+// two calls. The scan visits once each object that exists throughout, in an order that differs between replicas.
+func (l *Ledger) ScanCopies(cursor *ScanCursor, visit func(HeldCopy)) (isComplete bool) {
+	for end := min(cursor.visited+scanPartLength, l.objects.lastIndex); cursor.visited < end; {
+		cursor.visited++
+		if current := l.objects.getValue(cursor.visited); current.history != 0 {
+			shared := l.getHistory(current)
+			visit(HeldCopy{Ref: current.Label.GetRef(), Holder: shared.getHolder(), HeldSince: shared.heldSince, Damage: current.Damage})
+		}
+	}
+	return cursor.visited == l.objects.lastIndex
+}
+
+// HasCustody reports whether the custody of any object satisfies matches. It takes time for each batch, not each record.
+func (l *Ledger) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp) bool) bool {
+	for shared := range l.histories.iterateHistories() {
+		if matches(shared.getHolder(), shared.heldSince) {
+			return true
+		}
+	}
+	return false
+}
