@@ -8979,8 +8979,8 @@ func (z Purpose) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Packets)))
 	for za0001 := range z.Packets {
 		o, err = z.Packets[za0001].MarshalMsg(o)
@@ -8989,6 +8989,13 @@ func (z *RaftBatch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IdleGroups)))
+	for za0002 := range z.IdleGroups {
+		o = msgp.AppendUint32(o, uint32(z.IdleGroups[za0002]))
+	}
+	o = msgp.AppendUint64(o, z.IdleDigest)
+	o = msgp.AppendUint64(o, z.AcceptedDigest)
+	o = msgp.AppendUint64(o, z.RefusedDigest)
 	return
 }
 
@@ -9022,6 +9029,55 @@ func (z *RaftBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleGroups")
+			return
+		}
+		if cap(z.IdleGroups) >= int(zb0003) {
+			z.IdleGroups = (z.IdleGroups)[:zb0003]
+		} else {
+			z.IdleGroups = make([]GroupID, zb0003)
+		}
+		for za0002 := range z.IdleGroups {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IdleGroups", za0002)
+					return
+				}
+				z.IdleGroups[za0002] = GroupID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IdleDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptedDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RefusedDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusedDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9040,6 +9096,7 @@ func (z *RaftBatch) Msgsize() (s int) {
 	for za0001 := range z.Packets {
 		s += z.Packets[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.IdleGroups) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -12055,14 +12112,15 @@ func (z SignerKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SnapshotChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt(o, z.Offset)
 	o = msgp.AppendBool(o, z.IsLast)
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBytes(o, z.Message)
 	return
 }
 
@@ -12131,6 +12189,14 @@ func (z *SnapshotChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Message, bts, err = msgp.ReadBytesBytes(bts, z.Message)
+		if err != nil {
+			err = msgp.WrapError(err, "Message")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12145,7 +12211,7 @@ func (z *SnapshotChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SnapshotChunk) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Data) + msgp.BytesPrefixSize + len(z.Message)
 	return
 }
 

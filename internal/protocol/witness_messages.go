@@ -71,9 +71,16 @@ type RaftPacket struct {
 // RaftBatch carries the packets of one event from one witness to another. It has no reply.
 type RaftBatch struct {
 	Packets []RaftPacket
+	// IdleGroups names the groups whose heartbeat would tell the receiver nothing new, as ascending differences of IDs.
+	IdleGroups []GroupID
+	// IdleDigest summarizes the state that the receiver must have in those groups.
+	IdleDigest uint64
+	// AcceptedDigest or RefusedDigest answers an IdleDigest.
+	AcceptedDigest uint64
+	RefusedDigest  uint64
 }
 
-// SnapshotChunk carries part of an encoded Raft snapshot message. The reply is Done.
+// SnapshotChunk carries part of a ledger snapshot. The reply is Done. After the first, chunks may arrive in any order.
 type SnapshotChunk struct {
 	Group   GroupID
 	Replica ReplicaID
@@ -81,6 +88,7 @@ type SnapshotChunk struct {
 	Offset  int
 	IsLast  bool
 	Data    []byte
+	Message []byte // In the first chunk: the Raft snapshot message, without its data.
 }
 
 // ReplicaGone tells a witness that the sender will never again act as Replica. It has no reply.

@@ -73,8 +73,8 @@ var mutations = []mutation{
 		original: "l.cancelHandoff(target)", replacement: "",
 	},
 	{
-		name: "former holder may prepare", file: "core/ledger/ledger.go",
-		original: " && o.Label.Transfer == ref.Transfer && o.GetHolder() == holder", replacement: "",
+		name: "former holder may prepare", file: "core/ledger/objects.go",
+		original: " && current.Label.Transfer == ref.Transfer && l.getHolder(current) == holder", replacement: "",
 	},
 	{
 		name: "no deduplication of writes", file: "core/ledger/outcomes.go",

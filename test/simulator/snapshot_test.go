@@ -47,23 +47,23 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 		for leader.node.Witness.GetLedger(0).GetApplied()%stateCheckInterval != 0 {
 			c.proposeEntry(leader)
 		}
-		snapshotSize, isSending := len(leader.node.Witness.GetLedger(0).EncodeSnapshot()), false
+		snapshotSize, isSent := len(leader.node.Witness.GetLedger(0).EncodeSnapshot()), false
 		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-			_, isChunk := message.(*protocol.SnapshotChunk)
-			isSending = isSending || isChunk
+			chunk, isChunk := message.(*protocol.SnapshotChunk)
+			isSent = isSent || isChunk && chunk.IsLast
 			return false
 		})
 		followers[0].destroyHost()
 		hasLearner := c.RunUntil(time.Minute, func() bool { return len(c.oracle.groups[0].route.Members) > c.witnessCount })
-		c.assertTrue(hasLearner && !isSending, "expected a learner that waits for its snapshot")
+		c.assertTrue(hasLearner && !isSent, "expected a learner that waits for its snapshot")
 
 		largest, previous := 0, getAllocatedByteCount()
 		c.RunUntil(time.Minute, func() bool {
 			current := getAllocatedByteCount()
 			largest, previous = max(largest, current-previous), current
-			return isSending
+			return isSent
 		})
-		c.assertTrue(isSending && largest < snapshotSize, "one event allocated %d bytes for a snapshot of %d bytes", largest, snapshotSize)
+		c.assertTrue(isSent && largest < snapshotSize/2, "one event allocated %d bytes for a snapshot of %d bytes", largest, snapshotSize)
 		c.assertReplaced(followers[0], leader)
 	})
 }
@@ -78,6 +78,7 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 		var firstPosition protocol.Position
 		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
 			chunk, isChunk := envelope.Body.Message.(*protocol.SnapshotChunk)
+			c.assertTrue(!isChunk || chunk.Offset > 0 || len(lastChunks) < 2, "the delayed chunk made the second snapshot fail")
 			if !isChunk || !chunk.IsLast || len(lastChunks) == 2 {
 				return false
 			}

@@ -42,7 +42,7 @@ func (h *Host) BootstrapGeneration(group protocol.GroupID, generation protocol.G
 	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
 	recovered.BeginGeneration(route, deletes)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
-	h.writer.enqueueWrite(replica.newCompleteWrite(), func() {
+	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {
 		if !replica.isDeleted {
 			h.table.MergeRoute(route)
 			replica.beginRestartCheck()

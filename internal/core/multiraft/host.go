@@ -68,7 +68,7 @@ func NewHost(config Config) (*Host, error) {
 		beginLeadership: config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
 	h.tickTimer = r.NewTimer(h.tickReplicas)
-	h.writer = newLogWriter(r, config.Log, config.Records, h.encodeCheckpoint)
+	h.writer = newLogWriter(r, config.Log, config.Records, h.beginCheckpoint)
 	states, err := restoreStates(config.Records)
 	if err != nil {
 		return nil, err

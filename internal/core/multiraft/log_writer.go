@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -32,9 +33,9 @@ type Log interface {
 
 // logWriter groups the writes of all replicas into one record per fsync.
 type logWriter struct {
-	reactor          *reactor.Reactor
-	log              Log
-	encodeCheckpoint func() [][]byte
+	reactor         *reactor.Reactor
+	log             Log
+	beginCheckpoint func() *checkpoint
 
 	queued    []protocol.ReplicaWrite
 	callbacks []func() // Run in order once the queued writes, and all earlier ones, are durable.
@@ -46,27 +47,34 @@ type logWriter struct {
 	size            int // Bytes in the log, including the running operation.
 	checkpointSize  int // The size at which the next checkpoint is due.
 	needsCheckpoint bool
+	needsRewrite    bool // The log accepts no append before the checkpoint.
 	checkpointTimer *reactor.Timer
+	checkpoint      *checkpoint // Set while it is being encoded.
+	partTimer       *reactor.Timer
 }
 
-func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, encodeCheckpoint func() [][]byte) *logWriter {
-	w := &logWriter{reactor: r, log: log, encodeCheckpoint: encodeCheckpoint, size: sumLengths(records)}
+func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, beginCheckpoint func() *checkpoint) *logWriter {
+	w := &logWriter{reactor: r, log: log, beginCheckpoint: beginCheckpoint, size: sumLengths(records)}
 	w.checkpointSize = minCheckpointInterval
 	w.checkpointTimer = r.NewTimer(func() {
 		w.needsCheckpoint = true
 		w.startWrite()
 	})
+	w.partTimer = r.NewTimer(w.startWrite)
 	return w
 }
 
 func (w *logWriter) isEmpty() bool { return w.size == 0 && !w.isWriting }
 
 func (w *logWriter) isStalled() bool {
-	return w.isWriting && (w.hasFailed || w.reactor.GetNow()-w.startedAt > stallTimeout)
+	return w.hasFailed || w.isWriting && w.reactor.GetNow()-w.startedAt > stallTimeout
 }
 
 // enqueueWrite queues a write that the replica's state in memory already reflects.
-func (w *logWriter) enqueueWrite(write protocol.ReplicaWrite, done func()) {
+func (w *logWriter) enqueueWrite(replica *Replica, write protocol.ReplicaWrite, done func()) {
+	if w.checkpoint != nil {
+		w.checkpoint.recordWrite(replica, write)
+	}
 	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
 }
 
@@ -83,16 +91,32 @@ func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
 	}
 }
 
+// advanceCheckpoint encodes a part of a checkpoint that is due, and reports whether it is complete.
+func (w *logWriter) advanceCheckpoint() bool {
+	if w.checkpoint == nil && !w.isWriting && (w.needsCheckpoint || len(w.queued) > 0 && w.size > w.checkpointSize) {
+		w.checkpoint = w.beginCheckpoint()
+	}
+	if w.checkpoint == nil || w.partTimer.IsRunning() {
+		return false
+	}
+	isComplete := w.checkpoint.encodePart()
+	if !isComplete {
+		w.partTimer.Reset(timing.PartInterval)
+	}
+	return isComplete
+}
+
 // startWrite starts the next operation, unless one is running or nothing is queued.
 func (w *logWriter) startWrite() {
-	if w.isWriting || len(w.queued) == 0 && !w.needsCheckpoint {
+	hasCheckpoint := w.advanceCheckpoint()
+	if w.isWriting || !hasCheckpoint && (len(w.queued) == 0 || w.needsRewrite) {
 		return
 	}
 	var operation func(done func(error))
-	if w.needsCheckpoint || w.size > w.checkpointSize {
+	if hasCheckpoint {
 		// The checkpoint is encoded from memory, so it includes the queued writes.
-		records := w.encodeCheckpoint()
-		w.size, w.needsCheckpoint = sumLengths(records), false
+		records := w.checkpoint.listRecords()
+		w.size, w.checkpoint, w.needsCheckpoint, w.needsRewrite = sumLengths(records), nil, false, false
 		// The random factor keeps the members of a group from writing checkpoints together.
 		interval := float64(max(minCheckpointInterval, checkpointRatio*w.size)) * (1 + w.reactor.Random.Float64()/2)
 		w.checkpointSize = w.size + int(interval)
@@ -133,7 +157,7 @@ func (w *logWriter) retryOperation(operation func(done func(error)), callbacks [
 		w.runOperation(operation, callbacks)
 		return
 	}
-	w.callbacks, w.isWriting = append(callbacks, w.callbacks...), false
+	w.callbacks, w.isWriting, w.needsRewrite = append(callbacks, w.callbacks...), false, true
 	w.startWrite()
 }
 

@@ -27,25 +27,21 @@ func (s *replicaState) newWrite(entries []*raftpb.Entry) protocol.ReplicaWrite {
 
 // newCompleteWrite returns a write from which restoreWrite rebuilds the whole replica.
 func (s *replicaState) newCompleteWrite() protocol.ReplicaWrite {
+	write := s.newWriteAfterSnapshot()
+	write.Snapshot = s.ledger.EncodeSnapshot()
+	return write
+}
+
+// newWriteAfterSnapshot returns a complete write that lacks only the snapshot of the applied state.
+func (s *replicaState) newWriteAfterSnapshot() protocol.ReplicaWrite {
 	applied := s.getAppliedIndex()
 	write := s.newWrite(s.getEntries(applied+1, s.getTail().index))
-	write.Snapshot, write.SnapshotTerm = s.ledger.EncodeSnapshot(), s.getTerm(applied)
+	write.SnapshotTerm = s.getTerm(applied)
 	return write
 }
 
 func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
 	return protocol.Encode(&protocol.WitnessRecord{Writes: writes})
-}
-
-// encodeCheckpoint returns the records that replace the whole witness log.
-func (h *Host) encodeCheckpoint() [][]byte {
-	var records [][]byte
-	for _, replica := range h.ordered {
-		if replica.ledger != nil {
-			records = append(records, encodeRecord(replica.newCompleteWrite()))
-		}
-	}
-	return records
 }
 
 // restoreStates replays the records of a witness log, and applies the committed entries.

@@ -138,6 +138,8 @@ func (r *Replica) tickReplica() {
 	// Without a leader the replica may have been removed, and only a poll can tell.
 	if now-r.lastLeaderTime > timing.ElectionTimeout || r.getTail().isBehind(r.floor) {
 		r.schedulePoll(pollInterval)
+	} else if _, isMember := r.getRoute().FindReplica(r.id); !isMember {
+		r.schedulePoll(0)
 	}
 }
 
@@ -238,7 +240,7 @@ func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.M
 	write.Sequence = r.sequence
 	sequence, route := r.sequence, r.getRoute()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
-	r.host.writer.enqueueWrite(write, func() {
+	r.host.writer.enqueueWrite(r, write, func() {
 		r.durableSequence, r.durableRoute = sequence, route
 		responses := r.unsyncedResponses[0]
 		r.unsyncedResponses = r.unsyncedResponses[1:]

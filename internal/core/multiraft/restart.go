@@ -180,7 +180,7 @@ func (h *Host) retireAllReplicas() {
 	for _, replica := range h.ordered {
 		replica.retireReplica("the witness log is damaged")
 	}
-	h.writer.needsCheckpoint = true
+	h.writer.needsCheckpoint, h.writer.needsRewrite = true, true
 	h.writer.startWrite()
 }
 

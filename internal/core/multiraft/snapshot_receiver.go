@@ -11,14 +11,20 @@ import (
 	"custody/internal/protocol"
 )
 
-const maxSnapshotSize = 1<<31 - 1
+const (
+	maxSnapshotSize      = 1<<31 - 1
+	maxWaitingChunkCount = 4 * maxSnapshotWindow
+)
 
-// incomingSnapshot is a partly received Raft snapshot message.
+// incomingSnapshot is a partly received snapshot.
 type incomingSnapshot struct {
 	sender     protocol.PeerID
 	encodingID uint64
-	chunks     [][]byte
-	size       int
+	message    []byte
+	decoder    *ledger.SnapshotDecoder
+	decoded    [][]byte
+	size       int                             // Of decoded.
+	waiting    map[int]*protocol.SnapshotChunk // By offset: the chunks that have overtaken another.
 }
 
 func (h *Host) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
@@ -35,34 +41,59 @@ func (h *Host) handleSnapshotChunk(request reactor.Request, chunk *protocol.Snap
 }
 
 func (r *Replica) receiveSnapshotChunk(sender protocol.PeerID, chunk *protocol.SnapshotChunk) error {
+	incoming := &r.snapshot
 	if chunk.Offset == 0 {
-		r.snapshot = incomingSnapshot{sender: sender, encodingID: chunk.Index}
+		*incoming = incomingSnapshot{
+			sender: sender, encodingID: chunk.Index, message: chunk.Message,
+			decoder: ledger.NewSnapshotDecoder(), waiting: map[int]*protocol.SnapshotChunk{},
+		}
 	}
-	if r.snapshot.sender != sender || r.snapshot.encodingID != chunk.Index || r.snapshot.size != chunk.Offset ||
-		chunk.Offset > maxSnapshotSize-len(chunk.Data) {
-		return protocol.NewError(protocol.CodeInvalid, "snapshot chunk at offset %d does not continue a transfer", chunk.Offset)
+	isContinued := incoming.decoder != nil && incoming.sender == sender && incoming.encodingID == chunk.Index
+	if !isContinued || chunk.Offset > maxSnapshotSize-len(chunk.Data) || len(chunk.Data) > snapshotChunkSize || len(incoming.waiting) > maxWaitingChunkCount {
+		return protocol.NewError(protocol.CodeInvalid, "snapshot chunk of %d bytes at offset %d does not continue a transfer", len(chunk.Data), chunk.Offset)
 	}
-	r.snapshot.chunks, r.snapshot.size = append(r.snapshot.chunks, chunk.Data), r.snapshot.size+len(chunk.Data)
-	if !chunk.IsLast {
+	if chunk.Offset >= incoming.size {
+		incoming.waiting[chunk.Offset] = chunk
+	}
+	isComplete, err := incoming.decodeWaitingChunks()
+	if !isComplete && err == nil {
 		return nil
 	}
-	encoded := slices.Concat(r.snapshot.chunks...)
-	r.snapshot = incomingSnapshot{}
+	ended := *incoming
+	*incoming = incomingSnapshot{}
+	if err != nil {
+		return err
+	}
+	return r.stepSnapshot(&ended)
+}
+
+func (s *incomingSnapshot) decodeWaitingChunks() (isComplete bool, err error) {
+	for next := s.waiting[s.size]; next != nil; next = s.waiting[s.size] {
+		delete(s.waiting, s.size)
+		s.decoded, s.size = append(s.decoded, next.Data), s.size+len(next.Data)
+		if err := s.decoder.DecodePart(next.Data); err != nil || next.IsLast {
+			return next.IsLast, err
+		}
+	}
+	return false, nil
+}
+
+func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 	message := &raftpb.Message{}
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err := proto.Unmarshal(complete.message, message); err != nil {
 		return err
 	}
 	// Raft cannot take back a snapshot that it has accepted, so check it first.
-	received, err := ledger.DecodeSnapshot(message.GetSnapshot().GetData())
+	received, err := complete.decoder.FinishLedger()
 	if err != nil {
 		return err
 	}
 	if index := received.GetApplied().GetIndex(); message.GetType() != raftpb.MsgSnap || received.GetRoute().Group != r.group ||
-		index != message.GetSnapshot().GetMetadata().GetIndex() {
+		index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetRoute().Group, index)
 	}
-	r.receivedLedger = received
-	r.stepMessage(sender, message)
+	r.receivedLedger, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
+	r.stepMessage(complete.sender, message)
 	r.processReadies() // If Raft accepts the snapshot, this installs receivedLedger.
 	r.receivedLedger = nil
 	return nil

@@ -1,12 +1,10 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"custody/internal/core/ledger"
@@ -14,25 +12,36 @@ import (
 	"custody/internal/protocol"
 )
 
+// Chunks share a connection and an uplink with heartbeats, so the window follows the queueing delay.
+// journal/witness-replacement.md has the measurements.
 const (
-	// snapshotChunkSize bounds how long a snapshot delays the Raft messages behind it: 0.2 s at 20 Mbit/s.
-	snapshotChunkSize    = 512 << 10
+	// A chunk occupies 2 Mbit/s for 35 ms.
+	snapshotChunkSize    = 8 << 10
 	snapshotChunkTimeout = 15 * time.Second
-	// snapshotPartSize is what one event encodes. It leaves room in a chunk for the record that exceeds it.
-	snapshotPartSize = snapshotChunkSize - 16<<10
-	// snapshotPartInterval ends the event after each part, so that heartbeats and requests never wait for a whole ledger.
-	snapshotPartInterval = time.Millisecond
+	// A chunk is late if its round trip exceeds the shortest by snapshotQueueDelay.
+	snapshotQueueDelay = 60 * time.Millisecond
+	// The window counts chunks. It gains one for each that is not late, and loses snapshotWindowDecrease for each
+	// that is. A queue delays every chunk, whereas a busy receiver, which a smaller window would not help, delays only some.
+	snapshotWindowDecrease = 0.25
+	minSnapshotWindow      = 2
+	maxSnapshotWindow      = 128
 )
 
-// snapshotSender encodes one Raft snapshot message, sends it one chunk at a time, and reports the result to Raft.
+// snapshotSender encodes the chunks of one snapshot as its window admits them, and reports the result to Raft.
 type snapshotSender struct {
 	leadership *Leader
-	peer       protocol.PeerID
-	message    *raftpb.Message // Without the snapshot's data.
+	target     protocol.Member
+	message    []byte // For the first chunk.
 	encoder    *ledger.SnapshotEncoder
 	encodingID uint64
-	chunks     [][]byte // Not yet sent.
+	unsent     []byte
+	isEncoded  bool
 	sentSize   int
+	hasEnded   bool
+
+	window        float64
+	inFlightCount int
+	minRoundTrip  time.Duration
 }
 
 // sendSnapshot sends the applied state, which Raft allows to be newer than the snapshot that it asked for.
@@ -40,57 +49,70 @@ func (l *Leader) sendSnapshot(peer protocol.PeerID, message *raftpb.Message) {
 	snapshot, err := raftStorage{l.replica.replicaState}.Snapshot()
 	assertNoError(err)
 	message.Snapshot = snapshot
-	sender := &snapshotSender{leadership: l, peer: peer, message: message, encoder: l.replica.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64()}
-	sender.encodeNextPart()
-}
-
-func (s *snapshotSender) encodeNextPart() {
-	if !s.leadership.IsCurrent() {
-		s.encoder.Cancel()
-		return
-	}
-	part, isLast := s.encoder.AppendPart(make([]byte, 0, snapshotChunkSize), snapshotPartSize)
-	s.chunks = slices.AppendSeq(s.chunks, slices.Chunk(part, snapshotChunkSize))
-	if !isLast {
-		s.leadership.reactor.RunAfter(snapshotPartInterval, s.encodeNextPart)
-		return
-	}
-	s.chunks[0] = append(encodeSnapshotPrefix(s.message, sumLengths(s.chunks)), s.chunks[0]...)
-	s.sendNextChunk()
-}
-
-// encodeSnapshotPrefix returns the bytes that dataSize bytes of snapshot data complete to an encoded message.
-// It repeats the snapshot field with only the data, because Protocol Buffers merges the occurrences of a message field.
-func encodeSnapshotPrefix(message *raftpb.Message, dataSize int) []byte {
-	const snapshotField, dataField = 9, 1 // Of raftpb.Message and raftpb.Snapshot.
-	prefix, err := proto.Marshal(message)
+	encoded, err := proto.Marshal(message)
 	assertNoError(err)
-	appendFieldHeader := func(field protowire.Number, size int) {
-		prefix = protowire.AppendVarint(protowire.AppendTag(prefix, field, protowire.BytesType), uint64(size))
+	sender := &snapshotSender{
+		leadership: l, target: protocol.Member{Peer: peer, Replica: protocol.ReplicaID(message.GetTo())}, message: encoded,
+		encoder: l.replica.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64(),
+		// The first chunk starts the transfer at the receiver, so no other may overtake it.
+		window: 1, minRoundTrip: snapshotChunkTimeout,
 	}
-	appendFieldHeader(snapshotField, protowire.SizeTag(dataField)+protowire.SizeBytes(dataSize))
-	appendFieldHeader(dataField, dataSize)
-	return prefix
+	sender.fillWindow()
 }
 
-func (s *snapshotSender) sendNextChunk() {
-	l, target := s.leadership, s.message.GetTo()
-	chunk := &protocol.SnapshotChunk{
-		Group: l.replica.group, Replica: protocol.ReplicaID(target), Index: s.encodingID,
-		Offset: s.sentSize, IsLast: len(s.chunks) == 1, Data: s.chunks[0],
+func (s *snapshotSender) isSent() bool { return s.isEncoded && len(s.unsent) == 0 }
+
+func (s *snapshotSender) fillWindow() {
+	for !s.isSent() && s.inFlightCount < int(s.window) {
+		s.sendChunk()
 	}
-	s.chunks, s.sentSize = slices.Delete(s.chunks, 0, 1), s.sentSize+len(chunk.Data)
-	reactor.Call(l.reactor, s.peer, chunk, snapshotChunkTimeout, func(_ *protocol.Done, err error) {
-		switch {
-		case !l.IsCurrent():
-			return
-		case err != nil:
-			l.replica.node.ReportSnapshot(target, raft.SnapshotFailure)
-		case chunk.IsLast:
-			l.replica.node.ReportSnapshot(target, raft.SnapshotFinish)
-		default:
-			s.sendNextChunk()
-		}
-		l.replica.host.markDirty(l.replica)
+}
+
+func (s *snapshotSender) sendChunk() {
+	if !s.isEncoded && len(s.unsent) < snapshotChunkSize {
+		s.unsent, s.isEncoded = s.encoder.AppendPart(append(make([]byte, 0, snapshotChunkSize*9/8), s.unsent...), snapshotChunkSize)
+	}
+	l, size := s.leadership, min(len(s.unsent), snapshotChunkSize)
+	chunk := &protocol.SnapshotChunk{
+		Group: l.replica.group, Replica: s.target.Replica, Index: s.encodingID, Offset: s.sentSize, Data: s.unsent[:size], Message: s.message,
+	}
+	s.message, s.unsent, s.sentSize = nil, s.unsent[size:], s.sentSize+size
+	chunk.IsLast = s.isSent()
+	s.inFlightCount++
+	sentAt := l.reactor.GetNow()
+	reactor.Call(l.reactor, s.target.Peer, chunk, snapshotChunkTimeout, func(_ *protocol.Done, err error) {
+		s.handleReply(l.reactor.GetNow()-sentAt, err)
 	})
+}
+
+func (s *snapshotSender) handleReply(roundTrip time.Duration, err error) {
+	s.inFlightCount--
+	switch _, isMember := s.leadership.GetRoute().FindReplica(s.target.Replica); {
+	case s.hasEnded:
+	case err != nil || !s.leadership.IsCurrent() || !isMember:
+		s.endTransfer(raft.SnapshotFailure)
+	case s.isSent() && s.inFlightCount == 0:
+		s.endTransfer(raft.SnapshotFinish)
+	default:
+		s.adjustWindow(roundTrip)
+		s.fillWindow()
+	}
+}
+
+func (s *snapshotSender) adjustWindow(roundTrip time.Duration) {
+	s.minRoundTrip = min(s.minRoundTrip, roundTrip)
+	if roundTrip > s.minRoundTrip+snapshotQueueDelay {
+		s.window = max(s.window-snapshotWindowDecrease, minSnapshotWindow)
+	} else {
+		s.window = min(s.window+1, maxSnapshotWindow)
+	}
+}
+
+func (s *snapshotSender) endTransfer(status raft.SnapshotStatus) {
+	s.hasEnded = true
+	s.encoder.Cancel()
+	if l := s.leadership; l.IsCurrent() {
+		l.replica.node.ReportSnapshot(uint64(s.target.Replica), status)
+		l.replica.host.markDirty(l.replica)
+	}
 }
