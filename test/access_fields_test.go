@@ -82,6 +82,10 @@ func TestPeersAnswerEmptyAndOutOfRangeFields(t *testing.T) {
 		sendMessage := func() {
 			for _, caller := range callers {
 				for _, target := range targets {
+					// With the peer's own key, an Instance proves that the peer runs twice, and rightly stops it.
+					if _, isInstance := message.(*protocol.Instance); isInstance && target.ID == caller.ID {
+						continue
+					}
 					caller.getReply(target, rule.path, message)
 					requestCount++
 				}

@@ -119,7 +119,7 @@ var accessRules = map[string]accessRule{
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "OwnRecord": {}, "RejectedObjects": {}, "RecoveryProgress": {},
-	"GroupStates": {}, "ClaimGrants": {},
+	"GroupStates": {}, "ReplicaReport": {}, "ClaimGrants": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

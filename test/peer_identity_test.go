@@ -87,7 +87,9 @@ func TestExpiredArchiveIsRenewedRemotely(t *testing.T) {
 		testassert.RequireNoError(t, issuer.RenewPath(peer.DataDirectory))
 	}
 	expired := time.After(issuer.Lifetime)
-	cluster.StartAllPeers()
+	for _, peer := range cluster.GetPeers() {
+		cluster.StartPeer(peer) // The certificates may expire before any election.
+	}
 	<-expired
 	cluster.RestartPeer(cluster.GetPeers()[0])
 	expectOutputText(t, cluster.RunCommand("inspect", "--data-dir", cluster.GetPeers()[0].DataDirectory).Stderr, "expired at")

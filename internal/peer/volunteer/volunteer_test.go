@@ -7,6 +7,7 @@ import (
 	"custody/internal/base/health"
 	"custody/internal/base/units"
 	"custody/internal/peer/control"
+	"custody/internal/protocol"
 )
 
 func TestEstimatePrefersObservedProgress(t *testing.T) {
@@ -46,6 +47,39 @@ func TestCertificateCheckWarnsBeforeExpiry(t *testing.T) {
 	for remainingDays, expected := range map[int]health.Level{-1: health.LevelFailed, 29: health.LevelWarning, 31: health.LevelOK} {
 		if check := checkCertificate(now.AddDate(0, 0, remainingDays), now); check.Verdict != expected {
 			t.Errorf("%d remaining days gave %+v, expected %s", remainingDays, check, expected)
+		}
+	}
+}
+
+func TestEvacuationThatDoesNotAdvanceNamesItsObstacle(t *testing.T) {
+	const byteCount = 60 * int64(slowestUploadRate)
+	for _, test := range []struct {
+		writeError string
+		counters   protocol.HolderCounters
+		elapsed    time.Duration
+		expected   Obstacle
+	}{
+		{"input/output error", protocol.HolderCounters{BlockedGroupCount: 1}, 0, ObstacleWriteError},
+		{"", protocol.HolderCounters{UnconfirmedCount: 1}, stallTimeout - 1, ObstacleNone},
+		{"", protocol.HolderCounters{UnconfirmedCount: 1}, stallTimeout, ObstacleUndecided},
+		{"", protocol.HolderCounters{UnconfirmedCount: 1, BlockedGroupCount: 1}, stallTimeout, ObstacleNoMajority},
+		{"", protocol.HolderCounters{}, stallTimeout, ObstacleStalled},
+		{"", protocol.HolderCounters{ActiveHandoffCount: 1, ByteCount: byteCount}, time.Minute, ObstacleNone},
+		{"", protocol.HolderCounters{ActiveHandoffCount: 1, ByteCount: byteCount}, time.Minute + stallTimeout, ObstacleStalled},
+	} {
+		var monitor Monitor
+		report, start := &control.Report{WriteError: test.writeError, OtherPeerCount: 1}, time.Now()
+		report.Status.Holder = test.counters
+		getObstacle := func(copyCount int, elapsed time.Duration) Obstacle {
+			report.Status.Holder.CopyCount = copyCount
+			progress := convertReport(report)
+			monitor.detectStall(&progress, report.Status.Holder, start.Add(elapsed))
+			return progress.Obstacle
+		}
+		getObstacle(2, -time.Hour) // The departure of a copy restarts the timeout.
+		getObstacle(1, 0)
+		if actual := getObstacle(1, test.elapsed); actual != test.expected {
+			t.Errorf("obstacle is %q for %+v", actual, test)
 		}
 	}
 }
