@@ -31,7 +31,7 @@ var verdictRules = append([]verdictRule{
 }, warningRules...)
 
 // warningRules also fill Status.Warnings.
-var warningRules = []verdictRule{findExpiringPeers, findExpiringProfile, findUnpolledPeers}
+var warningRules = []verdictRule{findExpiringPeers, findExpiringProfile, findUnpolledPeers, findOversizedGroups, findOverloadedWitnesses}
 
 // AddVerdict derives Status.Verdict, Status.Warnings and the Outage of each group from the other fields.
 func (s *Survey) AddVerdict() {
