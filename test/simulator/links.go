@@ -34,6 +34,7 @@ type flow struct {
 	pacer                 *host // Nil unless the flow is a handoff.
 	isForeign             bool  // It belongs to another program in the household.
 	isSuspended, isClosed func() bool
+	onReset               func() // Breaks the connection.
 	onLastByte            func()
 
 	remainingBytes, windowSize, offeredRate float64
@@ -42,8 +43,9 @@ type flow struct {
 
 // linkModel moves the bytes of all flows.
 type linkModel struct {
-	flows     []*flow
-	isRunning bool
+	flows       []*flow
+	isRunning   bool
+	isUnlimited bool // New streams take no time.
 }
 
 // SetRates implements bandwidth.Shaper. Only handoffs send bytes, and the pace never exceeds the ceiling.

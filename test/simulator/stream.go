@@ -156,15 +156,15 @@ func (s *stream) ReceiveBytes(done func([]protocol.Label, error)) {
 		s.size += label.Size
 	}
 	s.reportBytes, s.progressAt = done, c.GetNow()
-	if s.size <= maxUnsharedSize {
-		s.target.Post(time.Duration(s.size*int64(time.Second)/defaultLinkRate)+time.Millisecond, s.checkProgress)
+	if s.size <= maxUnsharedSize || c.links.isUnlimited {
+		s.target.Post(time.Duration(min(s.size, maxUnsharedSize)*int64(time.Second)/defaultLinkRate)+time.Millisecond, s.checkProgress)
 		return
 	}
 	s.flow = flow{
 		uplink: &direction{}, downlink: &s.receiver.downlink, roundTrip: 2 * c.GetLatency(s.sender.Caller.ID, s.receiver.record.ID),
 		pacer: c.hostsByID[s.sender.Caller.ID], remainingBytes: float64(s.size), onLastByte: func() { s.target.Post(0, s.checkProgress) },
 		isSuspended: func() bool { return !s.isSenderUp() || s.reportResult == nil || s.target.IsPaused() },
-		isClosed:    s.target.IsCrashed,
+		isClosed:    s.target.IsCrashed, onReset: s.Cancel,
 	}
 	if s.flow.pacer != nil {
 		s.flow.uplink = &s.flow.pacer.uplink

@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -24,7 +25,8 @@ const (
 	yieldDuration    = 2 * time.Second
 	contentionPeriod = 12 * time.Second
 	// windowDuration is the shortest time over which a rate is measured.
-	windowDuration = 1500 * time.Millisecond
+	windowDuration   = 1500 * time.Millisecond
+	measurementCount = 9
 	// saturatingStreamCount streams to different receivers are limited by the link rather than by the receivers.
 	saturatingStreamCount = 3
 	// Rates in bytes per second. Above maxPace a router's queue is too short to matter.
@@ -60,6 +62,9 @@ type controller struct {
 	isMeasured bool
 	delayLimit float64 // It is unlimited until a queue is seen, so a fast link is used at once.
 
+	measurements []float64 // Oldest first.
+	// jitter is the mean change of the downlink's delay. Wi-Fi and busy processors delay both directions, and a queue only one.
+	jitter         time.Duration
 	growthCount    int
 	congestedSince reactor.Instant // The time of the last sample without a queue.
 	recent         [2]sample       // The latest first.
@@ -77,6 +82,8 @@ func (c *controller) addSample(s sample) {
 	if s.time <= previous.time {
 		return
 	}
+	c.jitter += ((s.downlink - previous.downlink).Abs() - c.jitter) / 8
+	s.uplink = max(s.uplink-2*c.jitter, 0)
 	c.recent = [2]sample{s, previous}
 	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
 	if !s.isCongested() || !previous.isCongested() {
@@ -130,15 +137,28 @@ func (c *controller) extendWindow(s sample) {
 	} else {
 		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
 	}
-	switch rate := s.getDeliveryRate(w.first); {
-	case isSaturated && !c.isMeasured:
-		c.uplink, c.isMeasured = rate, true
-	case rate > c.uplink, isSaturated && rate < c.uplink/2:
-		c.uplink += (rate - c.uplink) / 2
-	case isSaturated:
-		c.uplink += (rate - c.uplink) / 8
+	if rate := s.getDeliveryRate(w.first); isSaturated {
+		c.addMeasurement(rate)
+	} else {
+		c.addLowerBound(rate)
 	}
 	*w = window{first: s, minStreamCount: s.streamCount}
+}
+
+// addMeasurement makes the upper quartile of the last rates the estimate. Most disturbances lower a rate, but lost packets raise it.
+func (c *controller) addMeasurement(rate float64) {
+	c.measurements = append(c.measurements[max(len(c.measurements)+1-measurementCount, 0):], rate)
+	c.uplink, c.isMeasured = slices.Sorted(slices.Values(c.measurements))[(len(c.measurements)-1)*3/4], true
+}
+
+func (c *controller) addLowerBound(rate float64) {
+	switch {
+	case rate <= c.uplink:
+	case !c.isMeasured || rate > 2*c.uplink:
+		c.uplink, c.isMeasured, c.measurements = rate, false, nil
+	default:
+		c.addMeasurement(rate)
+	}
 }
 
 // isAtPace reports whether the pace, rather than TCP or the supply of batches, limited the bytes sent.

@@ -129,7 +129,7 @@ func (t *Transfer) EndStream(isComplete bool) protocol.HandoffFailure {
 		if !l.controller.isMeasured {
 			sentBytes = float64(l.config.Shaper.GetByteCounts().Sent - t.startCounts.Sent)
 		}
-		l.controller.uplink = max(l.controller.uplink, sentBytes/elapsed.Seconds())
+		l.controller.addLowerBound(sentBytes / elapsed.Seconds())
 	}
 	t.stream, t.isSent = nil, true
 	return t.cancelCause
