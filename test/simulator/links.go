@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,17 +100,18 @@ func (c *cluster) stepLinks() {
 	}
 }
 
+// computeOffers shares each pace equally between the flows that can use their share.
 func computeOffers(flows []*flow) {
-	windowRates := map[*host]float64{}
+	flowCounts, usedRates := map[*host]int{}, map[*host]float64{}
 	for _, f := range flows {
 		f.offeredRate = f.windowSize / f.getRoundTrip().Seconds()
-		windowRates[f.pacer] += f.offeredRate
+		flowCounts[f.pacer]++
 	}
+	slices.SortStableFunc(flows, func(left, right *flow) int { return cmp.Compare(left.offeredRate, right.offeredRate) })
 	for _, f := range flows {
 		if f.pacer != nil && f.pacer.pace > 0 {
-			f.offeredRate *= min(f.pacer.pace/windowRates[f.pacer], 1)
-		} else if f.pacer == nil && !f.isForeign {
-			f.offeredRate = min(f.offeredRate, defaultLinkRate) // A client's uplink.
+			f.offeredRate = min(f.offeredRate, (f.pacer.pace-usedRates[f.pacer])/float64(flowCounts[f.pacer]))
+			flowCounts[f.pacer], usedRates[f.pacer] = flowCounts[f.pacer]-1, usedRates[f.pacer]+f.offeredRate
 		}
 		f.uplink.offeredRate += f.offeredRate
 		f.downlink.offeredRate += f.offeredRate

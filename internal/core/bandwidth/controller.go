@@ -21,9 +21,13 @@ const (
 	// Far below the measured uplink it grows by recoveryGain.
 	growthStep   = 0.005
 	recoveryGain = 1.25
-	// A queue that outlasts yieldDuration belongs to another program. The test is repeated every contentionPeriod.
-	yieldDuration    = 2 * time.Second
-	contentionPeriod = 12 * time.Second
+	// Deadlines may claim floorShare of the measured uplink whatever the queue, which may be another program's.
+	floorShare = 0.9
+	// If they need more than the uplink, a trial sends at trialGain times that for one window. Beside another program
+	// it delivers at least minTrialGain times as much, and is repeated at once. Otherwise the next one follows after trialInterval.
+	trialGain     = 1.3
+	minTrialGain  = 1.1
+	trialInterval = 12 * time.Second
 	// windowDuration is the shortest time over which a rate is measured.
 	windowDuration   = 1500 * time.Millisecond
 	measurementCount = 9
@@ -64,11 +68,13 @@ type controller struct {
 
 	measurements []float64 // Oldest first.
 	// jitter is the mean change of the downlink's delay. Wi-Fi and busy processors delay both directions, and a queue only one.
-	jitter         time.Duration
-	growthCount    int
-	congestedSince reactor.Instant // The time of the last sample without a queue.
-	recent         [2]sample       // The latest first.
-	window         window
+	jitter       time.Duration
+	growthCount  int
+	requiredRate float64 // Set by the owner.
+	isInTrial    bool
+	nextTrialAt  reactor.Instant
+	recent       [2]sample // The latest first.
+	window       window
 }
 
 // window summarizes the consecutive samples of one busy period that follow first.
@@ -86,9 +92,6 @@ func (c *controller) addSample(s sample) {
 	s.uplink = max(s.uplink-2*c.jitter, 0)
 	c.recent = [2]sample{s, previous}
 	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
-	if !s.isCongested() || !previous.isCongested() {
-		c.congestedSince = s.time
-	}
 	if !isContinuous {
 		c.growthCount, c.window = 0, window{first: s, minStreamCount: s.streamCount}
 		return
@@ -130,23 +133,33 @@ func (c *controller) extendWindow(s sample) {
 	if s.time-w.first.time < windowDuration {
 		return
 	}
+	rate := s.getDeliveryRate(w.first)
 	var isSaturated bool
 	if isAtPace(s.Sent-w.first.Sent, s.paceBytes-w.first.paceBytes) {
 		// A queue that comes and goes shows a pace near the link's rate. With a lasting one, the pace is yielding to other traffic.
-		isSaturated = w.congestedCount > 0 && w.congestedCount < w.sampleCount
+		isSaturated = w.congestedCount > 0 && (w.congestedCount < w.sampleCount || rate > planningShare*c.uplink)
 	} else {
 		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
 	}
-	if rate := s.getDeliveryRate(w.first); isSaturated {
+	if c.isInTrial && rate > minTrialGain*c.uplink {
+		c.measurements, isSaturated = nil, true
+	} else if c.isInTrial {
+		c.nextTrialAt = s.time + trialInterval
+	}
+	if isSaturated {
 		c.addMeasurement(rate)
 	} else {
 		c.addLowerBound(rate)
 	}
+	c.isInTrial = c.requiredRate > c.uplink && s.time >= c.nextTrialAt
 	*w = window{first: s, minStreamCount: s.streamCount}
 }
 
 // addMeasurement makes the upper quartile of the last rates the estimate. Most disturbances lower a rate, but lost packets raise it.
 func (c *controller) addMeasurement(rate float64) {
+	if count := len(c.measurements); count > 0 && max(rate, c.measurements[count-1]) < c.uplink/2 {
+		c.measurements = c.measurements[count-1:] // The link has changed.
+	}
 	c.measurements = append(c.measurements[max(len(c.measurements)+1-measurementCount, 0):], rate)
 	c.uplink, c.isMeasured = slices.Sorted(slices.Values(c.measurements))[(len(c.measurements)-1)*3/4], true
 }
@@ -166,15 +179,13 @@ func isAtPace(sentBytes uint64, paceBytes float64) bool {
 	return paceBytes > 0 && float64(sentBytes) >= 0.9*paceBytes
 }
 
-// isContended reports whether another program keeps the uplink's queue full, so that yielding would only starve the handoffs.
-func (c *controller) isContended() bool {
-	return (c.recent[0].time-c.congestedSince)%contentionPeriod >= yieldDuration
-}
-
-// getPace returns the highest pace without a queue, or requiredRate if that is higher and does not itself cause the queue.
-func (c *controller) getPace(requiredRate float64) float64 {
-	if !c.isContended() {
-		requiredRate = min(requiredRate, minDrainGain*c.uplink)
+// getPace returns the highest pace without a queue, or the floor that the deadlines set.
+func (c *controller) getPace() float64 {
+	maxFloor := floorShare * c.uplink
+	if !c.isMeasured {
+		maxFloor = unlimited
+	} else if c.isInTrial {
+		maxFloor = trialGain * c.uplink
 	}
-	return max(c.delayLimit, requiredRate)
+	return max(c.delayLimit, min(c.requiredRate, maxFloor))
 }

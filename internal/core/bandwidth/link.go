@@ -68,7 +68,6 @@ type Link struct {
 
 	urgency       Urgency
 	rotationRate  float64 // The mean over an epoch.
-	requiredRate  float64
 	rates         Rates
 	latest        sample // Without its delays.
 	busyPeriod    int
@@ -174,13 +173,13 @@ func (l *Link) takeSample() {
 		l.controller.addSample(s)
 		l.updateRates()
 		l.reactor.Logger.Debug("link sample", "sent_rate", int64(float64(s.Sent-previous.Sent)/elapsed), "uplink_queue", s.uplink, "downlink_queue", s.downlink,
-			"stream_count", s.streamCount, "transfer_count", len(l.transfers), "uplink", l.GetUplink(), "required_rate", l.requiredRate, "pace", l.rates.Pace)
+			"stream_count", s.streamCount, "transfer_count", len(l.transfers), "uplink", l.GetUplink(), "required_rate", l.controller.requiredRate, "pace", l.rates.Pace)
 	})
 }
 
 func (l *Link) updateRates() {
 	var rates Rates
-	pace := l.controller.getPace(l.requiredRate)
+	pace := l.controller.getPace()
 	if l.urgency != UrgencyDanger && l.config.MaxUploadRate > 0 {
 		rates.Ceiling, pace = l.config.MaxUploadRate, min(pace, float64(l.config.MaxUploadRate))
 	}

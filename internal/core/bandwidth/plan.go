@@ -11,8 +11,8 @@ const (
 	// planningShare is the share of the uplink that start times count on. The rest covers reads, control and slow starts.
 	planningShare = 0.8
 	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
-	requiredRateGain = 1.2
-	toleratedDelay   = 3 * time.Second
+	requiredRateGain = 1.15
+	toleratedDelay   = 4 * time.Second
 	// batchDuration is the link time of a full batch.
 	batchDuration = 2 * time.Second
 	// mergeDuration is about the link time that the messages and the slow start of one more handoff cost.
@@ -66,8 +66,8 @@ func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.I
 // ApplyRate makes the rate that the plan needs the floor of the pace.
 func (p *Plan) ApplyRate() {
 	l := p.link
-	if l.requiredRate = requiredRateGain * p.requiredRate; l.urgency != UrgencyRotation {
-		l.requiredRate = unlimited
+	if l.controller.requiredRate = requiredRateGain * p.requiredRate; l.urgency != UrgencyRotation {
+		l.controller.requiredRate = unlimited
 	}
 	l.updateRates()
 }

@@ -70,13 +70,8 @@ func (l *Link) MayStartTransfer() bool {
 	case sendingCount < 2 && unsentBytes <= protocol.MaxBatchSize:
 		return true
 	default:
-		return sendingCount < maxStreamCount && !l.isFull() && l.reactor.GetNow()-l.lastStartAt >= max(setupDuration/2, tickInterval)
+		return sendingCount < maxStreamCount && !l.latest.isAtPace && l.reactor.GetNow()-l.lastStartAt >= max(setupDuration/2, tickInterval)
 	}
-}
-
-// isFull reports whether a further stream would get no further bytes through.
-func (l *Link) isFull() bool {
-	return l.latest.isAtPace || l.controller.recent[0].isCongested() && !l.controller.isContended()
 }
 
 // StartTransfer registers a handoff whose last byte should leave by deadline. The caller must call Finish.
@@ -179,7 +174,7 @@ func (t *Transfer) detectSlowReceiver() bool {
 	l, now := t.link, t.link.reactor.GetNow()
 	rate := float64(max(t.sentBytes, 1)) / (now - t.startedAt).Seconds()
 	// The other half of the grace period is left for a second attempt.
-	if float64(t.getUnsentBytes())/rate <= max(t.deadline+protocol.GracePeriod/2-now, minJudgedDuration/2).Seconds() {
+	if float64(t.getUnsentBytes())/rate <= max(t.deadline+protocol.GracePeriod/2-now, minJudgedDuration).Seconds() {
 		return false
 	}
 	// A full link explains a low rate whatever the estimate says, which may be from a time when the link was faster.
@@ -192,7 +187,9 @@ func (t *Transfer) detectSlowReceiver() bool {
 	} else if rate*float64(l.countStreams()*slowReceiverRatio) >= min(linkRate, l.controller.uplink) {
 		return false
 	}
-	l.controller.uplink *= maxReduction
+	if !isLinkBusy {
+		l.controller.uplink *= maxReduction
+	}
 	l.slowReceivers = append(l.slowReceivers[max(0, len(l.slowReceivers)+1-maxSlowReceiverCount):], t.receiver)
 	return true
 }
