@@ -14,9 +14,10 @@ import (
 const (
 	linkStepInterval  = 50 * time.Millisecond
 	routerBufferDelay = 250 * time.Millisecond
-	initialWindowSize = 14_480
-	// A window doubles in each round trip until its first loss, and then grows by windowGrowth.
-	windowGrowth  = 0.05
+	packetSize        = 1448
+	initialWindowSize = 10 * packetSize
+	// A window doubles in each round trip until its first loss, and then grows by windowGrowth bytes, about as CUBIC does at home rates.
+	windowGrowth  = 2 * packetSize
 	windowBackoff = 0.7
 )
 
@@ -38,8 +39,8 @@ type flow struct {
 	onReset               func() // Breaks the connection.
 	onLastByte            func()
 
-	remainingBytes, windowSize, offeredRate float64
-	lossAt                                  time.Duration
+	remainingBytes, lostBytes, windowSize, offeredRate float64
+	lossAt                                             time.Duration
 }
 
 // linkModel moves the bytes of all flows.
@@ -134,14 +135,17 @@ func (f *flow) moveBytes(now time.Duration) {
 		}
 		f.uplink.byteCount, f.downlink.byteCount = f.uplink.byteCount+uint64(writtenBytes), f.downlink.byteCount+uint64(deliveredBytes)
 	}
+	if isLosing && now-f.lossAt > roundTrip {
+		f.lostBytes += offeredBytes - deliveredBytes
+	}
 	switch {
-	case isLosing && now-f.lossAt > roundTrip:
-		f.windowSize, f.lossAt = max(f.offeredRate*roundTrip.Seconds()*windowBackoff, initialWindowSize/4), now
+	case f.lostBytes >= packetSize:
+		f.windowSize, f.lossAt, f.lostBytes = max(f.windowSize*windowBackoff, 2*packetSize), now, 0
 	case f.windowSize > 2*f.offeredRate*roundTrip.Seconds(): // The pace limits the flow.
 	case f.lossAt == 0:
 		f.windowSize += deliveredBytes
 	default:
-		f.windowSize += deliveredBytes * windowGrowth
+		f.windowSize += windowGrowth * deliveredBytes / f.windowSize
 	}
 	if f.remainingBytes -= deliveredBytes; f.remainingBytes <= 0 {
 		f.onLastByte()

@@ -21,13 +21,8 @@ const (
 	// Far below the measured uplink it grows by recoveryGain.
 	growthStep   = 0.005
 	recoveryGain = 1.25
-	// Deadlines may claim floorShare of the measured uplink whatever the queue, which may be another program's.
-	floorShare = 0.9
-	// If they need more than the uplink, a trial sends at trialGain times that for one window. Beside another program
-	// it delivers at least minTrialGain times as much, and is repeated at once. Otherwise the next one follows after trialInterval.
-	trialGain     = 1.3
-	minTrialGain  = 1.1
-	trialInterval = 12 * time.Second
+	// A pace of maxFloorGain times the uplink leaves the rate to TCP, and still keeps the kernel's send queues short.
+	maxFloorGain = 4
 	// windowDuration is the shortest time over which a rate is measured.
 	windowDuration   = 1500 * time.Millisecond
 	measurementCount = 9
@@ -70,9 +65,7 @@ type controller struct {
 	// jitter is the mean change of the downlink's delay. Wi-Fi and busy processors delay both directions, and a queue only one.
 	jitter       time.Duration
 	growthCount  int
-	requiredRate float64 // Set by the owner.
-	isInTrial    bool
-	nextTrialAt  reactor.Instant
+	requiredRate float64   // Set by the owner.
 	recent       [2]sample // The latest first.
 	window       window
 }
@@ -137,21 +130,15 @@ func (c *controller) extendWindow(s sample) {
 	var isSaturated bool
 	if isAtPace(s.Sent-w.first.Sent, s.paceBytes-w.first.paceBytes) {
 		// A queue that comes and goes shows a pace near the link's rate. With a lasting one, the pace is yielding to other traffic.
-		isSaturated = w.congestedCount > 0 && (w.congestedCount < w.sampleCount || rate > planningShare*c.uplink)
+		isSaturated = w.congestedCount > 0 && w.congestedCount < w.sampleCount
 	} else {
 		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
-	}
-	if c.isInTrial && rate > minTrialGain*c.uplink {
-		c.measurements, isSaturated = nil, true
-	} else if c.isInTrial {
-		c.nextTrialAt = s.time + trialInterval
 	}
 	if isSaturated {
 		c.addMeasurement(rate)
 	} else {
 		c.addLowerBound(rate)
 	}
-	c.isInTrial = c.requiredRate > c.uplink && s.time >= c.nextTrialAt
 	*w = window{first: s, minStreamCount: s.streamCount}
 }
 
@@ -181,11 +168,8 @@ func isAtPace(sentBytes uint64, paceBytes float64) bool {
 
 // getPace returns the highest pace without a queue, or the floor that the deadlines set.
 func (c *controller) getPace() float64 {
-	maxFloor := floorShare * c.uplink
 	if !c.isMeasured {
-		maxFloor = unlimited
-	} else if c.isInTrial {
-		maxFloor = trialGain * c.uplink
+		return max(c.delayLimit, c.requiredRate)
 	}
-	return max(c.delayLimit, min(c.requiredRate, maxFloor))
+	return max(c.delayLimit, min(c.requiredRate, maxFloorGain*c.uplink))
 }

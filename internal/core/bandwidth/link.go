@@ -74,6 +74,8 @@ type Link struct {
 	transfers     []*Transfer
 	lastStartAt   reactor.Instant
 	incomingCount int
+	// preparationDuration is the mean time from the start of a handoff to that of its stream.
+	preparationDuration time.Duration
 
 	slowReceivers         []protocol.PeerID // Oldest first.
 	unmeasuredCancelCount int

@@ -11,8 +11,8 @@ const (
 	// planningShare is the share of the uplink that start times count on. The rest covers reads, control and slow starts.
 	planningShare = 0.8
 	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
-	requiredRateGain = 1.15
-	toleratedDelay   = 4 * time.Second
+	requiredRateGain = 1.1
+	toleratedDelay   = 5 * time.Second
 	// batchDuration is the link time of a full batch.
 	batchDuration = 2 * time.Second
 	// mergeDuration is about the link time that the messages and the slow start of one more handoff cost.
@@ -57,7 +57,7 @@ func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
 // AddBatch returns the time from which the link must be busy for this batch to leave by its deadline.
 func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.Instant) {
 	p.queuedBytes += size
-	p.requiredRate = max(p.requiredRate, float64(p.queuedBytes)/max(deadline+toleratedDelay-p.now, toleratedDelay).Seconds())
+	p.requiredRate = max(p.requiredRate, requiredRateGain*float64(p.queuedBytes)/max(deadline+toleratedDelay-p.now, toleratedDelay).Seconds())
 	// A large object travels as one TCP flow, which may not fill the link, or need a second attempt.
 	reserveBytes := max(size-protocol.MaxBatchSize, 0) / 2
 	return deadline - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
@@ -66,7 +66,7 @@ func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.I
 // ApplyRate makes the rate that the plan needs the floor of the pace.
 func (p *Plan) ApplyRate() {
 	l := p.link
-	if l.controller.requiredRate = requiredRateGain * p.requiredRate; l.urgency != UrgencyRotation {
+	if l.controller.requiredRate = p.requiredRate; l.urgency != UrgencyRotation {
 		l.controller.requiredRate = unlimited
 	}
 	l.updateRates()

@@ -13,7 +13,7 @@ const (
 	MaxTransferCount = 16
 	// maxStreamCount bounds those that are added only because the others do not fill the link.
 	maxStreamCount = 8
-	// setupLatencyCount is the number of reply times from the start of a handoff until its stream has left TCP's slow start.
+	// setupLatencyCount reply times cover the placement hints before a handoff, and TCP's slow start after its preparation.
 	setupLatencyCount = 8
 	// A stream's rate is judged after minJudgedDuration. Below 1/slowReceiverRatio of its share of the uplink, its receiver is slow.
 	minJudgedDuration    = 8 * time.Second
@@ -43,7 +43,7 @@ type Transfer struct {
 	stream       Stream // Nil unless it is running.
 	receiver     protocol.PeerID
 	stallTimeout time.Duration
-	startedAt    reactor.Instant
+	startedAt    reactor.Instant // Of the handoff, and then of its stream.
 	startCounts  ByteCounts
 	isSent       bool
 	// sentBytes has not changed since progressAt.
@@ -63,7 +63,7 @@ func (l *Link) MayStartTransfer() bool {
 			sendingCount, unsentBytes = sendingCount+1, unsentBytes+t.getUnsentBytes()
 		}
 	}
-	setupDuration := setupLatencyCount * l.reactor.GetLatency()
+	setupDuration := l.preparationDuration + setupLatencyCount*l.reactor.GetLatency()
 	switch {
 	case float64(unsentBytes) <= l.getExpectedRate()*max(setupDuration, tickInterval).Seconds():
 		return true
@@ -76,7 +76,7 @@ func (l *Link) MayStartTransfer() bool {
 
 // StartTransfer registers a handoff whose last byte should leave by deadline. The caller must call Finish.
 func (l *Link) StartTransfer(size int64, deadline reactor.Instant) *Transfer {
-	t := &Transfer{link: l, size: size, deadline: deadline}
+	t := &Transfer{link: l, size: size, deadline: deadline, startedAt: l.reactor.GetNow()}
 	index := slices.IndexFunc(l.transfers, func(other *Transfer) bool { return other.deadline > deadline })
 	if index < 0 {
 		index = len(l.transfers)
@@ -109,6 +109,7 @@ func (t *Transfer) BeginStream(stream Stream, receiver protocol.PeerID, failureC
 	if l.countStreams() == 0 {
 		l.busyPeriod++
 	}
+	l.preparationDuration += (min(l.reactor.GetNow()-t.startedAt, batchDuration) - l.preparationDuration) / 4
 	t.stream, t.receiver, t.stallTimeout = stream, receiver, stallTimeouts.GetDelay(failureCount)
 	t.startedAt, t.progressAt, t.startCounts = l.reactor.GetNow(), l.reactor.GetNow(), l.config.Shaper.GetByteCounts()
 }
