@@ -9,7 +9,9 @@ import (
 
 const (
 	// planningShare is the share of the uplink that start times count on. The rest covers reads, control and slow starts.
-	planningShare = 0.8
+	// A nearly full peer counts on up to maxPlanningShare, because each early handoff adds to the traffic.
+	planningShare    = 0.8
+	maxPlanningShare = 0.93
 	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
 	requiredRateGain = 1.1
 	toleratedDelay   = 5 * time.Second
@@ -47,7 +49,8 @@ func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
 		l.controller.delayLimit = unlimited // An outdated limit must not slow an evacuation.
 	}
 	l.updateRates()
-	p := Plan{link: l, now: l.reactor.GetNow(), rate: planningShare * l.getExpectedRate(), requiredRate: rotationRate}
+	rate := min(max(planningShare*l.getExpectedRate(), requiredRateGain*rotationRate), maxPlanningShare*l.getExpectedRate())
+	p := Plan{link: l, now: l.reactor.GetNow(), rate: rate, requiredRate: rotationRate}
 	for _, t := range l.transfers {
 		p.AddBatch(t.getUnsentBytes(), t.deadline)
 	}

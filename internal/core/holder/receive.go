@@ -12,6 +12,7 @@ type incomingTransfer struct {
 	transferKey
 	sender  protocol.PeerID
 	purpose protocol.Purpose
+	size    int64
 	stream  IncomingStream
 }
 
@@ -25,7 +26,9 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 	if header.Leader != 0 {
 		h.router.SuggestLeader(header.Group, header.Leader)
 	}
-	incoming := &incomingTransfer{transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, stream: stream}
+	incoming := &incomingTransfer{
+		transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, size: claimed.byteCount, stream: stream,
+	}
 	h.admission.streams[incoming.transferKey] = true
 	h.admission.streamed.objectCount += claimed.objectCount
 	h.admission.streamed.byteCount += claimed.byteCount
@@ -117,7 +120,7 @@ func (h *Holder) validateLabels(header *protocol.StreamHeader) (load, *protocol.
 func (h *Holder) writeKeysAndCommit(incoming *incomingTransfer, verified []protocol.Label) {
 	holdDuration := h.drawHoldDuration()
 	if incoming.purpose != protocol.PurposeRotation {
-		holdDuration = h.drawFirstHoldDuration(incoming.group)
+		holdDuration = h.drawFirstHoldDuration(incoming.group, incoming.size)
 	}
 	b := h.addBatch(incoming.group, incoming.transfer, verified, holdDuration)
 	b.sender, b.isCommitting = incoming.sender, true

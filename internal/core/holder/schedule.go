@@ -38,9 +38,13 @@ func (h *Holder) drawHoldDuration() time.Duration {
 
 // drawFirstHoldDuration returns a hold duration that is uniform over the epoch, for copies that arrive in a
 // wave. It follows a fixed phase per peer and group, so that separate stores leave together.
-func (h *Holder) drawFirstHoldDuration(id protocol.GroupID) time.Duration {
+// A batch that is too large to be merged draws its own phase.
+func (h *Holder) drawFirstHoldDuration(id protocol.GroupID, size int64) time.Duration {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	period := h.scheduler.epoch * 96 / 100
+	if size > h.link.GetBatchSize()/2 {
+		return time.Duration(h.reactor.Random.Float64() * float64(period))
+	}
 	phase := time.Duration(float64((uint64(h.reactor.Self)+uint64(id))*goldenRatio) / math.MaxUint64 * float64(period))
 	return period - (h.reactor.GetNow()+phase)%period
 }
