@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/compare-pacing.sh build|run
-runs=(combined:"home full household mixed storm" steady:home unpaced:home deadline:"home household" delay:household small:home)
+runs=(steady:"full mixed household" unpaced:"full storm mixed" deadline:mixed delay:"home storm" small:full combined:mixed-storm)
 for run in "${runs[@]}"; do
   variant=${run%%:*}
   if [ "$1" = build ]; then
