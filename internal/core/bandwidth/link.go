@@ -182,16 +182,6 @@ func (l *Link) takeSample() {
 func (l *Link) updateRates() {
 	var rates Rates
 	pace := l.controller.getPace()
-	switch c := &l.controller; {
-	case variant == "unpaced":
-		pace = unlimited
-	case variant == "delay":
-		pace = c.delayLimit
-	case variant == "deadline" && c.isMeasured:
-		pace = max(1.2*l.rotationRate, c.requiredRate, minPace)
-	case variant == "steady" && c.isMeasured:
-		pace = max(min(pace, 0.85*c.uplink), min(c.requiredRate, maxFloorGain*c.uplink))
-	}
 	if l.urgency != UrgencyDanger && l.config.MaxUploadRate > 0 {
 		rates.Ceiling, pace = l.config.MaxUploadRate, min(pace, float64(l.config.MaxUploadRate))
 	}

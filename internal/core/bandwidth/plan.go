@@ -50,9 +50,6 @@ func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
 	}
 	l.updateRates()
 	rate := min(max(planningShare*l.getExpectedRate(), requiredRateGain*rotationRate), maxPlanningShare*l.getExpectedRate())
-	if variant == "deadline" {
-		rate = max(min(rate, 1.2*rotationRate), minPace)
-	}
 	p := Plan{link: l, now: l.reactor.GetNow(), rate: rate, requiredRate: rotationRate}
 	for _, t := range l.transfers {
 		p.AddBatch(t.getUnsentBytes(), t.deadline)
@@ -81,12 +78,6 @@ func (p *Plan) ApplyRate() {
 // GetBatchSize returns the size of a full batch.
 func (l *Link) GetBatchSize() int64 {
 	size := int64(l.getExpectedRate() * batchDuration.Seconds())
-	switch variant {
-	case "small":
-		size /= 4
-	case "large":
-		size *= 4
-	}
 	if l.GetUplink() == 0 {
 		size = max(size, unmeasuredBatchSize)
 	}
