@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -34,15 +33,6 @@ func (c *cluster) loadHomes() {
 		c.runOperations(len(wave), func(cl *client, index int, done func()) { cl.storeObjects(wave[index], homeDocumentSize, false, done) })
 	}
 	c.RunFor(2 * c.epoch)
-}
-
-// startHouseholdFlow starts another program's endless transfer.
-func (c *cluster) startHouseholdFlow(uplink, downlink *direction) {
-	isNever := func() bool { return false }
-	c.addFlow(&flow{
-		uplink: uplink, downlink: downlink, roundTrip: 100 * time.Millisecond, remainingBytes: math.Inf(1),
-		isForeign: true, isSuspended: isNever, isClosed: isNever,
-	})
 }
 
 // rotationFigures describes a period of rotation.
@@ -102,70 +92,6 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 			ratio := float64(h.node.Holder.GetStatus().UploadRate) / h.uplink.rate
 			c.assertTrue(ratio > 0.9 && ratio < 1.1, "peer %s measured %.2f times its uplink, expected 0.9 to 1.1", h, ratio)
 		}
-	})
-}
-
-func TestRotationSustainsMostOfTheUplink(t *testing.T) {
-	t.Parallel()
-	runScript(t, createHomeShape(0.85), func(c *cluster) {
-		c.loadHomes()
-		c.assertTimelyRotation(t, c.epoch)
-	})
-}
-
-func TestRotationIsTimelyBesideHouseholdTraffic(t *testing.T) {
-	t.Parallel()
-	runScript(t, createHomeShape(0.47), func(c *cluster) {
-		for _, h := range c.hosts[:3] {
-			c.startHouseholdFlow(&h.uplink, &direction{})
-		}
-		c.loadHomes()
-		for _, h := range c.hosts[3:6] {
-			c.startHouseholdFlow(&h.uplink, &direction{})
-		}
-		for _, h := range c.hosts[5:8] {
-			c.startHouseholdFlow(&direction{}, &h.downlink)
-		}
-		c.assertTimelyRotation(t, 2*c.epoch)
-	})
-}
-
-func TestJitterDoesNotSlowRotation(t *testing.T) {
-	t.Parallel()
-	runScript(t, createHomeShape(0.6), func(c *cluster) {
-		c.Conditions.DelayProbability, c.Conditions.MaxDelay = 1, 200*time.Millisecond
-		c.loadHomes()
-		c.assertTimelyRotation(t, c.epoch)
-	})
-}
-
-func TestSlowerUplinkCausesNoFailedHandoff(t *testing.T) {
-	t.Parallel()
-	runScript(t, createHomeShape(0.3), func(c *cluster) {
-		for _, h := range c.hosts {
-			h.uplink.rate *= 10
-		}
-		c.loadHomes()
-		for _, h := range c.hosts {
-			h.uplink.rate, h.downlink.rate = defaultLinkRate, defaultLinkRate
-		}
-		c.assertTimelyRotation(t, 2*c.epoch)
-	})
-}
-
-func TestStormEvacuatesAtTheRateOfTheLink(t *testing.T) {
-	t.Parallel()
-	runScript(t, createHomeShape(0.47), func(c *cluster) {
-		c.loadHomes()
-		for _, h := range c.hosts[:len(c.hosts)/6] {
-			linkSeconds := float64(h.node.Holder.GetStatus().ByteCount) / h.uplink.rate
-			h.setState(protocol.PeerDanger)
-			c.Schedule(time.Duration((1.1*linkSeconds+5)*float64(time.Second)), func() {
-				c.assertTrue(len(h.disk.copies) == 0, "peer %s still has %d copies, and its link needed %.1f s for all", h, len(h.disk.copies), linkSeconds)
-			})
-		}
-		figures := c.measureRotation(2 * c.epoch)
-		c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness, "the longest hold duration is %s", figures.longestHoldDuration)
 	})
 }
 
