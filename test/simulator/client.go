@@ -32,8 +32,9 @@ type client struct {
 
 	contacts []protocol.PeerRecord // The contents of its cache.
 	// variesOperations makes the client cancel some operations, repeat some that have no outcome, and split some reads.
-	variesOperations bool
-	lastSeen         map[protocol.ObjectID]versionedValue // The precondition of the next conditional write.
+	variesOperations  bool
+	handshakeDuration time.Duration                        // If positive, each read needs a new connection whose handshake takes that much longer.
+	lastSeen          map[protocol.ObjectID]versionedValue // The precondition of the next conditional write.
 }
 
 type versionedValue struct {

@@ -94,11 +94,21 @@ func (r *readCall) RequestCopy(peer protocol.PeerID, request *protocol.ReadReque
 	started.breakConnection(connectionTimeout)
 	if target := r.process.Dial(peer); target != nil && isLinkUp() {
 		target.Post(c.DrawDelay(self, peer), func() {
-			c.hostsByID[peer].serveRequest(request, func(reply readReply) {
-				r.process.Post(c.DrawDelay(peer, self), func() {
-					if isLinkUp() {
-						started.deliverReply(reply)
-					}
+			h, arrivedAt, handshakeDuration := c.hostsByID[peer], c.GetNow(), time.Duration(0)
+			if r.drawVariation() || r.handshakeDuration > 0 {
+				h.node.Reads.AnnounceRead(request.Announcement)
+				handshakeDuration = r.handshakeDuration + c.DrawDelay(peer, self) + c.DrawDelay(self, peer)
+			}
+			target.Post(handshakeDuration, func() {
+				if handshakeDuration > 0 && started.done == nil {
+					return // The reader has abandoned the handshake.
+				}
+				h.serveRequest(request, arrivedAt, func(reply readReply) {
+					r.process.Post(c.DrawDelay(peer, self), func() {
+						if isLinkUp() {
+							started.deliverReply(reply)
+						}
+					})
 				})
 			})
 		})
@@ -125,9 +135,9 @@ func (d *download) deliverReply(reply readReply) {
 	}
 }
 
-// serveRequest connects the peer's read server to the disk and to reply.
-func (h *host) serveRequest(request *protocol.ReadRequest, reply func(readReply)) {
-	arrivedAt, process := h.cluster.GetNow(), h.process
+// serveRequest connects the peer's read server to the disk and to reply. arrivedAt is the arrival of the request's first part.
+func (h *host) serveRequest(request *protocol.ReadRequest, arrivedAt time.Duration, reply func(readReply)) {
+	process := h.process
 	h.node.Reads.ServeRead(request, func(answer holder.ReadAnswer, done func(holder.ReadDelivery)) {
 		var delivery holder.ReadDelivery
 		switch {

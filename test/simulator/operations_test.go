@@ -82,7 +82,7 @@ func TestStalledStoreIsResolvedWithinItsDeadline(t *testing.T) {
 }
 
 func (h *host) serveRead(object protocol.ObjectID, reply func(readReply)) {
-	h.serveRequest(&protocol.ReadRequest{Object: object, Length: -1}, reply)
+	h.serveRequest(&protocol.ReadRequest{Object: object, Length: -1}, h.cluster.GetNow(), reply)
 }
 
 // The reader first asks the former leader, which has not seen the store.

@@ -51,6 +51,7 @@ type ReadServer struct {
 	holder                              *Holder
 	activeCount, largeCount, batchCount int
 	counters                            ReadCounters
+	announced                           map[protocol.ReadAnnouncement]*announcedRead
 }
 
 // confirmation is the group's answer about one object.
@@ -62,7 +63,10 @@ type confirmation struct {
 }
 
 // NewReadServer returns the server of the copies of h.
-func NewReadServer(h *Holder) *ReadServer { return &ReadServer{holder: h} }
+func NewReadServer(h *Holder) *ReadServer {
+	h.keepWitnessesConnected()
+	return &ReadServer{holder: h, announced: map[protocol.ReadAnnouncement]*announcedRead{}}
+}
 
 // GetCounters returns the counts since the start.
 func (s *ReadServer) GetCounters() ReadCounters { return s.counters }
@@ -78,7 +82,7 @@ func (s *ReadServer) ServeRead(request *protocol.ReadRequest, respond ReadRespon
 }
 
 // ServeReadBatch answers each object of request in order, or returns the reason for which it answers none.
-// It asks about all objects in one event, so the questions to one leader share a write and a ReadIndex round.
+// It asks about all objects in one event, so those of one group share a quorum read.
 func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond ReadResponder) *protocol.Error {
 	objectCount := len(request.Objects)
 	if objectCount == 0 || objectCount > protocol.MaxReadBatchCount {
@@ -105,7 +109,7 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 		return nil
 	}
 	for index, object := range request.Objects {
-		s.confirmObject(object, func(confirmed confirmation) {
+		s.confirmObject(object, nil, func(confirmed confirmation) {
 			confirmations[index] = confirmed
 			if remainingCount--; remainingCount == 0 {
 				answerFrom(0)
@@ -115,14 +119,14 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 	return nil
 }
 
-func (s *ReadServer) confirmObject(object protocol.ObjectID, done func(confirmation)) {
-	s.holder.ConfirmRead(object, func(location protocol.Location, label protocol.Label, err error) {
+func (s *ReadServer) confirmObject(object protocol.ObjectID, announced *announcedRead, done func(confirmation)) {
+	s.holder.confirmRead(object, announced, func(location protocol.Location, label protocol.Label, err error) {
 		done(confirmation{location, label.Size, s.holder.GetRemainingHoldDuration(location.Copy), err})
 	})
 }
 
 func (s *ReadServer) confirmAndAnswer(request *protocol.ReadRequest, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
-	s.confirmObject(request.Object, func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) })
+	s.confirmObject(request.Object, s.takeAnnouncedRead(request), func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) })
 }
 
 // answerRead confirms again, at most retryLimit times, if the copy is wiped before its first byte has left.

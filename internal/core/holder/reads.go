@@ -3,41 +3,44 @@ package holder
 import (
 	"time"
 
-	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
-// ConfirmRead asks the object's group, through a new ReadIndex round, which copy is current.
+// confirmRead asks a majority of the object's group which copy is current, unless announced has already done so for this request.
 // If err is nil and location names this peer, the caller may send the copy with the given
 // label for this request. If location names another peer, the caller redirects the reader.
-func (h *Holder) ConfirmRead(object protocol.ObjectID, done func(location protocol.Location, label protocol.Label, err error)) {
-	h.runConfirmationRound(object, 0, done)
-}
-
-// runConfirmationRound repeats the question if the confirmed copy is absent, because it may have moved during the reply.
-// absent is the transfer whose copy the previous round did not find.
-func (h *Holder) runConfirmationRound(object protocol.ObjectID, absent protocol.TransferID, done func(protocol.Location, protocol.Label, error)) {
-	id := object.GetGroup(h.table.GetArchive().GroupCount)
-	routing.Call(h.router, id, &protocol.ConfirmRead{Object: object}, h.router.ScaleTimeout(id, queryTimeout), func(location *protocol.Location, err error) {
-		if err != nil {
+func (h *Holder) confirmRead(object protocol.ObjectID, announced *announcedRead, done func(location protocol.Location, label protocol.Label, err error)) {
+	var absent protocol.TransferID // The transfer whose copy the previous round did not find.
+	var handleLocation locationCallback
+	handleLocation = func(location protocol.Location, err error) {
+		id := object.GetGroup(h.table.GetArchive().GroupCount)
+		switch held := h.inventory.findCopy(id, location.Copy); {
+		case err != nil:
 			done(protocol.Location{}, protocol.Label{}, err)
-			return
-		}
-		held := h.inventory.findCopy(id, location.Copy)
-		switch {
 		case location.Holder != h.reactor.Self:
-			done(h.router.CompleteLocation(id, *location), protocol.Label{}, nil)
+			location.Contacts = h.table.AppendContacts(nil, location.Holder)
+			done(location, protocol.Label{}, nil)
 		case held != nil && !held.isAbsent && !held.isObsolete():
-			done(h.router.CompleteLocation(id, *location), held.label, nil)
-		case location.Copy.Transfer != absent:
-			h.runConfirmationRound(object, location.Copy.Transfer, done)
+			done(location, held.label, nil)
+		case location.Copy.Transfer != absent: // The copy may have moved during the reply.
+			absent = location.Copy.Transfer
+			h.confirmLocation(object, handleLocation)
 		default:
 			if held == nil {
 				h.addAbsentCopy(id, location.Copy)
 			}
-			done(*location, protocol.Label{}, protocol.NewError(protocol.CodeMissing, "holder %s has lost its copy of object %s", h.reactor.Self, object))
+			done(location, protocol.Label{}, protocol.NewError(protocol.CodeMissing, "holder %s has lost its copy of object %s", h.reactor.Self, object))
 		}
-	})
+	}
+	if announced != nil {
+		announced.awaitLocation(handleLocation)
+	} else {
+		h.confirmLocation(object, handleLocation)
+	}
+}
+
+func (h *Holder) confirmLocation(object protocol.ObjectID, done locationCallback) {
+	h.router.ConfirmLocation(object, h.router.ScaleTimeout(object.GetGroup(h.table.GetArchive().GroupCount), queryTimeout), done)
 }
 
 // GetRemainingHoldDuration returns the time until the handoff of a copy is due, or 0 if it is due or absent.

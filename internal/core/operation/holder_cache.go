@@ -21,32 +21,38 @@ type holderCache struct {
 }
 
 type holderEntry struct {
-	tag       uint64
+	key       uint32 // Bits of the object ID that the index does not use.
+	tag       protocol.CopyTag
 	holder    protocol.PeerID
 	expiresAt reactor.Instant
 }
 
 // SuggestHolder makes the reads of object that start soon ask holder first.
 func (c *Client) SuggestHolder(object protocol.ObjectID, holder protocol.PeerID) {
-	c.holders.setHolder(object, holder, c.table.GetSettings().Epoch/epochLifetimeRatio)
+	c.suggestLocation(object, protocol.Location{Holder: holder})
 }
 
-func (c *holderCache) findEntry(object protocol.ObjectID) (entry *holderEntry, tag uint64) {
-	tag = binary.BigEndian.Uint64(object[8:])
-	return &c.entries[tag%uint64(len(c.entries))], tag
+func (c *Client) suggestLocation(object protocol.ObjectID, location protocol.Location) {
+	c.holders.setLocation(object, location, c.table.GetSettings().Epoch/epochLifetimeRatio)
 }
 
-// getHolder returns the cached holder, or zero.
-func (c *holderCache) getHolder(object protocol.ObjectID) protocol.PeerID {
-	if entry, tag := c.findEntry(object); entry.tag == tag && c.reactor.GetNow() < entry.expiresAt {
-		return entry.holder
+func (c *holderCache) findEntry(object protocol.ObjectID) (entry *holderEntry, key uint32) {
+	return &c.entries[int(binary.BigEndian.Uint32(object[12:])%uint32(len(c.entries)))], binary.BigEndian.Uint32(object[8:])
+}
+
+// getLocation returns the cached Holder and Tag, or zero.
+func (c *holderCache) getLocation(object protocol.ObjectID) protocol.Location {
+	if entry, key := c.findEntry(object); entry.key == key && c.reactor.GetNow() < entry.expiresAt {
+		return protocol.Location{Holder: entry.holder, Tag: entry.tag}
 	}
-	return 0
+	return protocol.Location{}
 }
 
-func (c *holderCache) setHolder(object protocol.ObjectID, holder protocol.PeerID, lifetime time.Duration) {
-	entry, tag := c.findEntry(object)
-	*entry = holderEntry{tag: tag, holder: holder, expiresAt: c.reactor.GetNow() + lifetime}
+func (c *holderCache) setLocation(object protocol.ObjectID, location protocol.Location, lifetime time.Duration) {
+	entry, key := c.findEntry(object)
+	*entry = holderEntry{key: key, tag: location.Tag, holder: location.Holder, expiresAt: c.reactor.GetNow() + lifetime}
 }
 
-func (c *holderCache) removeHolder(object protocol.ObjectID) { c.setHolder(object, 0, 0) }
+func (c *holderCache) removeHolder(object protocol.ObjectID) {
+	c.setLocation(object, protocol.Location{}, 0)
+}

@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -31,6 +32,7 @@ type ReadOptions struct {
 	ViaPeer    protocol.PeerID // If not zero, the only peer to ask.
 	Timeout    time.Duration
 	Downloader Downloader
+	NoWait     bool // Refuse within a second if the holder or a witness majority is known to be away.
 }
 
 // Range selects bytes of a sealed object.
@@ -68,9 +70,12 @@ type Read struct {
 	done      func(*protocol.ReadHeader, error) // Nil unless an Open is running.
 	state     readState
 	enteredAt reactor.Instant
-	peer      protocol.PeerID // The latest peer that was chosen.
-	monitor   *monitor        // Nil unless an exchange is running.
-	lastError error           // Why the previous attempt failed, or nil. A timeout may report it, so it is always a refusal.
+	peer      protocol.PeerID   // The latest peer that was chosen.
+	monitor   *monitor          // Nil unless an exchange is running.
+	lastError error             // Why the previous attempt failed, or nil. A timeout may report it, so it is always a refusal.
+	location  protocol.Location // The latest hint or answer about the object.
+
+	cacheTimer, noWaitTimer *reactor.Timer // Nil until they are needed.
 
 	missCount      int
 	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
@@ -90,8 +95,7 @@ func (r *Read) RenewDeadline(timeout time.Duration) {
 // Open passes to done the header of the Downloader's latest exchange, whose body has the bytes of selection.
 // cause is nil, or the reason for which the previous Open must be repeated. Open then waits for the backoff first.
 func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader, error)) {
-	r.selection, r.done, r.lastError, r.missCount, r.failureCount = selection, done, nil, 0, 0
-	r.openedAt = r.client.reactor.GetNow()
+	r.beginOpen(selection, done)
 	if cause == nil {
 		r.chooseHolder()
 	} else {
@@ -99,23 +103,43 @@ func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader
 	}
 }
 
+// Confirm is Open without a holder: the header has only the Location, which a majority has confirmed.
+func (r *Read) Confirm(done func(*protocol.ReadHeader, error)) {
+	r.beginOpen(Range{}, done)
+	r.confirmHolder(func(protocol.PeerID) {
+		r.client.suggestLocation(r.options.Object, r.location)
+		r.finishOpen(&protocol.ReadHeader{Location: r.location}, nil)
+	})
+}
+
+func (r *Read) beginOpen(selection Range, done func(*protocol.ReadHeader, error)) {
+	r.selection, r.done, r.lastError, r.missCount, r.failureCount = selection, done, nil, 0, 0
+	r.openedAt = r.client.reactor.GetNow()
+	if r.options.NoWait {
+		r.noWaitTimer = r.client.reactor.RunAfter(noWaitPeriod, r.refuseIfAway)
+	}
+}
+
 // Cancel ends a running Open with the error that names the party for which it was waiting. No Open may follow.
 func (r *Read) Cancel() {
-	if r.done == nil {
-		return
+	if r.done != nil {
+		r.abortOpen(r.describeWait(), r.expireOpen)
 	}
-	err := r.describeWait()
+}
+
+func (r *Read) abortOpen(err error, finish func(error)) {
 	if r.monitor != nil {
 		r.monitor.cancelExchange(err)
 	}
-	r.expireOpen(err)
+	finish(err)
 }
 
 func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
-	} else if cached := r.client.holders.getHolder(r.options.Object); cached != 0 && !r.client.suspects.hasPeer(cached) {
-		r.askHolder(cached)
+	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.suspects.hasPeer(r.location.Holder) {
+		r.cacheTimer = r.client.reactor.RunAfter(cacheCheckDelay, r.checkCachedHolder)
+		r.askHolder(r.location.Holder)
 	} else {
 		r.locateHolder()
 	}
@@ -137,34 +161,43 @@ func (r *Read) askViaPeer() {
 	})
 }
 
-// locateHolder asks the leader without a majority round, unless the object seems to be absent.
+// locateHolder asks one witness, and a majority only if that names no holder.
 func (r *Read) locateHolder() {
-	r.askGroup(&protocol.Locate{Object: r.options.Object, DelayStores: r.missCount >= maxMissCount}, func(holder protocol.PeerID) {
-		if holder == 0 {
+	r.enterState(awaitingGroup)
+	query := &protocol.Locate{Object: r.options.Object, DelayStores: r.missCount >= maxMissCount}
+	routing.Call(r.client.router, r.group, query, r.retrier.getRemaining(), func(location *protocol.Location, err error) {
+		switch {
+		case !r.acceptAnswer(location, err):
+		case location.Holder == 0:
 			r.confirmHolder(r.askHolder)
-		} else {
-			r.askHolder(holder)
+		default:
+			r.askHolder(location.Holder)
 		}
 	})
 }
 
 func (r *Read) confirmHolder(proceed func(holder protocol.PeerID)) {
-	r.askGroup(&protocol.ConfirmRead{Object: r.options.Object}, proceed)
-}
-
-func (r *Read) askGroup(query protocol.Message, proceed func(holder protocol.PeerID)) {
 	r.enterState(awaitingGroup)
-	routing.Call(r.client.router, r.group, query, r.retrier.getRemaining(), func(location *protocol.Location, err error) {
-		switch {
-		case r.done == nil:
-		case protocol.GetCode(err) == protocol.CodeNoMajority:
-			r.expireOpen(err)
-		case err != nil:
-			r.failOpen(err)
-		default:
+	r.client.router.ConfirmLocation(r.options.Object, r.retrier.getRemaining(), func(location protocol.Location, err error) {
+		if r.acceptAnswer(&location, err) {
 			proceed(location.Holder)
 		}
 	})
+}
+
+// acceptAnswer reports whether the read continues after an answer of its group.
+func (r *Read) acceptAnswer(location *protocol.Location, err error) bool {
+	switch {
+	case r.done == nil:
+	case protocol.GetCode(err) == protocol.CodeNoMajority:
+		r.expireOpen(err)
+	case err != nil:
+		r.failOpen(err)
+	default:
+		r.location = *location
+		return true
+	}
+	return false
 }
 
 func (r *Read) askHolder(peer protocol.PeerID) {
@@ -189,6 +222,9 @@ func (r *Read) askHolder(peer protocol.PeerID) {
 func (r *Read) requestCopy() {
 	r.enterState(awaitingHolder)
 	request := &protocol.ReadRequest{Object: r.options.Object, Offset: r.selection.Offset, Length: r.selection.Length}
+	if r.location.Tag != 0 {
+		request.Announcement = protocol.NewReadAnnouncement(r.group, r.location.Tag, r.client.reactor.Random.Uint64())
+	}
 	exchange := r.options.Downloader.RequestCopy(r.peer, request, r.handleReply)
 	r.monitor = r.client.startMonitor(r.peer, exchange, r.failureCount, r.retrier.getRemaining())
 	r.monitor.onBlocked = func() { r.client.readSlots.markBlocked(r.getDestination()) }
@@ -207,6 +243,9 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
 		slots.releaseSlot(destination, nil)
 		r.handleHeader(header)
+	case errors.Is(err, errHolderChanged):
+		slots.releaseSlot(destination, nil)
+		r.followRedirect(r.location.Holder)
 	default:
 		if protocol.GetCode(err) == protocol.CodeNoMajority {
 			stallErr = err // The reads that wait for a slot need the same majority.
@@ -222,11 +261,12 @@ func (r *Read) handleHeader(header *protocol.ReadHeader) {
 	case err != nil:
 		r.handleFailure(ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer))
 	case location.Holder != r.peer:
+		r.location = location
 		r.followRedirect(location.Holder)
 	case r.selection.Version != 0 && r.selection.Version != location.Copy.Version:
 		r.failOpen(r.newReplacedError())
 	default:
-		r.client.holders.setHolder(r.options.Object, r.peer, header.RemainingHoldDuration)
+		r.client.holders.setLocation(r.options.Object, location, header.RemainingHoldDuration)
 		r.finishOpen(header, nil)
 	}
 }
@@ -334,6 +374,15 @@ func (r *Read) failOpen(err error) {
 func (r *Read) finishOpen(header *protocol.ReadHeader, err error) {
 	done := r.done
 	r.done = nil
+	for _, timer := range []*reactor.Timer{r.cacheTimer, r.noWaitTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
+	}
+	if r.missCount >= maxMissCount {
+		release := &protocol.Locate{Object: r.options.Object, ReleaseStores: true}
+		routing.Call(r.client.router, r.group, release, minConclusiveWait, func(*protocol.Location, error) {})
+	}
 	done(header, err)
 }
 

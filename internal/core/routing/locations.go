@@ -5,15 +5,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// CompleteLocation adds what a reader needs to the Location that a holder's call has just returned.
-func (r *Router) CompleteLocation(group protocol.GroupID, location protocol.Location) protocol.Location {
-	location.Generation, location.IsIsolated = r.GetApplied(group).GetGeneration(), r.groups[group].isIsolated
-	if location.Holder != r.reactor.Self {
-		location.Contacts = r.table.AppendContacts(nil, location.Holder)
-	}
-	return location
-}
-
 // AcceptLocation returns an error unless a client can rely on the Location in a ReadHeader. It stores the address of a redirect.
 func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Location, requestedAt reactor.Instant) error {
 	if requiredStart := r.viewer.getRequiredStart(location.IsIsolated, requestedAt); !r.viewer.isViewFresh(requiredStart) {

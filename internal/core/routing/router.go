@@ -24,6 +24,10 @@ type Router struct {
 	groups  map[protocol.GroupID]groupHint
 	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
 	proxies []protocol.PeerID
+
+	readQueues     map[protocol.GroupID]*quorumReadQueue
+	delays         map[protocol.PeerID]*witnessDelay
+	delaysPrunedAt reactor.Instant
 }
 
 type groupHint struct {
@@ -34,7 +38,10 @@ type groupHint struct {
 
 // New returns a Router that reads routes from table and adds newer ones to it.
 func New(r *reactor.Reactor, table *directory.Table) *Router {
-	return &Router{reactor: r, table: table, groups: map[protocol.GroupID]groupHint{}}
+	return &Router{
+		reactor: r, table: table, groups: map[protocol.GroupID]groupHint{},
+		readQueues: map[protocol.GroupID]*quorumReadQueue{}, delays: map[protocol.PeerID]*witnessDelay{},
+	}
 }
 
 // GetLeader returns the last known leader of a group, or zero.
@@ -101,13 +108,13 @@ func (c *groupCall) sendNext() {
 		c.finishCall(nil, err)
 		return
 	}
-	target, isProxy := c.chooseTarget(), false
-	if c.router.viewer != nil && (target == 0 || len(c.inFlight) > 0) {
-		if proxy := c.chooseProxy(); proxy != 0 {
-			target, isProxy = proxy, true
-		} else {
-			c.requestRoute()
-		}
+	target := c.chooseTarget()
+	if target == 0 && c.askProxies() {
+		c.timer.Reset(min(r.ScaleTimeout(hedgeDelay), max(hedgeDelay, remaining/2), remaining))
+		return
+	}
+	if c.router.viewer != nil && (target == 0 || len(c.inFlight) > 0 && c.request.Timeout-remaining >= hedgeDelay) {
+		c.requestRoute()
 	}
 	if target == 0 {
 		c.tried = c.tried[:0]
@@ -115,31 +122,77 @@ func (c *groupCall) sendNext() {
 		c.roundCount++
 		return
 	}
-	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
+	if isAnsweredLocally(&c.request) {
+		c.timer.Reset(min(c.router.getReadHedgeDelay(c.request.Group, target), remaining))
+		c.askPeer(target, false)
+		c.measureAnotherWitness()
+		return
+	}
 	// However slow earlier replies were, one unresponsive witness must not use up the caller's deadline.
-	inFlightCount := len(c.inFlight)
+	inFlightCount := len(c.inFlight) + 1
 	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*time.Duration(inFlightCount), max(hedgeDelay*time.Duration(inFlightCount), remaining/2), remaining))
+	c.askPeer(target, false)
+}
+
+// isAnsweredLocally reports whether a follower usually answers request without its leader.
+func isAnsweredLocally(request *protocol.GroupRequest) bool {
+	switch body := request.Body.Message.(type) {
+	case *protocol.Locate:
+		return !body.NeedsLeader() && !request.MayProxy
+	case *protocol.ReadReplica:
+		return true
+	default:
+		return false
+	}
+}
+
+// measureAnotherWitness lets a client find the nearest witness within its first few lookups in a group.
+func (c *groupCall) measureAnotherWitness() {
+	for _, member := range c.router.listTargets(c.request.Group) {
+		if len(c.inFlight) == 1 && !member.IsLearner && c.router.needsMeasurement(member.Peer) {
+			c.askPeer(member.Peer, false)
+		}
+	}
+}
+
+func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
+	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
-	request.KnownRoute, request.MayProxy = c.router.table.GetRoute(request.Group).Position, isProxy
-	request.Timeout = max(remaining, hedgeDelay)
-	reactor.Call(r, target, &request, request.Timeout, func(response *protocol.GroupResponse, err error) {
-		if c.router.viewer == nil || err != nil {
-			c.handleResponse(target, response, err)
+	request.MayProxy, request.Timeout = isProxy, max(c.deadline-c.router.reactor.GetNow(), hedgeDelay)
+	c.router.callWitness(target, request, c.deadline-c.request.Timeout, func(response *protocol.GroupResponse, err error) {
+		c.handleResponse(target, response, err)
+	})
+}
+
+// callWitness sends one request. A client gets the response only once a comparison of views can show its generation.
+func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupRequest, requestedAt reactor.Instant, done func(*protocol.GroupResponse, error)) {
+	request.KnownRoute = r.table.GetRoute(request.Group).Position
+	finishMeasurement := func(bool) {}
+	if isAnsweredLocally(&request) {
+		finishMeasurement = r.beginMeasurement(target)
+	}
+	reactor.Call(r.reactor, target, &request, request.Timeout, func(response *protocol.GroupResponse, err error) {
+		finishMeasurement(err != nil || response.IsUnanswered())
+		if r.viewer == nil || err != nil {
+			done(response, err)
 		} else {
-			requiredStart := c.router.viewer.getRequiredStart(response.IsIsolated, c.deadline-c.request.Timeout)
-			c.router.viewer.awaitFreshView(requiredStart, func(err error) { c.handleResponse(target, response, err) })
+			r.viewer.awaitFreshView(r.viewer.getRequiredStart(response.IsIsolated, requestedAt), func(err error) { done(response, err) })
 		}
 	})
 }
 
-// chooseProxy returns a connected peer for the first attempt of a Locate without a route, and otherwise zero.
-func (c *groupCall) chooseProxy() protocol.PeerID {
+// askProxies sends the first attempt of a client's Locate without a route to some contacts, and reports whether it did.
+func (c *groupCall) askProxies() bool {
 	_, isLocate := c.request.Body.Message.(*protocol.Locate)
-	if !isLocate || c.hasUsedProxy || len(c.router.listTargets(c.request.Group)) > 0 {
-		return 0
+	if !isLocate || c.router.viewer == nil || c.hasUsedProxy || len(c.router.listTargets(c.request.Group)) > 0 {
+		return false
 	}
 	c.hasUsedProxy = true
-	return c.router.viewer.getResponsivePeer()
+	proxies := c.router.viewer.listProxies()
+	for _, proxy := range proxies {
+		c.askPeer(proxy, true)
+	}
+	return len(proxies) > 0
 }
 
 // requestRoute asks for a newer route, and continues the call at once if there is one.
@@ -172,9 +225,16 @@ func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member)
 	return nil
 }
 
-// chooseTarget prefers the known leader, then any witness that is not suspect.
+// chooseTarget prefers the known leader, then any witness that is not suspect. If any witness can answer, it prefers the quickest.
 func (c *groupCall) chooseTarget() protocol.PeerID {
 	r, group := c.router, c.request.Group
+	if isAnsweredLocally(&c.request) {
+		for _, peer := range r.rankVoters(group) {
+			if !slices.Contains(c.tried, peer) && !slices.Contains(c.inFlight, peer) {
+				return peer
+			}
+		}
+	}
 	members := r.listTargets(group)
 	if len(members) == 0 {
 		return 0
@@ -205,7 +265,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 		return
 	}
 	if err == nil {
-		err = c.router.recordResponse(c.request.Group, response)
+		err = c.router.recordResponse(&c.request, response)
 	} else if protocol.GetCode(err) == protocol.CodeDenied {
 		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
 		if !slices.Contains(c.denied, target) {
@@ -233,13 +293,17 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 }
 
 // recordResponse updates the hints, and returns the error that the response carries.
-func (r *Router) recordResponse(group protocol.GroupID, response *protocol.GroupResponse) error {
+func (r *Router) recordResponse(request *protocol.GroupRequest, response *protocol.GroupResponse) error {
+	group := request.Group
 	r.mergeContacts(response.Contacts)
 	if response.Route.Group == group {
 		r.table.MergeRoute(response.Route)
 	}
 	hint := r.groups[group]
-	r.groups[group] = groupHint{leader: response.Leader, applied: max(hint.applied, response.Applied), isIsolated: response.IsIsolated}
+	if !isAnsweredLocally(request) || hint.leader == 0 || response.Leader != 0 && response.Applied >= hint.applied {
+		hint.leader = response.Leader
+	}
+	r.groups[group] = groupHint{leader: hint.leader, applied: max(hint.applied, response.Applied), isIsolated: response.IsIsolated}
 	// A refusal such as "not found" is an answer too, so it must not come from a superseded generation either.
 	if err := r.checkGeneration(group, response.Applied.GetGeneration()); err != nil {
 		return err

@@ -13,6 +13,8 @@ const (
 	// A comparison asks comparedPeerCount peers at first, and needs the views of requiredViewCount connected ones.
 	comparedPeerCount = 5
 	requiredViewCount = 3
+	// proxyCount contacts get a Locate without a route, so that one of them is probably alive and connected to the group.
+	proxyCount = 3
 
 	comparisonInterval = 10 * time.Second
 	// minComparisonInterval limits the rate of the comparisons that failures cause.
@@ -58,6 +60,7 @@ type viewer struct {
 	dialCounts  map[protocol.PeerID]int
 
 	timer                       *reactor.Timer
+	comparison                  *viewPoll // The running or last one.
 	isComparing, isDue, hasView bool
 	finishedAt, comparedAt      reactor.Instant
 	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
@@ -154,6 +157,7 @@ func (v *viewer) compareViews() {
 			v.finishComparison(err)
 		}
 	}
+	v.comparison = poll
 	poll.startPoll(comparedPeerCount)
 }
 
@@ -266,14 +270,18 @@ func (v *viewer) keepContacts(contacts []protocol.PeerRecord) {
 	}
 }
 
-// getResponsivePeer returns a peer that has sent a view and not failed since, or zero.
-func (v *viewer) getResponsivePeer() protocol.PeerID {
-	for _, index := range v.reactor.Random.Perm(len(v.responsive)) {
-		if peer := v.responsive[index].ID; !v.reactor.IsSuspect(peer) {
-			return peer
+// listProxies returns peers that have sent a view and not failed since. Before the first view it returns those that it is asking.
+func (v *viewer) listProxies() (proxies []protocol.PeerID) {
+	contacts := v.responsive
+	if len(contacts) == 0 && v.isComparing {
+		contacts = v.comparison.asking
+	}
+	for _, index := range v.reactor.Random.Perm(len(contacts)) {
+		if peer := contacts[index].ID; !v.reactor.IsSuspect(peer) && len(proxies) < proxyCount {
+			proxies = append(proxies, peer)
 		}
 	}
-	return 0
+	return proxies
 }
 
 func (v *viewer) isRetired(peer protocol.PeerID) bool {

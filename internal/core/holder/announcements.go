@@ -1,0 +1,82 @@
+package holder
+
+import (
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	maxAnnouncementCount = 512
+	// announcementLifetime is the time in which a handshake must finish for its announcement to count. Expiry only costs a round.
+	announcementLifetime = 2 * time.Second
+)
+
+type locationCallback = func(protocol.Location, error)
+
+// announcedRead is a read whose ClientHello has arrived, and whose reader is not yet authenticated.
+type announcedRead struct {
+	object    protocol.ObjectID
+	expiresAt reactor.Instant
+	isDone    bool
+	location  protocol.Location
+	err       error
+	waiter    locationCallback
+}
+
+// AnnounceRead begins the confirmation of a read during its handshake. Only the request with the same announcement gets the result.
+func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
+	if s.announced[announcement] != nil || len(s.announced) == maxAnnouncementCount {
+		return
+	}
+	h := s.holder
+	held := h.inventory.findTaggedCopy(announcement.GetCopy())
+	if held == nil {
+		return
+	}
+	read := &announcedRead{object: held.label.Object, expiresAt: h.reactor.GetNow() + announcementLifetime}
+	s.announced[announcement] = read
+	h.reactor.RunAfter(announcementLifetime, func() { delete(s.announced, announcement) })
+	h.confirmLocation(read.object, func(location protocol.Location, err error) {
+		if read.isDone, read.location, read.err = true, location, err; read.waiter != nil {
+			read.waiter(location, err)
+		}
+	})
+}
+
+// takeAnnouncedRead returns the confirmation that began for request, or nil.
+func (s *ReadServer) takeAnnouncedRead(request *protocol.ReadRequest) *announcedRead {
+	read := s.announced[request.Announcement]
+	delete(s.announced, request.Announcement)
+	if read == nil || read.object != request.Object || s.holder.reactor.GetNow() >= read.expiresAt {
+		return nil
+	}
+	// A recovery may have asked this peer since the group answered.
+	group, _ := request.Announcement.GetCopy()
+	if read.isDone && read.location.Generation < s.holder.table.GetRoute(group).Position.GetGeneration() {
+		return nil
+	}
+	return read
+}
+
+func (a *announcedRead) awaitLocation(done locationCallback) {
+	if a.isDone {
+		done(a.location, a.err)
+	} else {
+		a.waiter = done
+	}
+}
+
+func (v *inventory) findTaggedCopy(id protocol.GroupID, tag protocol.CopyTag) *heldCopy {
+	if owner := v.groups[id]; owner != nil {
+		for _, b := range owner.batches {
+			for _, held := range b.copies {
+				if held.label.GetTag() == tag {
+					return held
+				}
+			}
+		}
+	}
+	return nil
+}

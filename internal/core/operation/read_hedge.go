@@ -1,0 +1,47 @@
+package operation
+
+import (
+	"time"
+
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// cacheCheckDelay is the wait for a cached holder after which a read asks a witness whether the object has moved.
+	cacheCheckDelay = 400 * time.Millisecond
+	// With NoWait, a party that is known to be away gets noWaitPeriod to answer nevertheless.
+	noWaitPeriod        = 900 * time.Millisecond
+	noWaitCheckInterval = 100 * time.Millisecond
+)
+
+var errHolderChanged = protocol.NewError(protocol.CodeSuperseded, "a witness names another holder")
+
+// checkCachedHolder keeps a former holder that is switched off, as after an evacuation, from delaying the read until a ping fails.
+func (r *Read) checkCachedHolder() {
+	running := r.monitor
+	if running == nil {
+		return
+	}
+	routing.Call(r.client.router, r.group, &protocol.Locate{Object: r.options.Object}, r.retrier.getRemaining(), func(location *protocol.Location, err error) {
+		if err != nil || r.done == nil || r.monitor != running {
+			return
+		}
+		r.location = *location
+		if location.Holder != 0 && location.Holder != r.peer {
+			running.cancelExchange(errHolderChanged)
+		}
+	})
+}
+
+// refuseIfAway ends a read with NoWait if the party that it depends on is known to be away.
+func (r *Read) refuseIfAway() {
+	switch holder := r.location.Holder; {
+	case r.location.IsHolderAbsent || holder != 0 && r.client.suspects.hasPeer(holder):
+		r.abortOpen(protocol.NewError(protocol.CodeHolderUnreachable, "holder %s is known to be unreachable", holder), r.failOpen)
+	case r.location.LacksLeader || r.client.router.IsMajorityUnreachable(r.group):
+		r.abortOpen(protocol.NewError(protocol.CodeNoMajority, "group %d is known to have no reachable witness majority", r.group), r.failOpen)
+	default:
+		r.noWaitTimer.Reset(noWaitCheckInterval)
+	}
+}
