@@ -34,6 +34,7 @@ type Client struct {
 	keys        *sealing.Keys
 	groupCount  int
 	operations  *operation.Client // May be used only inside the events of session.
+	downloads   downloadTable
 
 	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
@@ -41,23 +42,55 @@ type Client struct {
 
 // Open connects to the archive that a profile file describes. ctx governs only this call.
 func Open(ctx context.Context, profilePath string, options Options) (*Client, error) {
-	loaded, err := profile.Load(profilePath)
-	if err != nil {
-		return nil, wrapError("open", profilePath, classifyProfileError(err))
-	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
-	defer cancel()
-	connection, err := session.Open(ctx, loaded)
+	c, err := startClient(profilePath, options)
 	if err != nil {
 		return nil, wrapError("open", profilePath, err)
+	}
+	if err := c.awaitConnection(ctx); err != nil {
+		return nil, wrapError("open", profilePath, err)
+	}
+	return c, nil
+}
+
+// OpenAndRun is Open, run and Close, except that run begins while the client is still connecting. That saves a first Get a round trip.
+// If connecting fails, so do the calls of run, and the result is the error of Open.
+func OpenAndRun(ctx context.Context, profilePath string, options Options, run func(*Client) error) error {
+	c, err := startClient(profilePath, options)
+	if err != nil {
+		return wrapError("open", profilePath, err)
+	}
+	defer c.Close()
+	connected := make(chan error, 1)
+	go func() { connected <- wrapError("open", profilePath, c.awaitConnection(ctx)) }()
+	if err := run(c); err != nil {
+		return cmp.Or(<-connected, err)
+	}
+	return nil
+}
+
+func startClient(profilePath string, options Options) (*Client, error) {
+	loaded, err := profile.Load(profilePath)
+	if err != nil {
+		return nil, classifyProfileError(err)
+	}
+	connection, err := session.Start(&loaded.Membership, session.Options{})
+	if err != nil {
+		return nil, err
 	}
 	c, err := NewFromSession(connection, loaded.SealingKey, options)
 	if err != nil {
 		connection.Close()
-		return nil, wrapError("open", profilePath, classifyProfileError(err))
+		return nil, classifyProfileError(err)
 	}
 	c.ownsSession = true
 	return c, nil
+}
+
+// awaitConnection closes the client if it fails.
+func (c *Client) awaitConnection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return c.session.AwaitConnection(ctx)
 }
 
 func classifyProfileError(err error) error {

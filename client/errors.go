@@ -55,6 +55,8 @@ var (
 	ErrLocal = errors.New("local failure")
 	// ErrTooLarge is the case of ErrInvalid in which a document exceeds MaxDocumentSize.
 	ErrTooLarge = sealing.ErrTooLarge
+	// ErrNotModified is the case of ErrPreconditionFailed that Get returns for GetOptions.UnlessVersion.
+	ErrNotModified = errors.New("not modified")
 	// ErrBucketExists is the case of ErrPreconditionFailed that CreateBucket returns.
 	ErrBucketExists = errors.New("the bucket exists")
 	// ErrBucketNotEmpty is the case of ErrPreconditionFailed that DeleteBucket returns.

@@ -15,6 +15,8 @@ import (
 // prefetchSize is the number of sealed bytes that Get reads before it returns: any header and the first chunk.
 var prefetchSize = sealing.MaxHeaderSize + sealing.GetBodySize(sealing.ChunkSize)
 
+const wholeObjectLength = protocol.MaxObjectSize
+
 // GetOptions are the optional parameters of Get. The zero value reads the whole document.
 type GetOptions struct {
 	// Offset is the first byte to read. A negative value counts from the end. It is clamped to the document.
@@ -23,6 +25,11 @@ type GetOptions struct {
 	Length int64
 	// ViaPeer, if not zero, is the only peer to ask. Unless it is the holder, the code is CodeNotHolder.
 	ViaPeer PeerID
+	// UnlessVersion, if not zero, makes Get return ErrNotModified if a witness majority confirms
+	// that this version is current and records no damage. The holder is then not asked.
+	UnlessVersion Version
+	// NoWait refuses the read within a second if its holder or a majority of its witnesses is known to be away.
+	NoWait bool
 }
 
 // clampRange returns the requested bytes of a document of size bytes.
@@ -56,7 +63,16 @@ func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Rea
 	if options.Length < 0 {
 		return nil, wrapError("get", name, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length))
 	}
-	source := &sealedReader{client: c, ctx: ctx, object: c.resolveName(name), viaPeer: options.ViaPeer}
+	source := &sealedReader{client: c, ctx: ctx, object: c.resolveName(name), viaPeer: options.ViaPeer, noWait: options.NoWait}
+	if options.UnlessVersion != 0 {
+		version, err := source.confirmVersion()
+		if version == options.UnlessVersion {
+			err = classifyError(CodePreconditionFailed, ErrNotModified, "version %d is current", version)
+		}
+		if err != nil {
+			return nil, wrapError("get", name, err)
+		}
+	}
 	for {
 		reader, err := c.openDocument(source, options)
 		if err == nil {
@@ -70,12 +86,17 @@ func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Rea
 	}
 }
 
-func (c *Client) openDocument(source *sealedReader, options GetOptions) (*Reader, error) {
-	firstLength := prefetchSize
-	if options.Offset == 0 && options.Length == 0 {
-		firstLength = protocol.MaxObjectSize
+func (c *Client) openDocument(source *sealedReader, options GetOptions) (reader *Reader, err error) {
+	var prefix []byte
+	var header *sealing.Header
+	switch {
+	case options.Offset != 0 || options.Length != 0:
+		prefix, header, err = source.readHeader(prefetchSize)
+	case options.ViaPeer != 0 || options.NoWait:
+		prefix, header, err = source.readHeader(wholeObjectLength)
+	default:
+		prefix, header, err = source.readWhole()
 	}
-	prefix, header, err := source.readHeader(firstLength)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"custody/internal/access/sealing"
 	"custody/internal/core/operation"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
@@ -18,6 +19,7 @@ type sealedReader struct {
 	ctx     context.Context
 	object  target
 	viaPeer PeerID
+	noWait  bool
 
 	read         *operation.Read // Nil before the first request. It may be used only inside events.
 	steps        chan readStep   // The read requests one exchange at a time.
@@ -50,8 +52,29 @@ func (r *sealedReader) readHeader(length int64) (prefix []byte, header *sealing.
 	if _, err := io.ReadFull(r, prefix); err != nil {
 		return nil, nil, err
 	}
-	header, err = r.client.keys.ReadHeader(r.object.id, bytes.NewReader(prefix))
+	return r.openHeader(prefix)
+}
+
+func (r *sealedReader) openHeader(prefix []byte) ([]byte, *sealing.Header, error) {
+	header, err := r.client.keys.ReadHeader(r.object.id, bytes.NewReader(prefix))
 	return prefix, header, err
+}
+
+// confirmVersion asks only the witnesses for the current version. It returns zero if they record the copy as damaged.
+func (r *sealedReader) confirmVersion() (Version, error) {
+	if err := r.client.checkActive(r.ctx); err != nil {
+		return 0, addContextError(r.ctx, err)
+	}
+	r.steps = make(chan readStep, 1)
+	r.client.session.RunEvent(func() {
+		r.prepareRead()
+		r.read.Confirm(r.queueResult)
+	})
+	step := r.awaitStep()
+	if step.err != nil || step.header.Location.Damage != CodeOK {
+		return 0, addContextError(r.ctx, step.err)
+	}
+	return step.header.Location.Copy.Version, nil
 }
 
 // selectRange makes the reader yield the bytes from start up to end. It keeps a request that is already for them.
@@ -95,14 +118,21 @@ func (r *sealedReader) openBody() error {
 
 // startRequest must run as an event.
 func (r *sealedReader) startRequest() {
+	r.prepareRead()
+	r.read.Open(operation.Range{Offset: r.position, Length: r.end - r.position, Version: r.version}, r.retryCause, r.queueResult)
+	r.retryCause, r.startsNewCall = nil, false
+}
+
+func (r *sealedReader) prepareRead() {
 	if timeout := r.client.getTimeout(r.ctx); r.read == nil {
-		r.read = r.client.operations.NewRead(operation.ReadOptions{Object: r.object.id, ViaPeer: r.viaPeer, Timeout: timeout, Downloader: r})
+		r.read = r.client.operations.NewRead(operation.ReadOptions{Object: r.object.id, ViaPeer: r.viaPeer, NoWait: r.noWait, Timeout: timeout, Downloader: r})
 	} else if r.startsNewCall {
 		r.read.RenewDeadline(timeout)
 	}
-	selection := operation.Range{Offset: r.position, Length: r.end - r.position, Version: r.version}
-	r.read.Open(selection, r.retryCause, func(header *protocol.ReadHeader, err error) { r.steps <- readStep{header: header, err: err} })
-	r.retryCause, r.startsNewCall = nil, false
+}
+
+func (r *sealedReader) queueResult(header *protocol.ReadHeader, err error) {
+	r.steps <- readStep{header: header, err: err}
 }
 
 func (r *sealedReader) awaitStep() readStep {
@@ -127,7 +157,7 @@ func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, d
 		if r.exchange != exchange {
 			r.closeBody() // The read may have rejected the reply of the previous exchange.
 		}
-		header, body, err := r.client.requestRead(exchange.ctx, peer, request)
+		header, body, err := r.client.requestRead(transport.WithAnnouncement(exchange.ctx, peer, request.Announcement), peer, request)
 		if r.body, r.exchange = body, exchange; err != nil || header.Length == 0 {
 			r.closeBody()
 		}

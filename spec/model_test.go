@@ -1,4 +1,4 @@
-// Package spec_test checks the Promela model of the custody protocol with the spin model checker.
+// Package spec_test checks the Promela models of the custody protocol with the spin model checker.
 package spec_test
 
 import (
@@ -12,7 +12,10 @@ import (
 	"testing"
 )
 
-const modelFileName = "custody.pml"
+const (
+	custodyModel    = "custody.pml"
+	quorumReadModel = "quorum_read.pml"
+)
 
 // expectedViolations maps each weakened variant to the property that it breaks.
 var expectedViolations = map[string]string{
@@ -40,6 +43,14 @@ var expectedViolations = map[string]string{
 	"WEAKEN_WIPE_PENDING":                "currentCopyIsDurable",
 	"WEAKEN_WIPE_SPARE":                  "lastIntactCopyIsKept",
 	"WEAKEN_WIPE_WHOLE_BATCH":            "currentCopyIsDurable",
+
+	"WEAKEN_ANY_REPLICA_COUNTS":           "readIsLatest",
+	"WEAKEN_APPLIED_STATE_SUFFICES":       "readIsLatest",
+	"WEAKEN_CALLER_CHOOSES_VOTERS":        "readIsLatest",
+	"WEAKEN_CONFIGURATION_IS_NO_CONFLICT": "readIsLatest",
+	"WEAKEN_MINORITY_CONFIRMS":            "readIsLatest",
+	"WEAKEN_ROLLED_BACK_REPLICA_REPORTS":  "readIsLatest",
+	"WEAKEN_ROUND_PRECEDES_READ":          "readIsLatest",
 }
 
 var (
@@ -49,7 +60,7 @@ var (
 	incompletePattern = regexp.MustCompile(`max search depth too small|Search not completed|out of memory`)
 )
 
-func readModel(t *testing.T) []byte {
+func readModel(t *testing.T, modelFileName string) []byte {
 	t.Helper()
 	model, err := os.ReadFile(modelFileName)
 	if err != nil {
@@ -70,10 +81,10 @@ func requireTools(t *testing.T) {
 }
 
 // runVerifier generates, compiles and runs the verifier for the given macro definitions, and returns its report.
-func runVerifier(t *testing.T, optimization string, definitions ...string) (report string) {
+func runVerifier(t *testing.T, modelFileName, optimization string, definitions ...string) (report string) {
 	t.Helper()
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, modelFileName), readModel(t), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, modelFileName), readModel(t, modelFileName), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for _, arguments := range [][]string{
@@ -94,13 +105,14 @@ func runVerifier(t *testing.T, optimization string, definitions ...string) (repo
 func TestProtocolHasNoViolation(t *testing.T) {
 	requireTools(t)
 	t.Parallel()
-	for name, definitions := range map[string][]string{
-		"2 peers and 4 transfers":                   {"-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
-		"3 peers, 3 transfers and 2 corrupt copies": {"-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
+	for name, arguments := range map[string][]string{
+		"2 peers and 4 transfers":                   {custodyModel, "-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
+		"3 peers, 3 transfers and 2 corrupt copies": {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
+		"a quorum read beside 3 entries":            {quorumReadModel},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := runVerifier(t, "-O2", definitions...)
+			report := runVerifier(t, arguments[0], "-O2", arguments[1:]...)
 			if !strings.Contains(report, "errors: 0\n") || incompletePattern.MatchString(report) {
 				t.Fatalf("expected a complete search without errors:\n%s", report)
 			}
@@ -112,10 +124,11 @@ func TestProtocolHasNoViolation(t *testing.T) {
 func TestEachWeakenedVariantFails(t *testing.T) {
 	requireTools(t)
 	t.Parallel()
+	models := mapVariantsToModels(t)
 	for variant, property := range expectedViolations {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
-			report := runVerifier(t, "-O0", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-D"+variant)
+			report := runVerifier(t, models[variant], "-O0", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-D"+variant)
 			if !strings.Contains(report, "assertion violated "+property) {
 				t.Fatalf("expected a violation of %s:\n%s", property, report)
 			}
@@ -123,8 +136,19 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 	}
 }
 
+func mapVariantsToModels(t *testing.T) map[string]string {
+	t.Helper()
+	models := map[string]string{}
+	for _, model := range []string{custodyModel, quorumReadModel} {
+		for _, variant := range variantPattern.FindAllString(string(readModel(t, model)), -1) {
+			models[variant] = model
+		}
+	}
+	return models
+}
+
 func TestEveryVariantIsChecked(t *testing.T) {
-	defined := slices.Compact(slices.Sorted(slices.Values(variantPattern.FindAllString(string(readModel(t)), -1))))
+	defined := slices.Sorted(maps.Keys(mapVariantsToModels(t)))
 	if checked := slices.Sorted(maps.Keys(expectedViolations)); !slices.Equal(defined, checked) {
 		t.Fatalf("the model has variants %v, expected %v", defined, checked)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -22,16 +23,34 @@ FILE gets mode 0600, and is unchanged if the command fails. With stdout and --js
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Name = arguments[0]
-			return app.runWithDocument(command.Context(), options.Name, func(archive *client.Client) error {
-				if arguments[1] == standardStream || app.isStdoutFile(arguments[1]) {
-					return runGetToStdout(command.Context(), app, archive, options)
-				}
-				return runGetToFile(command.Context(), app, archive, options, arguments[1])
-			})
+			return runGet(command.Context(), app, options, arguments[1])
 		},
 	}
 	command.Flags().Func("via-peer", "ask only the peer with this `ID`, which must be the holder", newPeerIDParser(&options.ViaPeer))
+	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "refuse within a second if the holder or most witnesses are known to be away")
 	return command
+}
+
+// runGet locates the document while it is still connecting.
+func runGet(ctx context.Context, app *application, options filetree.DownloadOptions, path string) error {
+	if err := client.ValidateName(options.Name); err != nil {
+		return err
+	}
+	profilePath, err := app.getProfilePath()
+	if err != nil {
+		return err
+	}
+	return client.OpenAndRun(ctx, profilePath, client.Options{Timeout: app.getTimeout(client.DefaultTimeout)}, func(archive *client.Client) (err error) {
+		if path == standardStream || app.isStdoutFile(path) {
+			err = runGetToStdout(ctx, app, archive, options)
+		} else {
+			err = runGetToFile(ctx, app, archive, options, path)
+		}
+		if options.NoWait && errors.Is(err, client.ErrRefused) {
+			return err
+		}
+		return explainDocumentError(ctx, archive, options.Name, err)
+	})
 }
 
 // isStdoutFile reports whether path, such as /dev/stdout, is the regular file to which stdout is redirected.

@@ -45,19 +45,20 @@ func (a *application) runWithDocument(ctx context.Context, name string, run func
 	if err := client.ValidateName(name); err != nil {
 		return err
 	}
-	return a.runWithClient(ctx, func(archive *client.Client) error {
-		switch err := run(archive); {
-		case errors.Is(err, client.ErrNotFound):
-			return protocol.NewError(protocol.CodeNotFound, "document %q does not exist%s", name, findNormalizationHint(ctx, archive, name))
-		case client.GetCode(err) == client.CodeHolderUnreachable:
-			if loss := archive.FindLoss(ctx, name); loss != nil {
-				return newExitError(exitRefused, errorCode(client.CodeHolderUnreachable.String()), "%w: %s", loss, lossAdvice)
-			}
-			return err
-		default:
-			return err
+	return a.runWithClient(ctx, func(archive *client.Client) error { return explainDocumentError(ctx, archive, name, run(archive)) })
+}
+
+// explainDocumentError asks the archive for what the user needs to know about a failure. It returns nil for nil.
+func explainDocumentError(ctx context.Context, archive *client.Client, name string, err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return protocol.NewError(protocol.CodeNotFound, "document %q does not exist%s", name, findNormalizationHint(ctx, archive, name))
+	}
+	if client.GetCode(err) == client.CodeHolderUnreachable {
+		if loss := archive.FindLoss(ctx, name); loss != nil {
+			return newExitError(exitRefused, errorCode(client.CodeHolderUnreachable.String()), "%w: %s", loss, lossAdvice)
 		}
-	})
+	}
+	return err
 }
 
 // findNormalizationHint describes an existing name that differs from name only in Unicode normalization, if there is one.

@@ -21,13 +21,14 @@ import (
 // A TLS 1.3 server sends its certificate before it has seen the client's. A peer therefore answers only a ClientHello
 // whose server name is a token that proves knowledge of the authority's public key and of that peer's ID.
 //
-// crypto/tls on both sides sees the plain token: proofSize zero bytes, the wire version, the Channel and two reserved bytes.
+// crypto/tls on both sides sees the plain token: proofSize zero bytes, the wire version, the Channel and a ReadAnnouncement.
 // On the wire the token is XORed with an HMAC of the peer's ID and the rest of the ClientHello. That includes the key share,
 // so a copied token is invalid in any other ClientHello, and whoever replays a whole one cannot decrypt the answer.
-// The TLS transcript authenticates the version and the channel.
+// The TLS transcript authenticates its fields.
 const (
-	proofSize = 16
-	tokenSize = proofSize + 4
+	proofSize          = 16
+	announcementOffset = proofSize + 2
+	tokenSize          = announcementOffset + len(protocol.ReadAnnouncement{})
 
 	// A discovery token addresses any peer. It is an expiry in Unix seconds and the authority's signature. Its plain form is zero.
 	discoveryExpirySize = 8
@@ -59,13 +60,15 @@ type Target struct {
 	Channel Channel
 	// AcceptsRestricted lets the handshake succeed although the peer's certificate has expired or is revoked.
 	AcceptsRestricted bool
+	Announcement      protocol.ReadAnnouncement
 }
 
 // Hello is a ClientHello with a valid token.
 type Hello struct {
-	WireVersion uint8
-	Channel     Channel
-	record      []byte // With the plain token.
+	WireVersion  uint8
+	Channel      Channel
+	Announcement protocol.ReadAnnouncement
+	record       []byte // With the plain token.
 }
 
 // The errors of ReadHello for a caller that must get nothing but RejectHello.
@@ -139,6 +142,7 @@ func (i *Identity) ReadHello(input io.Reader) (Hello, error) {
 			return Hello{}, ErrInvalidToken
 		}
 		hello.WireVersion, hello.Channel = token[proofSize], Channel(token[proofSize+1])
+		hello.Announcement = protocol.ReadAnnouncement(token[announcementOffset:])
 	case i.isDiscoveryToken(token, parts):
 		clear(token)
 	default:

@@ -19,6 +19,7 @@ func (i *Identity) NewClient(conn net.Conn, target Target) *tls.Conn {
 func (i *Identity) NewClientWithVersion(conn net.Conn, target Target, wireVersion uint8) *tls.Conn {
 	token := make([]byte, tokenSize)
 	token[proofSize], token[proofSize+1] = wireVersion, byte(target.Channel)
+	copy(token[announcementOffset:], target.Announcement[:])
 	sealToken := func(token []byte, hello helloRecord) { i.maskToken(token, target.Peer, hello) }
 	return i.newClient(&helloWriter{Conn: conn, token: token, sealToken: sealToken}, func(server Description) error {
 		if server.Subject.ID != target.Peer {

@@ -25,6 +25,7 @@ const (
 type DownloadOptions struct {
 	Name    string
 	ViaPeer client.PeerID
+	NoWait  bool
 	// OnProgress, if not nil, receives the number of bytes read and the size of the document.
 	OnProgress func(byteCount, size int64)
 }
@@ -44,7 +45,7 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 			return client.Info{}, err
 		}
 	}
-	return readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer}, func(reader *client.Reader) error {
+	return readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait}, func(reader *client.Reader) error {
 		return fsutil.ReplaceFile(path, fileMode, func(file io.Writer) error { return options.copyDocument(file, reader) })
 	})
 }
@@ -60,7 +61,7 @@ func downloadToDevice(ctx context.Context, archive *client.Client, options Downl
 
 // DownloadStream writes a document to destination. After a failure destination has a prefix of one version.
 func DownloadStream(ctx context.Context, archive *client.Client, options DownloadOptions, destination io.Writer) (client.Info, error) {
-	reader, err := archive.Get(ctx, options.Name, client.GetOptions{ViaPeer: options.ViaPeer})
+	reader, err := archive.Get(ctx, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait})
 	if err != nil {
 		return client.Info{}, err
 	}

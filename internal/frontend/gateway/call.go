@@ -37,6 +37,7 @@ type call struct {
 	invocationID string          // The same in all of an SDK's attempts; empty if absent.
 	conditions   writeConditions
 	ifRange      string // The If-Range header of GetObject; empty if absent.
+	ifNoneMatch  string // Likewise its If-None-Match header, after encodeETagConditions.
 
 	// From the handler to the backend, about the object that a multipart upload assembles.
 	objectChecksum        http.Header
@@ -80,6 +81,9 @@ func (c *call) adaptHeaders(request *http.Request) error {
 		return gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "If-None-Match is %q, but a write supports only *", c.conditions.ifNoneMatch)
 	}
 	encodeETagConditions(header)
+	if c.operation == getObject {
+		c.ifNoneMatch = header.Get("If-None-Match")
+	}
 	return nil
 }
 

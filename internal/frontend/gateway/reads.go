@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/rclone/gofakes3"
 
@@ -38,7 +41,7 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	var err error
 	if current.method == http.MethodHead {
 		object, err = b.HeadObject(ctx, bucket, key)
-	} else {
+	} else if object, err = b.findUnmodifiedObject(ctx, bucket, key); object == nil && err == nil {
 		object, err = b.openObject(ctx, bucket, key, newGetOptions(byteRange))
 	}
 	if err != nil {
@@ -53,6 +56,23 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	if object.Range, err = clampRange(byteRange, object.Size).Range(object.Size); err != nil {
 		_ = object.Contents.Close() // Closing a client.Reader cannot fail.
 		return nil, err
+	}
+	return object, nil
+}
+
+// findUnmodifiedObject returns the object without contents if the witnesses' record satisfies If-None-Match, and otherwise nil.
+// gofakes3 then sends no body, so the holder need not be asked.
+func (b *backend) findUnmodifiedObject(ctx context.Context, bucket, key string) (object *gofakes3.Object, err error) {
+	current := getCall(ctx)
+	if current.ifNoneMatch == "" {
+		return nil, nil
+	}
+	record, err := b.client.StatRecord(ctx, joinName(bucket, key))
+	if err != nil && client.GetCode(err) != client.CodeUnrecovered { // A copy may be readable before its attributes are restored.
+		return nil, b.convertReadError(ctx, bucket, err)
+	}
+	if err == nil && record.Damage == client.CodeOK && matchEncodedETag(current.ifNoneMatch, record.GetETag()) {
+		current.etag, object = record.GetETag(), describeObject(key, &record.Info)
 	}
 	return object, nil
 }
@@ -114,4 +134,9 @@ func newGetOptions(byteRange *gofakes3.ObjectRangeRequest) client.GetOptions {
 		return client.GetOptions{Offset: byteRange.Start}
 	}
 	return client.GetOptions{Offset: byteRange.Start, Length: byteRange.End - byteRange.Start + 1}
+}
+
+// matchEncodedETag reports whether a condition that encodeETagConditions has converted includes etag.
+func matchEncodedETag(list, etag string) bool {
+	return list == "*" || slices.Contains(strings.Split(list, ","), quoteETag(hex.EncodeToString([]byte(etag))))
 }

@@ -5,6 +5,7 @@ package session
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 
 	"custody/internal/access/profile"
@@ -34,6 +35,8 @@ type Session struct {
 	router    *routing.Router
 	cache     *cache
 	closeOnce sync.Once
+
+	firstComparison chan error
 }
 
 // Open connects to the archive of a profile with the default options.
@@ -44,6 +47,18 @@ func Open(ctx context.Context, clientProfile *profile.Profile) (*Session, error)
 // OpenWithOptions returns once it has compared the views of several contacts, or of peers that an earlier Session
 // knew. ctx bounds only that. The error has CodeUnreachable, or CodeDenied if the credentials were refused.
 func OpenWithOptions(ctx context.Context, membership *profile.Membership, options Options) (*Session, error) {
+	s, err := Start(membership, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.AwaitConnection(ctx); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Start begins the first comparison of views. Calls may follow at once: no answer is accepted before a comparison has succeeded.
+func Start(membership *profile.Membership, options Options) (*Session, error) {
 	subject, err := membership.LoadIdentity()
 	if err != nil {
 		return nil, err
@@ -60,11 +75,24 @@ func OpenWithOptions(ctx context.Context, membership *profile.Membership, option
 	s.host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: s.table, Options: options.Transport})
 	config.OverrideAddress, config.SaveContacts = s.host.OverrideAddress, s.cache.saveContacts
 	s.router = routing.NewClient(s.host.Reactor, s.table, config)
-	if err := s.Refresh(ctx); err != nil {
-		s.Close()
-		return nil, err
-	}
+	s.firstComparison = make(chan error, 1)
+	s.host.Run(func() { s.router.RefreshNow(func(err error) { s.firstComparison <- err }) })
 	return s, nil
+}
+
+// AwaitConnection waits for the comparison that Start began, and closes the Session if that fails. Call it at most once.
+func (s *Session) AwaitConnection(ctx context.Context) (err error) {
+	select {
+	case err = <-s.firstComparison:
+	case <-ctx.Done():
+		err = fmt.Errorf("%w: %w", newDirectoryTimeoutError(), ctx.Err())
+	case <-s.host.GetStopSignal():
+		err = errClosed
+	}
+	if err != nil {
+		s.Close()
+	}
+	return err
 }
 
 // Close fails the pending calls and closes every connection.

@@ -19,6 +19,7 @@ import (
 func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target identity.Target, address string) (*connection, error) {
 	s := newSocket(conn, &e.traffic)
 	s.setRetransmissionTimeout(retransmissionTimeout)
+	target.Announcement = getAnnouncement(ctx, target.Peer)
 	acceptsRevoked := target.AcceptsRestricted
 	target.AcceptsRestricted = acceptsRevoked || e.config.IgnoresExpiry
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewClient(s, target), dialledAddress: address}

@@ -1,0 +1,213 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	clientcore "custody/internal/core/operation"
+	"custody/internal/protocol"
+)
+
+func isRecheck(_, _ *host, message protocol.Message) bool {
+	_, isNotice := message.(*protocol.Recheck)
+	return isNotice
+}
+
+// assertNotServed also lets the oracle check any copy that leaves the host.
+func (c *cluster) assertNotServed(former *host) {
+	var reply readReply
+	c.RunFor(time.Millisecond)
+	former.process.Run(func() { former.serveRead(c.objects[0], func(actual readReply) { reply = actual }) })
+	c.RunFor(10 * time.Second)
+	c.assertTrue(reply.err != nil || reply.header != nil && reply.header.Location.Holder != former.record.ID,
+		"the former holder replied %+v, expected a refusal or a redirect", reply)
+}
+
+func (c *cluster) assertReadTakesAtMost(limit time.Duration) {
+	startedAt := c.GetNow()
+	c.assertResult(c.readFirstObject(), resultOK)
+	c.assertTrue(c.GetNow()-startedAt <= limit, "the read took %s, expected at most %s", c.GetNow()-startedAt, limit)
+}
+
+func TestReadsDoNotWaitForAFrozenLeader(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.Conditions.MaxLatency = 80 * time.Millisecond
+		c.readFirstObject()
+		leader, followers := c.getRoles()
+		leader.process.Pause()
+		for pausedAt := c.GetNow(); !slices.ContainsFunc(followers, isLeader); {
+			c.assertReadTakesAtMost(time.Second)
+			c.assertTrue(c.GetNow()-pausedAt >= 2*time.Second || !slices.ContainsFunc(followers, isLeader), "the reads caused an early election")
+		}
+	})
+}
+
+func TestCommittedEntryThatNoFollowerHasAppliedPreventsAStaleRead(t *testing.T) {
+	t.Parallel()
+	for name, replaceCopy := range map[string]func(*cluster, *host){
+		"delete": func(c *cluster, _ *host) { c.assertResult(c.deleteFirstObject(), resultOK) },
+		"overwrite": func(c *cluster, former *host) {
+			for c.getHolder(c.objects[0]) == former {
+				c.assertResult(c.storeFirstObject(), resultOK)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPausedScript(t, spareShape, func(c *cluster) {
+				leader, _ := c.getRoles()
+				former := c.getHolder(c.objects[0])
+				c.holdMessages(isRecheck)
+				c.dropMessages(func(_, _ *host, message protocol.Message) bool {
+					isCommitted := !c.oracle.objects[c.objects[0]].exists || c.getHolder(c.objects[0]) != former
+					return isCommitted && hasRaftMessage(message, raftpb.MsgHeartbeat, raftpb.MsgApp)
+				})
+				replaceCopy(c, former)
+				leader.process.Pause()
+				c.assertNotServed(former)
+			})
+		})
+	}
+}
+
+func TestRolledBackReplicaDoesNotConfirmARead(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		former, rolledBack, staleSide := c.getHolder(c.objects[0]), followers[1], followers[1:]
+		image := rolledBack.disk.takeImage()
+		// Only the leader and followers[0] keep the delete, and the third acknowledgement is delayed past the restart check.
+		hasAcknowledged := false
+		deliverAcknowledgement := c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			hasAcknowledged = hasAcknowledged || from == rolledBack && hasRaftMessage(message, raftpb.MsgAppResp)
+			return hasAcknowledged && from == rolledBack && hasRaftMessage(message)
+		})
+		c.dropMessages(func(_, to *host, message protocol.Message) bool {
+			return slices.Contains(followers[2:], to) && hasRaftMessage(message, raftpb.MsgApp)
+		})
+		c.clients[0].process.Run(func() { c.clients[0].deleteObject(c.objects[0], false, func() {}) })
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return hasAcknowledged }), "the follower never acknowledged the delete")
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			return isRecheck(from, to, message) || hasRaftMessage(message) && slices.Contains(staleSide, from) != slices.Contains(staleSide, to)
+		})
+		c.dropMessages(func(from, to *host, _ protocol.Message) bool {
+			return from == former && (to == leader || to == followers[0])
+		})
+		rolledBack.restartOnImage(image)
+		c.RunFor(500 * time.Millisecond)
+		deliverAcknowledgement()
+		c.assertTrue(c.RunUntil(time.Second, func() bool { return !c.oracle.objects[c.objects[0]].exists }), "the delete did not commit")
+		c.assertNotServed(former)
+	})
+}
+
+func TestConfirmationOverlapsTheHandshake(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		const delay = 300 * time.Millisecond
+		c.Conditions.MaxLatency = time.Millisecond
+		c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			isDelayed := c.hostsByID[from] != nil && isGroupRequest[protocol.Message](nil, nil, envelope.Body.Message)
+			if isDelayed {
+				c.Schedule(delay, deliver)
+			}
+			return isDelayed
+		}
+		c.clients[0].handshakeDuration = delay
+		c.assertReadTakesAtMost(delay * 3 / 2)
+	})
+}
+
+func TestAnnouncedConfirmationServesNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.Conditions.MaxLatency = time.Millisecond
+		c.holdMessages(isRecheck)
+		cl := c.clients[0]
+		c.readFirstObject()
+		cl.handshakeDuration = 1500 * time.Millisecond
+		cl.process.Run(func() { cl.readObject(c.objects[0], func() {}) })
+		c.RunFor(100 * time.Millisecond)
+		cl.handshakeDuration = 0
+		c.clients[0] = c.startClient(protocol.RoleWriter)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.clients[0] = cl
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestReadDoesNotWaitForACachedHolderThatHasHandedOffAndStopped(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.epoch = 10 * time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.setRotationPaused(true)
+		c.RunFor(2 * time.Second)
+		c.readFirstObject()
+		former := c.getHolder(c.objects[0])
+		former.process.Run(former.node.BeginStop)
+		c.waitForCondition(time.Minute, "the object has moved", func() bool { return c.getHolder(c.objects[0]) != former })
+		former.process.Pause()
+		c.assertReadTakesAtMost(time.Second)
+	})
+}
+
+func TestHolderKeepsCallingAMajorityOfItsWitnesses(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		const idleTimeout = time.Minute
+		for range 3 {
+			callCounts := map[*host]int{}
+			c.holdMessages(func(from, to *host, message protocol.Message) bool {
+				if isGroupRequest[*protocol.ReadReplica](from, to, message) {
+					callCounts[to]++
+					c.assertTrue(from == c.getHolder(c.objects[0]) && callCounts[to] <= 2, "peer %s made call %d to witness %s", from, callCounts[to], to)
+				}
+				return false
+			})
+			c.RunFor(idleTimeout)
+			c.assertTrue(len(callCounts) == 3, "the holder called %d witnesses within %s, expected 3", len(callCounts), idleTimeout)
+		}
+	})
+}
+
+// readWithoutWaiting returns the code and the duration of a read with NoWait by a new client.
+func (c *cluster) readWithoutWaiting() (code protocol.Code, duration time.Duration) {
+	cl, startedAt, isDone := c.startClient(protocol.RoleReader), c.GetNow(), false
+	cl.process.Post(0, func() {
+		options := clientcore.ReadOptions{Object: c.objects[0], Timeout: operationTimeout, Downloader: &readCall{client: cl}, NoWait: true}
+		cl.operations.NewRead(options).Open(clientcore.Range{Length: 1}, nil, func(_ *protocol.ReadHeader, err error) {
+			code, isDone = protocol.GetCode(err), true
+		})
+	})
+	c.assertTrue(c.RunUntil(2*operationTimeout, func() bool { return isDone }), "the read never ended")
+	return code, c.GetNow() - startedAt
+}
+
+func TestNoWaitRefusesQuicklyOnlyIfAPartyIsKnownToBeAway(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.peerCount = 40
+	for expected, listPaused := range map[protocol.Code]func(*cluster) []*host{
+		protocol.CodeOK:                func(c *cluster) []*host { return c.listWitnesses()[:2] },
+		protocol.CodeHolderUnreachable: func(c *cluster) []*host { return []*host{c.getHolder(c.objects[0])} },
+		protocol.CodeNoMajority:        func(c *cluster) []*host { return c.listWitnesses()[:3+c.Random.IntN(3)] },
+	} {
+		t.Run(expected.String(), func(t *testing.T) {
+			t.Parallel()
+			runPausedScript(t, size, func(c *cluster) {
+				for _, h := range listPaused(c) {
+					h.process.Pause()
+				}
+				c.RunFor(5 * time.Minute)
+				code, duration := c.readWithoutWaiting()
+				c.assertTrue(code == expected && duration <= time.Second, "the read had code %s after %s, expected %s within 1s", code, duration, expected)
+			})
+		})
+	}
+}
