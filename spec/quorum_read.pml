@@ -21,9 +21,7 @@
 byte voters[ENTRY_COUNT + 1];
 byte lastIndex, commitIndex, lastConfigurationIndex;
 byte leaderApplied; /* The leader commits with the configuration that it has applied. */
-byte accepted[REPLICA_COUNT];     /* The length of each replica's log. */
-byte acknowledged[REPLICA_COUNT]; /* What the leader counts. It is higher after a rollback. */
-bool hasRolledBack;
+byte acknowledged[REPLICA_COUNT]; /* The last entry for whose commit each replica counted. Its log may be longer. */
 
 /* The read. */
 bool hasBegun;
@@ -54,9 +52,9 @@ hidden byte eachReplica, eachIndex, counted, readIsLatest;
 #endif
 
 #ifdef WEAKEN_ROLLED_BACK_REPLICA_REPORTS
-#define CAN_REPORT(id) true
+#define MIN_LOG_LENGTH(id) (id == 0 -> 0 : acknowledged[id])
 #else
-#define CAN_REPORT(id) (accepted[id] == acknowledged[id])
+#define MIN_LOG_LENGTH(id) acknowledged[id]
 #endif
 
 #ifdef WEAKEN_ROUND_PRECEDES_READ
@@ -77,10 +75,14 @@ inline appendEntry(id) {
   fi
 }
 
-inline commitEntry() {
-  counted = 0;
-  FOR_EACH_REPLICA { counted = counted | (acknowledged[eachReplica] > commitIndex -> MASK(eachReplica) : 0) };
-  commitIndex = commitIndex + IS_MAJORITY(counted, voters[leaderApplied])
+inline commitEntry(replicas) {
+  if
+  :: IS_MAJORITY(replicas, voters[leaderApplied]) && COUNT(replicas) == COUNT(voters[leaderApplied]) / 2 + 1 ->
+    commitIndex++;
+    FOR_EACH_REPLICA { acknowledged[eachReplica] = (HAS(replicas, eachReplica) -> commitIndex : acknowledged[eachReplica]) }
+  :: else
+  fi;
+  skip
 }
 
 inline beginRead() {
@@ -88,10 +90,10 @@ inline beginRead() {
   hasBegun = true
 }
 
-inline reportState(id, applied) {
+inline reportState(id, logLength, applied) {
   reporters = reporters | MASK(id);
   newestApplied = (applied > newestApplied -> applied : newestApplied);
-  for (eachIndex : applied + 1 .. accepted[id]) { lastConflicts[id] = (IS_CONFLICT(eachIndex) -> eachIndex : lastConflicts[id]) };
+  for (eachIndex : applied + 1 .. logLength) { lastConflicts[id] = (IS_CONFLICT(eachIndex) -> eachIndex : lastConflicts[id]) };
   counted = 0;
   FOR_EACH_REPLICA {
     if
@@ -107,29 +109,29 @@ inline reportState(id, applied) {
 #define CHOOSE(variable, first, last) select (variable : first .. last); skip
 
 active proctype system() {
-  byte id, applied;
+  byte id, replicas, logLength, applied;
 
   voters[0] = INITIAL_VOTERS;
   do
-  :: atomic {
+  :: hasBegun && newestApplied >= requiredIndex -> break /* No later step can make the answer stale. */
+  :: else -> atomic {
+    /* An entry that commits after the read has begun can only add conflicts, or make the answer newer. */
     if
-    :: lastIndex < ENTRY_COUNT -> CHOOSE(id, 0, REPLICA_COUNT); d_step { appendEntry(id) }
-    :: commitIndex < lastIndex -> d_step { commitEntry() }
-    :: leaderApplied < commitIndex -> leaderApplied++
+    :: !hasBegun && lastIndex < ENTRY_COUNT -> CHOOSE(id, 0, REPLICA_COUNT); d_step { appendEntry(id) }
+    :: !hasBegun && commitIndex < lastIndex -> CHOOSE(replicas, 1, MASK(REPLICA_COUNT) - 1); d_step { commitEntry(replicas) }
+    :: !hasBegun && leaderApplied < commitIndex -> leaderApplied++
     :: !hasBegun -> d_step { beginRead() }
-    :: true ->
+    :: CAN_ASK ->
       CHOOSE(id, 0, REPLICA_COUNT - 1);
       if
-      :: accepted[id] < lastIndex -> accepted[id]++; acknowledged[id] = (accepted[id] > acknowledged[id] -> accepted[id] : acknowledged[id])
-      :: accepted[id] > 0 && !hasRolledBack -> accepted[id]--; hasRolledBack = true
-      :: CAN_ASK && CAN_REPORT(id) && !HAS(reporters, id) -> /* It has applied any part of what it has and what is committed. */
-        CHOOSE(applied, 0, (accepted[id] < commitIndex -> accepted[id] : commitIndex));
-        d_step { reportState(id, applied) }
+      :: !HAS(reporters, id) -> /* It has applied any part of what it has and what is committed. */
+        CHOOSE(logLength, MIN_LOG_LENGTH(id), lastIndex);
+        CHOOSE(applied, 0, (logLength < commitIndex -> logLength : commitIndex));
+        d_step { reportState(id, logLength, applied) }
       :: else
       fi
     fi;
-    id = 0;
-    applied = 0
+    d_step { id = 0; replicas = 0; logLength = 0; applied = 0 }
   }
   od
 }

@@ -146,6 +146,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		}
 		p.registerHandlers()
 		p.maintainCertificate()
+		p.host.Endpoint.ObserveAnnouncements(p.announceRead)
 		p.host.Endpoint.Serve(listener, p.serveStream)
 		p.node.Holder.ObserveHandoffs(p.recordHandoff)
 		p.table.Observe(p.handleDirectoryChange)

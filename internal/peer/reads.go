@@ -23,6 +23,10 @@ func (p *Peer) newReadConnection() readConnection {
 	return readConnection{p, make(chan pendingAnswer, 1)}
 }
 
+func (p *Peer) announceRead(announcement protocol.ReadAnnouncement) {
+	p.host.Run(func() { p.node.Reads.AnnounceRead(announcement) })
+}
+
 func (p *Peer) serveRead(exchange stream.Exchange, request *protocol.ReadRequest) {
 	connection := p.newReadConnection()
 	p.host.Run(func() { p.node.Reads.ServeRead(request, connection.queueAnswer) })

@@ -18,3 +18,15 @@ func getAnnouncement(ctx context.Context, peer protocol.PeerID) protocol.ReadAnn
 	announcement, _ := ctx.Value(announcementKey{peer}).(protocol.ReadAnnouncement)
 	return announcement
 }
+
+// ObserveAnnouncements sets the callback for each announcement in a valid ClientHello, whose sender is not yet authenticated.
+// Call it before Serve.
+func (e *Endpoint) ObserveAnnouncements(observer func(protocol.ReadAnnouncement)) {
+	e.announcementObserver = observer
+}
+
+func (e *Endpoint) reportAnnouncement(announcement protocol.ReadAnnouncement) {
+	if e.announcementObserver != nil && announcement != (protocol.ReadAnnouncement{}) {
+		e.announcementObserver(announcement)
+	}
+}

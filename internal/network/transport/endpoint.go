@@ -86,6 +86,7 @@ type Endpoint struct {
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
 	listener              net.Listener
 	handler               StreamHandler // Nil before Serve.
+	announcementObserver  func(protocol.ReadAnnouncement)
 	pending               pendingSockets
 	connections           map[*connection]struct{}
 	links                 map[protocol.PeerID]*link

@@ -32,6 +32,7 @@ func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target 
 
 // acceptHandshake runs the TLS server on s, and registers an inbound connection. After an error s is closed.
 func (e *Endpoint) acceptHandshake(ctx context.Context, s *socket, hello identity.Hello) (*connection, error) {
+	e.reportAnnouncement(hello.Announcement)
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewServer(s, hello)}
 	if err := c.completeHandshake(ctx, e.inboundSlots, true); err != nil {
 		s.Close()
