@@ -79,19 +79,19 @@ func TestReadDoesNotShareAVersionThatWasReplacedBeforeItBegan(t *testing.T) {
 	t.Parallel()
 	const overwriteCount, size = 30, 2 << 20
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
-	cluster.PutDocuments(testcluster.Documents{"hot": make([]byte, size)})
+	cluster.PutDocuments(testcluster.Documents{"hot/0": make([]byte, size)})
 	reader := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
 	var acknowledged atomic.Uint32
 	stopReading := cluster.RepeatInBackground(8, 0, func(ctx context.Context, _ int) {
 		floor := byte(acknowledged.Load())
-		contents, err := testcluster.ReadDocument(ctx, reader, "hot", client.GetOptions{})
+		contents, err := testcluster.ReadDocument(ctx, reader, "hot/0", client.GetOptions{})
 		if err == nil && (contents[0] < floor || bytes.Count(contents, contents[:1]) != size) {
 			t.Errorf("a read that began after write %d returned %d bytes from write %d", floor, len(contents), contents[0])
 		}
 	})
 	defer stopReading()
 	for number := range byte(overwriteCount) {
-		cluster.PutDocuments(testcluster.Documents{"hot": bytes.Repeat([]byte{number}, size)})
+		cluster.PutDocuments(testcluster.Documents{"hot/0": bytes.Repeat([]byte{number}, size)})
 		acknowledged.Store(uint32(number))
 	}
 }

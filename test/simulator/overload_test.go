@@ -159,7 +159,7 @@ func TestLeaderBoundsItsNotificationsAfterEveryHolderRestarts(t *testing.T) {
 func TestHolderWithABacklogAsksOnlyAsManyGroupsAsItCanServe(t *testing.T) {
 	t.Parallel()
 	const limit = 16
-	size := shape{peerCount: 7, groupCount: 96, witnessCount: 3, objectCount: 300, clientCount: 2, epoch: 10 * time.Minute}
+	size := shape{peerCount: 7, groupCount: 140, witnessCount: 3, objectCount: 420, clientCount: 2, epoch: 10 * time.Minute} // The fullest holder has at least 20 groups.
 	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		holder := c.findFullestHolder()
