@@ -61,6 +61,38 @@ var mutations = []mutation{
 		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
 	},
 	{
+		name: "quorum read ignores unapplied entries", file: "core/routing/quorum_read.go", tests: "NoFollowerHasApplied",
+		original: "return report.Objects[index].LastConflict <= d.newest.Applied", replacement: "return true",
+	},
+	{
+		name: "quorum read ignores an unapplied commit", file: "core/ledger/conflicts.go", tests: "NoFollowerHasApplied",
+		original: "return slices.Contains(pending.Objects, id)", replacement: "return false",
+	},
+	{
+		name: "quorum read accepts a minority", file: "core/routing/quorum_read.go", tests: "DeposedLeader",
+		original: "return count > len(d.newest.Voters)/2", replacement: "return count > 0",
+	},
+	{
+		name: "quorum read counts a rolled-back replica", file: "core/multiraft/unapplied.go", tests: "RolledBackReplicaDoesNotConfirm",
+		original: "tail.isBehind(r.floor) || ", replacement: "",
+	},
+	{
+		name: "quorum read takes the first state instead of the newest", file: "core/routing/quorum_read.go",
+		original: "answer := d.newest.Objects[index]", replacement: "answer := d.reports[0].Objects[index]",
+	},
+	{
+		name: "announcement is the same for each request", file: "core/operation/read.go", tests: "AnnouncedConfirmation",
+		original: "r.client.reactor.Random.Uint64())", replacement: "0)",
+	},
+	{
+		name: "announcement is ignored", file: "core/holder/announcements.go", tests: "ConfirmationOverlaps",
+		original: "if held == nil {", replacement: "if true {",
+	},
+	{
+		name: "cached holder is never checked", file: "core/operation/read_hedge.go", tests: "CachedHolderThat",
+		original: "if running == nil {", replacement: "if true {",
+	},
+	{
 		name: "read without ReadIndex", file: "core/multiraft/read_index.go",
 		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { done(nil); return }\nif false {",
 	},
