@@ -28,7 +28,7 @@ type GetOptions struct {
 	// UnlessVersion, if not zero, makes Get return ErrNotModified if a witness majority confirms
 	// that this version is current and records no damage. The holder is then not asked.
 	UnlessVersion Version
-	// NoWait refuses the read within a second if its holder or a majority of its witnesses is known to be away.
+	// NoWait refuses the read within a second if its holder or a majority of its witnesses is known to be away, or the holder is overloaded.
 	NoWait bool
 }
 

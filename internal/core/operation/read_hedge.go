@@ -34,13 +34,15 @@ func (r *Read) checkCachedHolder() {
 	})
 }
 
-// refuseIfAway ends a read with NoWait if the party that it depends on is known to be away.
+// refuseIfAway ends a read with NoWait if the party that it depends on is known to be away or overloaded.
 func (r *Read) refuseIfAway() {
 	switch holder := r.location.Holder; {
 	case r.location.IsHolderAbsent || holder != 0 && r.client.suspects.hasPeer(holder):
 		r.abortOpen(protocol.NewError(protocol.CodeHolderUnreachable, "holder %s is known to be unreachable", holder), r.failOpen)
 	case r.location.LacksLeader || r.client.router.IsMajorityUnreachable(r.group):
 		r.abortOpen(protocol.NewError(protocol.CodeNoMajority, "group %d is known to have no reachable witness majority", r.group), r.failOpen)
+	case r.state == awaitingSlot || r.state == awaitingRetry && protocol.GetCode(r.lastError) == protocol.CodeOverloaded:
+		r.abortOpen(r.describeWait(), r.failOpen)
 	default:
 		r.noWaitTimer.Reset(noWaitCheckInterval)
 	}
