@@ -94,6 +94,7 @@ func (s *snapshotSender) handleReply(roundTrip time.Duration, err error) {
 	case s.isSent() && s.inFlightCount == 0:
 		s.endTransfer(raft.SnapshotFinish)
 	default:
+		s.leadership.getFollower(s.target.Replica).lastMessageTime = s.leadership.reactor.GetNow()
 		s.adjustWindow(roundTrip)
 		s.fillWindow()
 	}

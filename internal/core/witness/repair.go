@@ -13,6 +13,7 @@ import (
 // The leader replaces a witness in three single-step configuration changes: add
 // a learner, promote it once it has caught up, and remove the worst voter. Each
 // step is decided from the applied configuration, so a new leader continues it.
+// A witness in danger whose successor is slow to arrive is removed first, if the group can spare it.
 
 const (
 	// learnerTimeout is how long a learner may be unresponsive before another candidate takes its place.
@@ -20,6 +21,9 @@ const (
 	// changeTimeout is the wait for a proposed change, which Raft may drop silently.
 	changeTimeout         = 3 * time.Second
 	leaderTransferBackoff = 6 * time.Second
+	// earlyRemovalDelay is how long a witness in danger waits for its successor in any case. By then
+	// a small ledger has one, and the voters that failed when the danger began count as unresponsive.
+	earlyRemovalDelay = timing.ElectionTimeout
 	// balanceInterval is the mean time between two attempts of one group to even out replicas.
 	balanceInterval = 20 * time.Second
 	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
@@ -37,6 +41,9 @@ type repairer struct {
 	nextBalanceTime        reactor.Instant
 	isRecruiting           bool
 	failedRecruitmentCount int
+	// endangered is the first voter in danger, as it has been since endangeredSince.
+	endangered      protocol.Member
+	endangeredSince reactor.Instant
 	// overloaded is the healthy voter whose replica is being moved to a peer with fewer.
 	overloaded protocol.ReplicaID
 }
@@ -104,6 +111,10 @@ func (r *repairer) repairGroup() {
 	if (r.host.IsStopping() || r.table.IsEvacuating(r.reactor.Self) || r.table.GetFault(r.reactor.Self) == protocol.RefusalCannotDial) && r.transferLeadership() {
 		return
 	}
+	if endangered, found := r.findSpareVoterInDanger(); found {
+		r.removeVoter(endangered)
+		return
+	}
 	route, targetCount := r.leader.GetRoute(), r.table.GetArchive().WitnessCount
 	if index := slices.IndexFunc(route.Members, func(member protocol.Member) bool { return member.IsLearner }); index >= 0 {
 		r.advanceLearner(route.Members[index])
@@ -123,6 +134,33 @@ func (r *repairer) repairGroup() {
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()
 	}
+}
+
+// findSpareVoterInDanger returns a follower that need not keep its log until a successor has the snapshot. Without it the
+// group must survive the failure of any one voter, and those that are not evacuating must be a majority of the smallest group.
+func (r *repairer) findSpareVoterInDanger() (endangered protocol.Member, found bool) {
+	remainingCount, responsiveCount, stayingCount := 0, 0, 0
+	for _, member := range r.leader.GetRoute().Members {
+		if member.IsLearner {
+			continue
+		}
+		if !found && member.Replica != r.leader.GetReplicaID() && r.table.IsInDanger(member.Peer) {
+			endangered, found = member, true
+			continue
+		}
+		remainingCount++
+		if r.leader.IsResponsive(member) && !r.table.IsRevoked(member.Peer) {
+			responsiveCount++
+			if !r.table.IsEvacuating(member.Peer) {
+				stayingCount++
+			}
+		}
+	}
+	if endangered != r.endangered {
+		r.endangered, r.endangeredSince = endangered, r.reactor.GetNow()
+	}
+	hasWaited, majority := r.reactor.GetNow()-r.endangeredSince >= earlyRemovalDelay, remainingCount/2+1
+	return endangered, found && hasWaited && responsiveCount > majority && stayingCount > protocol.MinVoterCount/2
 }
 
 func (r *repairer) advanceLearner(learner protocol.Member) {
