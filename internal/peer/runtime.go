@@ -14,6 +14,8 @@ const (
 	gcPercentStep     = 10
 	minGCPercent      = 25
 	maxGCPercent      = 300
+	// A live heap above largeHeapBytes is mostly ledgers, which have no pointers to scan, so its minimum is gcPercentStep.
+	largeHeapBytes = 8 << 20
 	// The heap may also grow by the mean allocation of averagedPeriodCount periods, up to maxAveragedBytes.
 	averagedPeriodCount = 4
 	maxAveragedBytes    = 8 << 20
@@ -53,5 +55,8 @@ func (t *heapTuner) adjustGCPercent() {
 func (t *heapTuner) chooseGCPercent(recentBytes, liveBytes uint64) int {
 	t.averagedBytes = min(t.averagedBytes-t.averagedBytes/averagedPeriodCount+recentBytes, maxAveragedBytes)
 	percent := min(100*max(recentBytes, t.averagedBytes)/max(liveBytes, 1), maxGCPercent)
+	if liveBytes > largeHeapBytes {
+		return max(int(percent)/gcPercentStep, 1) * gcPercentStep
+	}
 	return max(int(percent)/gcPercentStep*gcPercentStep, minGCPercent)
 }
