@@ -102,6 +102,13 @@ func isGroupRequest[Body protocol.Message](_, _ *host, message protocol.Message)
 // hasRaftMessage reports whether message carries a Raft message of one of the types, or of any type if none is given.
 func hasRaftMessage(message protocol.Message, types ...raftpb.MessageType) bool {
 	batch, isBatch := message.(*protocol.RaftBatch)
+	if isBatch && len(batch.Packets) == 0 {
+		idleType := raftpb.MsgHeartbeatResp
+		if len(batch.IdleGroups) > 0 {
+			idleType = raftpb.MsgHeartbeat
+		}
+		return len(types) == 0 || slices.Contains(types, idleType)
+	}
 	return isBatch && slices.ContainsFunc(batch.Packets, func(packet protocol.RaftPacket) bool {
 		return len(types) == 0 || slices.Contains(types, decodeRaftMessage(packet).GetType())
 	})

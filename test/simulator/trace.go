@@ -32,6 +32,9 @@ func describeMessage(message protocol.Message) string {
 	case *protocol.GroupResponse:
 		return fmt.Sprintf("group %d response at %d %s", message.Route.Group, message.Applied, describeMessage(message.Body.Message))
 	case *protocol.RaftBatch:
+		if len(message.Packets) == 0 {
+			return fmt.Sprintf("idle heartbeats %+v", message)
+		}
 		var descriptions []string
 		for _, packet := range message.Packets {
 			descriptions = append(descriptions, fmt.Sprintf("group %d raft %s", packet.Group,

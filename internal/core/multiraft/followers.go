@@ -29,6 +29,9 @@ type followerState struct {
 	appendedCommit uint64 // The commit index in Raft's last append for the member.
 	// mayLackAppend is set from a heartbeat response until the next append, which may be Raft's test for a lost one.
 	mayLackAppend bool
+
+	heartbeatCommit uint64 // The commit index in Raft's last heartbeat for the member.
+	watermarkDigest uint64 // Of the member's last packet.
 }
 
 // getFollower treats a member as alive when the leader first considers it.
@@ -45,6 +48,12 @@ func (l *Leader) recordMessage(message *raftpb.Message) {
 		sender := l.getFollower(id)
 		sender.lastMessageTime = l.reactor.GetNow()
 		sender.mayLackAppend = sender.mayLackAppend || message.GetType() == raftpb.MsgHeartbeatResp
+	}
+}
+
+func (l *Leader) recordWatermarks(id protocol.ReplicaID, marks []protocol.Watermark) {
+	if sender := l.followers[id]; sender != nil {
+		sender.watermarkDigest = hashWatermarks(marks)
 	}
 }
 

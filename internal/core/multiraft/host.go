@@ -40,6 +40,8 @@ type Host struct {
 	tickTimer              *reactor.Timer
 	dirty                  []*Replica // Replicas that may have a Raft Ready.
 	outbox                 []outgoingBatch
+	unsentRounds           []*idleRound
+	sentRounds             []*idleRound                      // Unanswered, oldest first.
 	monitored              map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
 	isStopping             bool
 	campaignsDeferredUntil reactor.Instant
@@ -159,6 +161,7 @@ func (h *Host) processReadies() {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
+	h.sendIdleRounds()
 	h.flushOutbox()
 	h.writer.startWrite()
 }

@@ -75,6 +75,9 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.withholdHeartbeat(message) {
 		return
 	}
+	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.coalesceHeartbeat(peer, message) {
+		return
+	}
 	if isVoteRequest(message) {
 		r.scheduleElectionRetry()
 	}
@@ -84,12 +87,24 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 		}
 		return
 	}
+	r.sendPacket(peer, message)
+}
+
+func (r *Replica) sendPacket(peer protocol.PeerID, message *raftpb.Message) {
 	encoded, err := proto.Marshal(message)
 	assertNoError(err)
 	r.host.enqueuePacket(peer, protocol.RaftPacket{Group: r.group, Watermarks: r.getWatermarks(), Message: encoded})
 }
 
 func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatch) {
+	switch {
+	case len(batch.IdleGroups) > 0:
+		h.handleIdleRound(request.Caller.ID, batch)
+	case batch.AcceptedDigest != 0:
+		h.finishIdleRound(request.Caller.ID, batch.AcceptedDigest, true)
+	case batch.RefusedDigest != 0:
+		h.finishIdleRound(request.Caller.ID, batch.RefusedDigest, false)
+	}
 	for _, packet := range batch.Packets {
 		message := &raftpb.Message{}
 		if proto.Unmarshal(packet.Message, message) != nil || message.GetType() == raftpb.MsgSnap {
@@ -102,6 +117,9 @@ func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatc
 				continue
 			}
 			replica.mergeWatermarks(packet.Watermarks)
+			if replica.leadership != nil {
+				replica.leadership.recordWatermarks(protocol.ReplicaID(message.GetFrom()), packet.Watermarks)
+			}
 			if !replica.isRetired {
 				replica.stepMessage(request.Caller.ID, message)
 				continue

@@ -55,8 +55,12 @@ func (r *Replica) getOwnWatermark() protocol.Watermark {
 // getWatermarks returns the replica's own watermark and those that it knows of the other members.
 // Every vote and acknowledgement carries them, so whoever counts one also has evidence of the write behind it.
 func (r *Replica) getWatermarks() []protocol.Watermark {
+	return r.appendWatermarks(make([]protocol.Watermark, 0, 1+len(r.getRoute().Members)))
+}
+
+func (r *Replica) appendWatermarks(marks []protocol.Watermark) []protocol.Watermark {
 	route := r.getRoute()
-	marks := append(make([]protocol.Watermark, 0, 1+len(route.Members)), r.getOwnWatermark())
+	marks = append(marks, r.getOwnWatermark())
 	for _, mark := range r.watermarks {
 		if _, isMember := route.FindReplica(mark.Replica); isMember && mark.Replica != r.id {
 			marks = append(marks, mark)

@@ -62,11 +62,10 @@ func (m *linkMonitor) checkLink() {
 // sampleRoundTrip pings a random member, and starts a comparison if no reply arrives within slowLinkDelay.
 func (m *linkMonitor) sampleRoundTrip() {
 	members := m.leader.GetRoute().Members
-	timer := m.reactor.RunAfter(slowLinkDelay, func() {
+	m.prober.sampleRoundTrip(members[m.reactor.Random.IntN(len(members))].Peer, func() {
 		m.comparisonDeadline, m.nextCheckTime = m.reactor.GetNow()+comparisonTimeout, 0
 		m.followerDelays = map[protocol.PeerID]time.Duration{}
 	})
-	reactor.Call(m.reactor, members[m.reactor.Random.IntN(len(members))].Peer, &protocol.Ping{}, pingTimeout, func(*protocol.Done, error) { timer.Stop() })
 }
 
 func (m *linkMonitor) requestFollowerDelays() {

@@ -26,6 +26,7 @@ const (
 type linkProber struct {
 	reactor *reactor.Reactor
 	probes  map[protocol.PeerID]*linkProbe
+	samples map[protocol.PeerID][]func() // The callbacks of sampleRoundTrip in this event.
 
 	// Until demotedUntil the peer reports at least demotedDelay, at which it gave up a leadership. If the load
 	// of leading caused that delay, the leadership would otherwise circulate.
@@ -37,6 +38,23 @@ type linkProbe struct {
 	delays    [retainedPingCount]time.Duration // A ring, indexed by ping number.
 	pingCount int
 	expiresAt reactor.Instant
+}
+
+// sampleRoundTrip runs handleSlow unless peer answers a ping within slowLinkDelay. The calls of one event share that ping.
+func (p *linkProber) sampleRoundTrip(peer protocol.PeerID, handleSlow func()) {
+	if p.samples[peer] = append(p.samples[peer], handleSlow); len(p.samples[peer]) > 1 {
+		return
+	}
+	p.reactor.Defer(func() {
+		callbacks := p.samples[peer]
+		delete(p.samples, peer)
+		timer := p.reactor.RunAfter(slowLinkDelay, func() {
+			for _, callback := range callbacks {
+				callback()
+			}
+		})
+		reactor.Call(p.reactor, peer, &protocol.Ping{}, pingTimeout, func(*protocol.Done, error) { timer.Stop() })
+	})
 }
 
 // measureMajorityDelay starts or extends the probes of the voters of route. isKnown is false until each has enough samples.

@@ -38,7 +38,7 @@ type Status struct {
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
-		prober:      &linkProber{reactor: r, probes: map[protocol.PeerID]*linkProbe{}},
+		prober:      &linkProber{reactor: r, probes: map[protocol.PeerID]*linkProbe{}, samples: map[protocol.PeerID][]func(){}},
 		leaderships: map[protocol.GroupID]*leadership{}, peerChanges: peerChanges{},
 	}
 	var err error
