@@ -22,6 +22,9 @@ const (
 	callTimeout = 10 * time.Second
 	// minCheckInterval limits the rate of the checks that failures of gossip cause.
 	minCheckInterval = 5 * time.Second
+	// After fullCheckCount checks that leave it unconnected, a peer asks only probedPeerCount of the unresponsive peers at a time.
+	fullCheckCount  = 3
+	probedPeerCount = 2
 
 	// A peer that has run no tick for minPauseDuration was paused or suspended.
 	tickInterval     = 2 * time.Second
@@ -62,13 +65,14 @@ type check struct {
 	pendingCount   int
 	answeredCount  int
 	connectedCount int
+	unresponsive   []protocol.PeerID
 	proxies        []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
 }
 
 // NewMonitor starts the first check. The handler of GroupRequest must already be registered.
 func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, router *routing.Router) *Monitor {
 	m := &Monitor{reactor: r, table: table, gossip: gossip, router: router, tickedAt: r.GetNow(), tickedAtWallTime: r.Clock.GetWallTime()}
-	m.checkTimer = r.NewTimer(m.startCheck)
+	m.checkTimer = r.NewTimer(m.repeatCheck)
 	var ticker *reactor.Timer
 	ticker = r.RunAfter(tickInterval, func() {
 		ticker.Reset(tickInterval)
@@ -95,8 +99,26 @@ func (m *Monitor) detectPause() {
 func (m *Monitor) handleGossipFailure(peer protocol.PeerID, isDenied bool) {
 	if isDenied {
 		m.askPeer(peer, func(protocol.Message) {})
-	} else {
+	} else if m.isConnected {
 		m.checkTimer.RunWithin(m.current.startedAt + minCheckInterval - m.reactor.GetNow())
+	}
+}
+
+// repeatCheck spares the smaller side of a lasting split most of its calls. The first answer from the other side starts a full check.
+func (m *Monitor) repeatCheck() {
+	round := m.current
+	if m.retryCount < fullCheckCount || !m.isAdmitted || m.isRevoked() || len(round.unresponsive) == 0 {
+		m.startCheck()
+		return
+	}
+	m.checkTimer.Reset(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
+	m.retryCount++
+	for range probedPeerCount {
+		m.askPeer(round.unresponsive[m.reactor.Random.IntN(len(round.unresponsive))], func(reply protocol.Message) {
+			if _, isView := reply.(*protocol.View); isView && m.current == round {
+				m.startCheck()
+			}
+		})
 	}
 }
 
@@ -113,7 +135,7 @@ func (m *Monitor) startCheck() {
 			sample = m.current.proxies[:min(len(m.current.proxies), proxyCount)]
 		}
 	}
-	round := &check{startedAt: m.reactor.GetNow(), askedCount: len(sample), pendingCount: len(sample)}
+	round := &check{startedAt: m.reactor.GetNow(), askedCount: len(sample), pendingCount: len(sample), unresponsive: slices.Clone(sample)}
 	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.finishCheck)
 	m.checkTimer.Stop()
 	for _, peer := range sample {
@@ -170,6 +192,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 	round.pendingCount--
 	switch reply := reply.(type) {
 	case *protocol.View:
+		round.unresponsive = slices.DeleteFunc(round.unresponsive, func(other protocol.PeerID) bool { return other == peer })
 		if round.answeredCount++; reply.IsConnected {
 			round.connectedCount++
 		}

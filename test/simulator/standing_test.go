@@ -1,0 +1,32 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+func TestStandingChecksStayRareInASplit(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 100, groupCount: 8, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		const measuredPeriod, maxCallRate = 2 * time.Minute, 1.0
+		c.RunFor(10 * time.Second)
+		minority := c.listHosts(func(*host) bool { return c.DrawChance(0.4) })
+		c.isolateHosts(minority...)
+		callCounts := map[bool]int{}
+		c.ObserveSend = func(sender *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {
+			from := sender.Caller.ID
+			if _, isCheck := envelope.Body.Message.(*protocol.GetView); isCheck && c.hostsByID[from] != nil {
+				callCounts[slices.Contains(minority, c.hostsByID[from])]++
+			}
+		}
+		c.RunFor(measuredPeriod)
+		minorityRate := float64(callCounts[true]) / float64(len(minority)) / measuredPeriod.Seconds()
+		majorityRate := float64(callCounts[false]) / float64(len(c.hosts)-len(minority)) / measuredPeriod.Seconds()
+		t.Logf("calls per peer and second: %.2f in the minority, %.2f in the majority", minorityRate, majorityRate)
+		c.assertTrue(max(minorityRate, majorityRate) < maxCallRate, "expected fewer than %.1f calls per peer and second", maxCallRate)
+	})
+}
