@@ -44,6 +44,7 @@ func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 		return false, protocol.NewError(protocol.CodeInvalid, "the directory has reached its limit of %d orders", MaxOrderCount)
 	}
 	index := int32(len(t.orders))
+	signed.Certificate = t.internCertificate(signed.Certificate)
 	t.orders = append(t.orders, storedOrder{signed: signed, digest: orderDigest})
 	b.indexes = append(b.indexes, index)
 	t.replaceDigest(b, 0, orderDigest)
@@ -53,6 +54,17 @@ func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 	}
 	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, uint64(index)}, true)
 	return true, nil
+}
+
+// internCertificate lets the orders of one administrator share its certificate, which is larger than most of them.
+func (t *Table) internCertificate(certificate []byte) []byte {
+	const searchedOrderCount = 64
+	for _, stored := range t.orders[max(len(t.orders)-searchedOrderCount, 0):] {
+		if bytes.Equal(stored.signed.Certificate, certificate) {
+			return stored.signed.Certificate
+		}
+	}
+	return certificate
 }
 
 // GetRevocation returns an order that revokes id. MergeOrder can verify it without any other entry.

@@ -148,3 +148,17 @@ func BenchmarkYearOfRevocations(b *testing.B) {
 	b.ReportMetric((getHeapSize()-initialSize)/(600*hourCount), "heap-bytes/ID")
 	b.ReportMetric(float64(len(table.Encode()))/(600*hourCount), "file-bytes/ID")
 }
+
+func TestOrdersOfOneAdministratorShareItsCertificate(t *testing.T) {
+	a := createTestAuthority()
+	table, signer := NewTable(a.archive), a.createSigner(t, 1, protocol.RoleAdministrator)
+	for id := range protocol.PeerID(2) {
+		signed := signer.SignOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{id + 2}})
+		signed.Certificate = slices.Clone(signed.Certificate)
+		testassert.RequireValue(table.MergeOrder(signed))
+		t.Logf("body, signature and certificate have %d, %d and %d bytes", len(signed.Body), len(signed.Signature), len(signed.Certificate))
+	}
+	if &table.orders[0].signed.Certificate[0] != &table.orders[1].signed.Certificate[0] {
+		t.Error("the table has two copies of the certificate, expected one")
+	}
+}
