@@ -7,8 +7,12 @@ import (
 
 	"custody/internal/network/session"
 	"custody/internal/network/stream"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
+
+// relayedBodyTimeout is the time without a byte after which a read resumes, if need be through the holder's other relay.
+const relayedBodyTimeout = 3 * time.Second
 
 // callGroup sends a command or query to a group until it has an answer, timeout passes or ctx ends.
 func callGroup[Reply protocol.Message](
@@ -19,7 +23,7 @@ func callGroup[Reply protocol.Message](
 	return session.CallGroup[Reply](ctx, c.session, group, body)
 }
 
-func (c *Client) openStream(ctx context.Context, peer PeerID) (stream.Exchange, error) {
+func (c *Client) openStream(ctx context.Context, peer PeerID) (*transport.Stream, error) {
 	exchange, err := c.session.OpenStream(ctx, peer)
 	if err != nil {
 		return nil, err
@@ -43,5 +47,9 @@ func (c *Client) requestRead(ctx context.Context, peer PeerID, request *protocol
 	if err != nil {
 		return nil, nil, err
 	}
-	return stream.RequestRead(exchange, request)
+	header, body, err := stream.RequestRead(exchange, request)
+	if err == nil {
+		exchange.LimitRelayedStall(relayedBodyTimeout)
+	}
+	return header, body, err
 }

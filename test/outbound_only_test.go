@@ -270,3 +270,45 @@ func TestOutboundOnlyPeerWithOpenIPv6NeedsNoRelayForIPv6Callers(t *testing.T) {
 		c.ExpectDocuments(documents)
 	})
 }
+
+func TestRevokedPeerBehindNATIsSalvaged(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 2.0 / 8, SymmetricShare: 1}, func(c *testcluster.Cluster) {
+		revoked := c.GetPeers()[7]
+		waitForRecord(c, revoked, hasAllRelays)
+		documents, held := fillPeer(t, c, revoked, 3, 1000)
+		killAndRevokePeers(c, revoked)
+		c.StartPeer(revoked)
+		if result := runReportCommand[admin.SalvageResult](t, c, 0, "salvage", revoked.ID.String()); result.SalvagedCount != uint64(len(held)) {
+			t.Errorf("result is %+v, expected %d salvaged copies", result, len(held))
+		}
+		c.RunCommand("danger", "--wait", "--data-dir", revoked.DataDirectory).ExpectExitCode(0)
+		revoked.Kill()
+		c.ExpectDocuments(documents)
+	})
+}
+
+func TestReadLeavesAnUnresponsiveRelayWithoutWaitingForItsTimeout(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 1.0 / 6}, func(c *testcluster.Cluster) {
+		holder := c.GetPeers()[5]
+		relay := c.GetPeer(waitForRecord(c, holder, hasAllRelays).Reachability.Relays[0])
+		_, documents := fillPeer(t, c, holder, 1, 2<<20)
+		name := documents.ListNames()[0]
+		c.LimitUplink(holder, 30_000)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		reader := testassert.RequireValue(c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: time.Hour}).Get(ctx, name, client.GetOptions{}))
+		defer reader.Close()
+		c.PausePeer(relay)
+		c.LimitUplink(holder, 0)
+		pausedAt := time.Now()
+		defer time.AfterFunc(testcluster.Timeout, cancel).Stop()
+		if contents, err := io.ReadAll(reader); err != nil || !bytes.Equal(contents, documents[name]) {
+			t.Fatalf("the read returned %d bytes and error %v, expected the document", len(contents), err)
+		}
+		t.Logf("the read ended %.1f s after its relay froze", time.Since(pausedAt).Seconds())
+	})
+}

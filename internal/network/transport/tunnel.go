@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/protocol"
@@ -106,4 +107,11 @@ func (t *tunnel) Close() error {
 func (c *connection) isRelayed() bool {
 	_, isTunnel := c.socket.Conn.(*tunnel)
 	return isTunnel
+}
+
+// LimitRelayedStall lowers the stall timeout to timeout if a relay carries the stream.
+func (s *Stream) LimitRelayedStall(timeout time.Duration) {
+	if s.connection.isRelayed() {
+		s.SetStallTimeout(min(timeout, s.stallTimeout))
+	}
 }
