@@ -96,5 +96,10 @@ func RequireVersion(version Version) Precondition {
 	return Precondition{protocol.Precondition{Condition: protocol.ConditionVersion, Version: version}}
 }
 
+// RequireRecordedVersion is like RequireVersion, and also holds for an unrecovered version of which no peer has a copy or a successor.
+func RequireRecordedVersion(version Version) Precondition {
+	return Precondition{protocol.Precondition{Condition: protocol.ConditionRecorded, Version: version}}
+}
+
 // RequireAbsence returns the precondition that the name does not exist.
 func RequireAbsence() Precondition { return RequireVersion(0) }

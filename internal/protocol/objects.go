@@ -74,9 +74,10 @@ type Condition uint8
 
 // The conditions of a store or delete.
 const (
-	ConditionNone    Condition = iota // Always holds.
-	ConditionVersion                  // The current version equals Precondition.Version; 0 means absent.
-	ConditionDeposit                  // The object is absent, or else the code is CodeDenied. The ledger imposes it on a depositor.
+	ConditionNone     Condition = iota // Always holds.
+	ConditionVersion                   // The current version equals Precondition.Version; 0 means absent.
+	ConditionDeposit                   // The object is absent, or else the code is CodeDenied. The ledger imposes it on a depositor.
+	ConditionRecorded                  // Like ConditionVersion, and an unrecovered record counts once the recovery has asked every peer.
 )
 
 // Precondition guards a store or delete.

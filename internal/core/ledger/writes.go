@@ -59,10 +59,11 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precon
 	if current != nil {
 		version = current.Label.Version
 	}
+	isRecordFinal := precondition.Condition == protocol.ConditionRecorded && current != nil && (!l.recovery.isActive || l.recovery.isComplete)
 	switch {
 	case precondition.Condition == protocol.ConditionNone && !l.recovery.isClosed:
 		return protocol.CodeOK
-	case l.isUnrecovered(id, current):
+	case l.isUnrecovered(id, current) && !isRecordFinal:
 		return protocol.CodeUnrecovered
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
 		return protocol.CodeDenied

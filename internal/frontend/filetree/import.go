@@ -192,24 +192,21 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 	case isEqual && record.Damage == client.CodeHolderUnreachable:
 		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or pass --force", record.CheckDamage()))
 	default:
-		options := client.PutOptions{Precondition: j.getPrecondition(record, stored.isRecovering), Metadata: encodeModificationTime(status.ModTime())}
+		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
 		j.writer.Put(name, file, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
 	}
 	return nil
 }
 
 // getPrecondition protects a document that another client stores after the lookup. record is nil if there was none.
-func (j *importer) getPrecondition(record *client.Record, isRecovering bool) client.Precondition {
+func (j *importer) getPrecondition(record *client.Record) client.Precondition {
 	switch {
 	case j.Force || j.Overwrite:
-		return client.Precondition{}
-	case record == nil && isRecovering, record != nil && record.Damage == client.CodeUnrecovered:
-		// The recovery found no copy, and the group refuses every precondition on such a name.
 		return client.Precondition{}
 	case record == nil:
 		return client.RequireAbsence()
 	}
-	return client.RequireVersion(record.Version)
+	return client.RequireRecordedVersion(record.Version)
 }
 
 func (j *importer) recordStore(ctx context.Context, relative string, info client.Info, err error) {
@@ -218,6 +215,8 @@ func (j *importer) recordStore(ctx context.Context, relative string, info client
 		j.tracker.recordSuccess(OutcomeCopied, info.Size)
 	case errors.Is(err, client.ErrPreconditionFailed):
 		j.compareWithConcurrentStore(ctx, relative)
+	case client.GetCode(err) == client.CodeUnrecovered && !j.Force && !j.Overwrite:
+		j.recordFailure(ctx, OutcomeFailed, relative, fmt.Errorf("%w: retry after the recovery, or pass --overwrite to replace any document of that name", err))
 	default:
 		j.recordFailure(ctx, OutcomeFailed, relative, err)
 	}
