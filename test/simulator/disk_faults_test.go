@@ -114,3 +114,16 @@ func TestDamagedLogsDoNotVoteAndKeepTheirLedgers(t *testing.T) {
 		}
 	})
 }
+
+func TestWitnessWhoseDiskDamagedACopyIsReplaced(t *testing.T) {
+	t.Parallel()
+	size := manyObjectsShape
+	size.groupCount = 2
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		faulty := c.listHosts(func(h *host) bool { return c.isWitness(h, 0) && !c.isWitness(h, 1) })[0]
+		faulty.disk.corruptionProbability = 0.5
+		c.waitForCondition(5*time.Minute, "the disk causes damage", func() bool { return faulty.disk.hasCausedDamage })
+		c.waitForCondition(15*time.Second, "the peer has no custody log", faulty.node.Witness.IsEmpty)
+	})
+}

@@ -59,9 +59,11 @@ func runRevocationScenario(c *cluster) {
 		c.Schedule(c.DrawDuration(0, returnPeriod), func() { returnHost(h) })
 	}
 	load = c.startWorkload(4 * time.Second >> c.Random.IntN(3))
+	faults := s.startReturnFaults()
 	for end := c.GetNow() + returnPeriod + cutDuration; c.GetNow() < end; c.RunFor(c.DrawDuration(0, 2*time.Second)) {
 		s.runOneOffCommand([][]protocol.PeerRecord{nil, oldCache}[c.Random.IntN(2)])
 	}
+	faults.stopFaults()
 	if s.isRevoked {
 		s.salvageHosts(salvageable)
 	}
@@ -83,7 +85,20 @@ func runRevocationScenario(c *cluster) {
 
 func (s *revocationScenario) isAbsent(h *host) bool { return slices.Contains(s.absent, h) }
 
-// injectFaults runs the random faults for a while. They never run during a return, because they could leave a client with only the returning peers.
+// startReturnFaults injects the faults under which the promises hold: any number of returning peers
+// fail, but at most two of the others, so that no client is left with only the returning ones.
+func (s *revocationScenario) startReturnFaults() *injector {
+	i, present := &injector{cluster: s.cluster}, s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
+	victims := append(slices.Clone(s.absent), present[s.Random.IntN(len(present))], present[s.Random.IntN(len(present))])
+	cutOffHost := func(victim *host) { i.scheduleUndo(s.isolateHosts(victim)) }
+	for _, fault := range []func(*host){i.crashPeer, i.crashPeer, i.pausePeer, cutOffHost, i.stepClock, i.degradeDisk} {
+		i.faults = append(i.faults, func(*host) { fault(victims[s.Random.IntN(len(victims))]) })
+	}
+	i.scheduleFault(16 * time.Second >> s.Random.IntN(6))
+	return i
+}
+
+// injectFaults runs all random faults for a while.
 func (s *revocationScenario) injectFaults() {
 	s.injector = s.startFaults(8 * time.Second >> s.Random.IntN(3))
 	s.keepsDisks = true
