@@ -241,13 +241,20 @@ func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
 	for _, peer := range witnesses {
 		peer.Kill()
 	}
-	destroyPeers(cluster, witnesses[1:]...)
+	destroyPeers(cluster, witnesses[3:]...)
 	if code := cluster.RunCommand("recover-group", "0", "--json").ExpectExitCode(4).GetErrorCode(); code != "unreachable" {
-		t.Fatalf("a recovery without a witness that is not revoked has the error code %q, expected unreachable", code)
+		t.Fatalf("a recovery without a majority that is not revoked has the error code %q, expected unreachable", code)
 	}
+	destroyPeers(cluster, witnesses[1:3]...)
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+	if report.IsOpen || !slices.Equal(report.UnreachableWitnesses, []protocol.PeerID{witnesses[0].ID}) {
+		t.Fatalf("the recovery reported %+v, expected a closed group that awaits witness %s", report, witnesses[0].ID)
+	}
+	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.StartPeer(witnesses[0])
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); len(report.Survivors) != 1 || report.Generation != 1 {
-		t.Fatalf("the recovery reported %+v, expected generation 1 from one survivor", report)
+	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--json"))
+	if report.Generation != 1 {
+		t.Fatalf("the recovery reported %+v, expected generation 1", report)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses[1:]...)
 }

@@ -39,7 +39,8 @@ type recoverySummary struct {
 type massLoss struct {
 	*testcluster.Cluster
 	documents    testcluster.Documents
-	records      []client.Record // From before the loss.
+	records      []client.Record       // From before the loss.
+	witnesses    [][]*testcluster.Peer // By group, from before the loss.
 	lost, asleep []*testcluster.Peer
 }
 
@@ -56,7 +57,10 @@ func startMassLoss(t *testing.T) *massLoss {
 		testassert.RequireNoError(t, err)
 		loss.records = append(loss.records, record)
 	}
-	witnesses := loss.GetWitnesses(0)
+	for group := range protocol.GroupID(*massLossGroupCount) {
+		loss.witnesses = append(loss.witnesses, loss.GetWitnesses(group))
+	}
+	witnesses := loss.witnesses[0]
 	others := slices.DeleteFunc(slices.Clone(loss.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
 	rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
 	victims := slices.Concat(witnesses[:3], others)
@@ -66,6 +70,11 @@ func startMassLoss(t *testing.T) *massLoss {
 		peer.Kill()
 	}
 	return loss
+}
+
+func (l *massLoss) isMajorityLost(group protocol.GroupID) bool {
+	remaining := slices.DeleteFunc(slices.Clone(l.witnesses[group]), func(peer *testcluster.Peer) bool { return slices.Contains(l.lost, peer) })
+	return len(remaining) <= len(l.witnesses[group])/2
 }
 
 // waitForRotation waits until every document of a rebuilt group has left the holder that was awake during the recovery.
@@ -110,7 +119,7 @@ func TestRecoverAllGroupsAfterMassLoss(t *testing.T) {
 	}
 	loss.RunCommand("settings", "set", "rotation=on").ExpectExitCode(0)
 	for _, group := range summary.Groups {
-		if group.IsOpen == (len(loss.asleep) > 0) || (group.State == "blocked") != (len(group.UnreachableWitnesses) > 0) || group.IsFinished != (group.Reason == "") {
+		if group.IsOpen == (len(loss.asleep) > 0) || (group.State == "blocked") == loss.isMajorityLost(group.Group) || group.IsFinished != (group.Reason == "") {
 			t.Fatalf("with %d peers asleep, the recovery reported %+v", len(loss.asleep), group)
 		}
 		if group.State != "blocked" {

@@ -74,6 +74,10 @@ func describeObstacle(result recovery.Result) error {
 		return newExitError(exitFailure, errorGroupIsAlive, "%w", result.Err)
 	case result.Err != nil || result.IsFinished || result.IsDryRun:
 		return result.Err
+	case len(result.UnreachableWitnesses) > 0:
+		return newExitError(exitRefused, errorIncomplete,
+			"group %d rotates again, but refuses all reads and writes until it has the ledgers of the witnesses %v: "+
+				"repeat the command after each has returned or is revoked with 'custody revoke ID --force'", result.Group, result.UnreachableWitnesses)
 	case len(result.DamagedPeers) > 0 && len(result.UnreachablePeers) > 0:
 		return newExitError(exitRefused, errorIncomplete,
 			"the recovery of group %d waits for %d peers. The peers %v have damaged labels, which may hide its newest copies: "+

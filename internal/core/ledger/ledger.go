@@ -82,6 +82,8 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.adoptCopies(entry.Time, command)
 	case *protocol.RecordProgress:
 		return l.recordProgress(command)
+	case *protocol.MergeSurvivor:
+		return l.mergeSurvivor(command)
 	case *protocol.Describe:
 		return l.describeObject(command)
 	case *protocol.FinishRecovery:

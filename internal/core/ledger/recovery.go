@@ -20,6 +20,7 @@ type recoveryState struct {
 	formerWitnesses []protocol.PeerID
 	retainsEvidence bool // The recovery has finished, and evidence is still valid.
 	evidence
+	mergeState
 }
 
 // evidence is what a generation knows about the copies of earlier ones.
@@ -107,7 +108,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delet
 	}
 	if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {
 		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
-		l.recovery.evidence = newEvidence(0)
+		l.recovery.evidence, l.recovery.mergeState = newEvidence(0), mergeState{}
 		l.recovery.lacksSurvivor = true
 	}
 	l.recovery.isClosed, l.recovery.askedPeers = true, nil
@@ -153,6 +154,8 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	switch command := command.(type) {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
+	case *protocol.MergeSurvivor:
+		return l.recovery.checkAwaited(command.Witness)
 	case *protocol.Adopt:
 		expected = command.Generation
 	case *protocol.RecordProgress:
@@ -227,7 +230,10 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 		if !l.isAdoptable(label.GetRef(), target) || command.LacksBytes && target != nil && target.Label.Version == label.Version {
 			continue
 		}
-		codes[index] = protocol.CodeOK
+		if l.recovery.isAwaitingWitness() && target != nil && target.Label.Version != label.Version {
+			continue
+		}
+		codes[index], l.recovery.mergingReplica = protocol.CodeOK, 0
 		if target == nil {
 			target = l.insertObject(protocol.Record{Label: label})
 		} else if target.Label.Version != label.Version {
@@ -246,12 +252,14 @@ func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Messa
 	state := &l.recovery
 	if state.isActive {
 		state.askedPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.askedPeers, command.AskedPeers))))
+		state.releaseWitnesses(command.ReleasedWitnesses...)
 		state.isClosed = state.isClosed && !command.OpensGroup
 		state.isComplete = state.isComplete || command.IsComplete
 	}
 	return &protocol.RecoveryProgress{
 		AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive,
-		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses, UnrecoveredCount: l.unrecoveredCount,
+		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses,
+		AwaitedWitnesses: state.awaitedWitnesses, UnrecoveredCount: l.unrecoveredCount,
 	}
 }
 

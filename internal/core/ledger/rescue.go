@@ -8,7 +8,7 @@ func (l *Ledger) getUnrecognizedStatus(ref protocol.CopyRef, current *object) pr
 	switch isAdoptable := l.recovery.isActive && l.isAdoptable(ref, current); {
 	case isAdoptable && isRescuable:
 		return protocol.CopyStatusUnadopted
-	case isAdoptable:
+	case isAdoptable || l.mayBeRestored(ref, current):
 		return protocol.CopyStatusUnknown
 	case isRescuable:
 		return protocol.CopyStatusSpare

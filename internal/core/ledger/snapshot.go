@@ -120,6 +120,7 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 		l.recovery.lacksSurvivor, l.recovery.formerWitnesses = snapshot.LacksSurvivor, snapshot.FormerWitnesses
 		l.recovery.isClosed, l.recovery.askedPeers, l.recovery.horizons = snapshot.IsClosed, snapshot.AskedPeers, snapshot.RecoveryHorizons
 		l.recovery.isComplete = snapshot.IsComplete
+		l.recovery.mergeState = mergeState{snapshot.AwaitedWitnesses, snapshot.MergingReplica, snapshot.MergeCursor}
 		for _, ref := range snapshot.UndecidedCopies {
 			l.recovery.undecided[ref] = true
 		}

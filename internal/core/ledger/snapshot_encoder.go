@@ -90,6 +90,7 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base, IsComplete: l.recovery.isComplete,
 		IsClosed: l.recovery.isClosed, AskedPeers: l.recovery.askedPeers, RecoveryHorizons: l.recovery.horizons,
 		RetainsEvidence: l.recovery.retainsEvidence, LacksSurvivor: l.recovery.lacksSurvivor, FormerWitnesses: l.recovery.formerWitnesses,
+		AwaitedWitnesses: l.recovery.awaitedWitnesses, MergingReplica: l.recovery.mergingReplica, MergeCursor: l.recovery.mergeCursor,
 		UndecidedCopies: slices.SortedFunc(maps.Keys(l.recovery.undecided), func(left, right protocol.CopyRef) int {
 			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))
 		}),

@@ -45,6 +45,8 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 			return newInvalidError("command names %d peers, expected at most %d", count, protocol.MaxAskedPeerCount)
 		}
 		return nil
+	case *protocol.MergeSurvivor:
+		return validateMerge(caller, command, isLocal)
 	case *protocol.Describe:
 		return checkDetails(command.Name, command.Attributes)
 	default:

@@ -25,22 +25,20 @@ func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route) []byte {
 
 // BootstrapGeneration starts a generation of a group with this peer as its only member. The ledger continues that of
 // the local replica, if there is one. done receives the new route once the replica is durable.
-func (h *Host) BootstrapGeneration(group protocol.GroupID, generation protocol.Generation, lostMembers []protocol.Member, done func(protocol.Route)) {
+func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, done func(protocol.Route)) {
+	group, generation := request.Group, request.Generation
 	var deletes []*protocol.Delete
-	recovered := ledger.New(protocol.Route{Group: group, Members: lostMembers})
+	recovered := ledger.New(protocol.Route{Group: group, Members: request.LostMembers})
 	if survivor := h.replicas[group]; survivor != nil {
 		h.deleteReplica(survivor)
 		if survivor.ledger != nil {
-			provenCommit := survivor.ledger.GetProvenCommit(survivor.listUnappliedDeletes())
-			survivor.commit = max(survivor.commit, min(provenCommit, survivor.getTail().index))
-			// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
-			assertNoError(survivor.applyThrough(survivor.commit))
-			recovered, deletes = survivor.ledger, survivor.listUnappliedDeletes()
+			recovered, deletes = survivor.ledger, survivor.applyProvenEntries()
 		}
 	}
 	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
 	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
 	recovered.BeginGeneration(route, deletes)
+	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
 	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {
 		if !replica.isDeleted {

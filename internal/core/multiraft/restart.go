@@ -32,6 +32,7 @@ type poll struct {
 	answers      map[protocol.ReplicaID]*protocol.ReplicaState
 	highestTerm  uint64
 	pendingCount int
+	isFinal      bool // The replica is superseded. This poll never ends, so no other starts.
 }
 
 func (r *Replica) beginRestartCheck() {
@@ -126,7 +127,7 @@ func (r *Replica) evaluatePoll(round *poll) {
 	voterCount := round.newest.CountVoters()
 	_, isMember := round.newest.FindReplica(r.id)
 	if !isMember && currentCount > voterCount/2 && round.newest.Position >= r.getRoute().Position {
-		r.host.deleteReplica(r)
+		r.handleRemoval(round.newest)
 		return
 	}
 	if answeredCount < voterCount && round.pendingCount > 0 {

@@ -71,7 +71,7 @@ func New(config Config) (*Node, error) {
 		Store:  config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
 	}, config.Batches)
 	recovery.StartService(recovery.ServiceConfig{
-		Reactor: config.Reactor, Table: config.Table, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,
+		Reactor: config.Reactor, Table: config.Table, Router: n.Router, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,
 	}, config.Generations)
 	n.Reads = holder.NewReadServer(n.Holder)
 	n.watchRevocation()

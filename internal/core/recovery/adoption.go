@@ -9,7 +9,9 @@ import (
 )
 
 func (r *Run) adoptCandidates(done func()) {
-	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, r.offerCandidates, done)
+	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, func(g *groupRun, done func()) {
+		r.updateAwaitedWitnesses(g, nil, func() { r.offerCandidates(g, done) })
+	}, done)
 }
 
 // offerCandidates offers each object's copies one at a time, the newest first.
@@ -62,7 +64,7 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 // recordAskedPeers tells each group which peers this run has asked, and learns which ones no run has.
 func (r *Run) recordAskedPeers(done func()) {
 	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, func(g *groupRun, done func()) {
-		asked := slices.DeleteFunc(slices.Clone(r.listedPeers), func(peer protocol.PeerID) bool { return g.postponedPeers[peer] })
+		asked := slices.DeleteFunc(slices.Clone(r.listedPeers), func(peer protocol.PeerID) bool { return g.postponedPeers[peer] || len(g.UnreachableWitnesses) > 0 })
 		r.sendAskedPeers(g, asked, done)
 	}, done)
 }
@@ -75,8 +77,13 @@ func (r *Run) sendAskedPeers(g *groupRun, asked []protocol.PeerID, done func()) 
 			return
 		}
 		g.IsOpen, g.IsFinished, g.UnrecoveredCount = progress.IsOpen, progress.IsFinished, progress.UnrecoveredCount
-		if g.UnreachablePeers = excludePeers(r.listUnretiredPeers(), progress.AskedPeers); progress.IsFinished {
-			g.UnreachablePeers = g.UnreachablePeers[:0]
+		switch {
+		case progress.IsFinished:
+			g.UnreachablePeers = []protocol.PeerID{}
+		case len(g.UnreachableWitnesses) > 0:
+			g.UnreachablePeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.UnreachablePeers, g.UnreachableWitnesses))))
+		default:
+			g.UnreachablePeers = excludePeers(r.listUnretiredPeers(), progress.AskedPeers)
 		}
 		if progress.LacksSurvivor {
 			slices.Sort(progress.FormerWitnesses)

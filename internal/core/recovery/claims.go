@@ -47,6 +47,6 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 	case refusal != nil:
 		request.Reply(refusal)
 	default:
-		s.config.Witness.BootstrapGeneration(claim, message.LostMembers, request.Reply)
+		s.config.Witness.BootstrapGeneration(claim, message, request.Reply)
 	}
 }

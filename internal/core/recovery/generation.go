@@ -33,6 +33,7 @@ func (r *Run) pollPeers(done func()) {
 }
 
 func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
+	r.polledPeers[peer] = true
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
@@ -98,8 +99,28 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale || r.options.IsDryRun {
 		return nil
 	}
+	if r.isMajorityRevoked(g.poll.route) {
+		for _, member := range g.poll.route.Members {
+			// After a skipped number, no replica's knowledge is usable.
+			if slices.Contains(g.UnreachableWitnesses, member.Peer) && g.Generation == g.plan.claim.Replaced+1 {
+				g.plan.awaitedWitnesses = append(g.plan.awaitedWitnesses, protocol.Member{Peer: member.Peer, Replica: member.Replica})
+			}
+		}
+		return nil
+	}
 	return protocol.NewError(protocol.CodeUnreachable,
 		"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", g.UnreachableWitnesses, g.Group)
+}
+
+// isMajorityRevoked reports whether the voters of route that are not revoked are too few for a majority.
+func (r *Run) isMajorityRevoked(route protocol.Route) bool {
+	remainingCount := 0
+	for _, member := range route.Members {
+		if !member.IsLearner && !r.config.Table.IsRevoked(member.Peer) {
+			remainingCount++
+		}
+	}
+	return remainingCount <= route.CountVoters()/2
 }
 
 func (r *Run) findUnreachableWitnesses(g *groupRun) {
@@ -149,7 +170,7 @@ func (r *Run) claimGenerations(done func()) {
 
 func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
-		request := &protocol.RecoverGroup{Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members}
+		request := &protocol.RecoverGroup{Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
 			if err != nil {
 				g.Err = fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", g.Generation, g.plan.bootstrapMember, err)

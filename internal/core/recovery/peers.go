@@ -15,6 +15,8 @@ const (
 	peerConcurrency = 256
 	peerSlotTimeout = 500 * time.Millisecond
 	retryDelay      = 100 * time.Millisecond
+	// diskTimeoutFactor extends the reply timeout of a peer that has answered the poll, because the later requests wait for its disk.
+	diskTimeoutFactor = 3
 )
 
 // listPeers returns the sorted IDs of the known peers whose record isSelected accepts.
@@ -70,11 +72,14 @@ func (r *Run) visitPeers(peers []protocol.PeerID, visit func(peer protocol.PeerI
 	}, countDown)
 }
 
-// callPeer sends an idempotent request, and ends within the reply timeout. It repeats the request
+// callPeer sends an idempotent request, and ends within its timeout. It repeats the request
 // while the peer is overloaded, and once after a failed connection, because a pooled one may be stale.
 func callPeer[Reply protocol.Message](r *Run, peer protocol.PeerID, request protocol.Message, done func(Reply, error)) {
 	events := r.config.Reactor
 	deadline, hasReconnected := events.GetNow()+r.config.ReplyTimeout, false
+	if r.polledPeers[peer] {
+		deadline += (diskTimeoutFactor - 1) * r.config.ReplyTimeout
+	}
 	var sendRequest func()
 	sendRequest = func() {
 		reactor.Call(events, peer, request, deadline-events.GetNow(), func(reply Reply, err error) {

@@ -27,8 +27,9 @@ type groupPoll struct {
 
 // generationPlan describes the generation that would succeed a lost one.
 type generationPlan struct {
-	claim           protocol.GenerationClaim
-	bootstrapMember protocol.PeerID
+	claim            protocol.GenerationClaim
+	bootstrapMember  protocol.PeerID
+	awaitedWitnesses []protocol.Member
 }
 
 // checkMajorityIsLost returns an error that matches ErrGroupIsAlive if a majority of the voters answered.

@@ -47,6 +47,7 @@ type Report struct {
 	// Survivors have a replica of the lost group, the freshest first.
 	Survivors []protocol.PeerID `json:"survivors"`
 	// UnreachableWitnesses may have a fresher replica than any survivor, or may form a majority elsewhere.
+	// Once the generation has started, they are those whose ledgers it awaits.
 	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
 	// FoundObjectCount counts the objects with a copy from an earlier generation on a reachable peer.
 	FoundObjectCount int   `json:"found_object_count"`
@@ -97,7 +98,8 @@ type Run struct {
 	groupsByID map[protocol.GroupID]*groupRun
 	// unresponsivePeers are asked only once, so that each costs one timeout.
 	unresponsivePeers map[protocol.PeerID]bool
-	listedPeers       []protocol.PeerID // They have saved the fences, and have listed all their copies.
+	polledPeers       map[protocol.PeerID]bool // They have reported their replicas.
+	listedPeers       []protocol.PeerID        // They have saved the fences, and have listed all their copies.
 	damagedPeers      []protocol.PeerID
 }
 
@@ -116,7 +118,10 @@ type groupRun struct {
 
 // NewRun returns a run for at most protocol.MaxRecoveryGroupCount distinct groups, in ascending order.
 func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
-	r := &Run{config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{}, unresponsivePeers: map[protocol.PeerID]bool{}}
+	r := &Run{
+		config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{},
+		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{},
+	}
 	for _, id := range groups {
 		none := []protocol.PeerID{}
 		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}}

@@ -8,6 +8,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
 	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
 	"custody/internal/core/witness"
 	"custody/internal/protocol"
 )
@@ -27,6 +28,7 @@ type Disk interface {
 type ServiceConfig struct {
 	Reactor *reactor.Reactor
 	Table   *directory.Table
+	Router  *routing.Router
 	Holder  *holder.Holder
 	Witness *witness.Service
 	Disk    Disk
@@ -59,6 +61,7 @@ func StartService(config ServiceConfig, saved protocol.SavedGenerations) {
 		config.Table.MergeRoute(route)
 	}
 	s.importDirectory()
+	s.watchReplicas()
 	reactor.Handle(config.Reactor, s.handlePoll)
 	reactor.Handle(config.Reactor, s.handleClaims)
 	reactor.Handle(config.Reactor, s.handleRecoverGroup)

@@ -54,12 +54,17 @@ func (s *Service) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState
 }
 
 // BootstrapGeneration starts the generation of a granted claim, with this peer as its only witness. It replies with the Route, or an Error.
-func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, lostMembers []protocol.Member, reply func(protocol.Message)) {
+func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *protocol.RecoverGroup, reply func(protocol.Message)) {
 	// The directory has the route of a new replica only once that is durable.
 	if survivor := s.GetLedger(claim.Group); survivor != nil && survivor.GetRoute().Position.GetGeneration() > claim.Replaced {
 		reply(protocol.NewError(protocol.CodeSuperseded, "another recovery has started generation %d of group %d", claim.Generation, claim.Group))
 		return
 	}
 	s.reactor.Logger.Warn("starting a new generation", "group", claim.Group, "generation", claim.Generation)
-	s.host.BootstrapGeneration(claim.Group, claim.Generation, lostMembers, func(route protocol.Route) { reply(&route) })
+	s.host.BootstrapGeneration(request, func(route protocol.Route) { reply(&route) })
+}
+
+// GetReplica returns the local replica of a group, or nil.
+func (s *Service) GetReplica(group protocol.GroupID) *multiraft.Replica {
+	return s.host.GetReplica(group)
 }

@@ -1,0 +1,43 @@
+package multiraft
+
+import "custody/internal/protocol"
+
+// IsSuperseded reports whether the replica's generation has a running successor.
+// The replica is then stopped, and stays on the disk until DeleteSuperseded.
+func (r *Replica) IsSuperseded() bool { return r.poll != nil && r.poll.isFinal }
+
+// handleRemoval runs when a majority of the members of newest, which omits this replica, has applied that route.
+func (r *Replica) handleRemoval(newest protocol.Route) {
+	if newest.Position.GetGeneration() == r.getRoute().Position.GetGeneration() {
+		r.host.deleteReplica(r)
+		return
+	}
+	r.stopRaft()
+	r.poll = &poll{isFinal: true}
+}
+
+// applyProvenEntries applies the entries that are known to be committed, and returns the deletes among the rest.
+func (r *Replica) applyProvenEntries() []*protocol.Delete {
+	provenCommit := r.ledger.GetProvenCommit(r.listUnappliedDeletes())
+	r.commit = max(r.commit, min(provenCommit, r.getTail().index))
+	// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
+	assertNoError(r.applyThrough(r.commit))
+	return r.listUnappliedDeletes()
+}
+
+// CreateMergePages returns what a superseded replica contributes to the next generation.
+func (r *Replica) CreateMergePages() []*protocol.MergeSurvivor {
+	pages, err := r.ledger.CreateMergePages(protocol.Member{Peer: r.host.reactor.Self, Replica: r.id}, r.applyProvenEntries())
+	assertNoError(err)
+	return pages
+}
+
+// IsDeleted reports whether the replica has left its Host.
+func (r *Replica) IsDeleted() bool { return r.isDeleted }
+
+// DeleteSuperseded deletes a superseded replica, unless it is already deleted.
+func (r *Replica) DeleteSuperseded() {
+	if !r.isDeleted {
+		r.host.deleteReplica(r)
+	}
+}

@@ -1,0 +1,133 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/ledger"
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+func TestSleepingWitnessSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawSleepingWitnessShape, runSleepingWitnessScenario)
+	})
+}
+
+func drawSleepingWitnessShape(world *simnet.World) shape {
+	size := drawRecoveryShape(world)
+	if size.peerCount = 2*size.witnessCount + 5; world.DrawChance(0.3) {
+		size.namePadding = protocol.MaxSealedNameSize - 32 // A merge then has a page for every three records.
+	}
+	return size
+}
+
+// runSleepingWitnessScenario revokes a majority while other witnesses, which may know more than any survivor, are unreachable.
+// The group must rotate without them, and must open with everything that they knew.
+func runSleepingWitnessScenario(c *cluster) {
+	c.loadObjects(smallObjectSize)
+	load := c.startWorkload(4 * time.Second >> c.Random.IntN(4))
+	s := &recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0], lossCount: maxMajorityLossCount}
+	c.RunFor(c.DrawDuration(0, 10*time.Second))
+	sleepers, knownLedgers, wakeSleepers := s.loseMajorityBesideSleepers()
+	load.stopWorkload()
+
+	s.runUntilAdopted(sleepers)
+	for _, object := range s.group.objects {
+		if adopted := object.record; adopted.Damage == protocol.CodeOK && !slices.Contains(sleepers, c.hostsByID[adopted.GetHolder()]) {
+			c.waitForCondition(time.Minute, "an adopted copy rotates", func() bool { return object.record.Label.Transfer > adopted.Label.Transfer })
+			c.counts["handoff beside a sleeping witness"]++
+		}
+	}
+	c.assertResult(c.readFirstObject(), resultRefused)
+
+	s.injector = c.startFaults(16 * time.Second >> c.Random.IntN(4))
+	s.keepsDisks = true
+	wakeSleepers()
+	for end := c.GetNow() + c.DrawDuration(0, 20*time.Second); c.GetNow() < end; c.RunFor(c.DrawDuration(0, 4*time.Second>>c.Random.IntN(6))) {
+		s.runAdministrator()
+	}
+	s.stopFaults()
+	for deadline := c.GetNow() + recoveryTimeout; !s.isRecovered(); c.RunFor(time.Second) {
+		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished %s after the faults", recoveryTimeout)
+		s.runAdministrator()
+	}
+	for _, known := range knownLedgers {
+		s.checkKnowledgeIsKept(known)
+	}
+	s.markHistory()()
+	c.checkConvergence()
+}
+
+// loseMajorityBesideSleepers cuts off a minority of the witnesses one after another, and destroys the others.
+// It returns the hosts that stay unreachable until wakeSleepers, and the ledgers of the whole minority.
+func (s *recoveryScenario) loseMajorityBesideSleepers() (sleepers []*host, knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+	witnesses := s.listWitnesses()
+	s.Random.Shuffle(len(witnesses), func(left, right int) { witnesses[left], witnesses[right] = witnesses[right], witnesses[left] })
+	minority, removeCuts := witnesses[:1+s.Random.IntN(s.witnessCount/2)], map[*host]func(){}
+	for _, h := range minority {
+		s.retainObsoleteCopies()
+		s.runUntilStep(allSteps[s.Random.IntN(len(allSteps))])
+		removeCuts[h] = s.isolateHosts(h)
+	}
+	s.RunFor(s.DrawDuration(0, 4*time.Second>>s.Random.IntN(8)))
+	for _, h := range s.listWitnesses() {
+		if !slices.Contains(minority, h) {
+			h.destroyHost()
+		} else if replica := h.node.Witness.GetLedger(0); replica != nil {
+			known, err := ledger.DecodeSnapshot(replica.EncodeSnapshot())
+			s.assertNoError(err)
+			knownLedgers = append(knownLedgers, known)
+		}
+	}
+	sleepers = slices.Clone(minority)
+	if index := s.Random.IntN(3); len(minority) > 1 && index < len(minority) {
+		removeCuts[minority[index]]()
+		sleepers = slices.Delete(sleepers, index, index+1)
+	}
+	if holders := s.listHosts(func(h *host) bool { return !h.isDestroyed && len(h.disk.copies) > 0 && removeCuts[h] == nil }); len(holders) > 0 {
+		h := holders[s.Random.IntN(len(holders))]
+		sleepers, removeCuts[h] = append(sleepers, h), s.isolateHosts(h)
+	}
+	s.recordEvent("majority loss", "sleepers", sleepers)
+	return sleepers, knownLedgers, func() {
+		for _, h := range sleepers {
+			s.Schedule(s.DrawDuration(0, 8*time.Second>>s.Random.IntN(8)), removeCuts[h])
+		}
+	}
+}
+
+func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
+	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
+		run := s.startRecovery(s.findRunningHost(sleepers...), recovery.Options{})
+		isAdopted := run.runThrough(recovery.StepFinish)
+		if run.process.Crash(true); isAdopted {
+			return
+		}
+		s.assertTrue(s.GetNow() < deadline, "no generation has started beside the sleeping peers: %+v", run.getResult())
+	}
+}
+
+// checkKnowledgeIsKept checks that the recovered group has no version that known saw end, and lacks none that known records.
+func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
+	for _, id := range s.objects {
+		expected, _ := known.GetRecord(id)
+		var actual protocol.Version
+		if object := s.oracle.objects[id]; object != nil && object.exists {
+			actual = object.record.Label.Version
+		}
+		store := protocol.CopyRef{Object: id, Transfer: protocol.TransferID(actual), Version: actual}
+		switch actual {
+		case expected.Label.Version:
+		case 0:
+			isDeleted := slices.ContainsFunc(s.history.operations, func(op *operation) bool { return op.object == id && op.kind == kindDelete && op.result == resultOK })
+			s.assertTrue(isDeleted || s.oracle.hasOpenDelete(id), "object %s is absent, although a witness recorded %+v", id, expected.Label)
+		default:
+			s.assertTrue(actual > expected.Label.Version && !isObsolete(known, store), "version %+v is current, although a witness knew it to be gone", store)
+		}
+	}
+}
