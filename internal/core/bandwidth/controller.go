@@ -23,6 +23,14 @@ const (
 	recoveryGain = 1.25
 	// A pace of maxFloorGain times the uplink leaves the rate to TCP, and still keeps the kernel's send queues short.
 	maxFloorGain = 4
+	// After provingWindowCount consecutive windows in which TCP set the rate of provingStreamCount streams, and found no more,
+	// the peak is all that the link gives. That holds until a queue outlasts maxDrainDuration at a lower pace.
+	provingWindowCount = 3
+	provingStreamCount = 4
+	maxDrainDuration   = 4 * time.Second
+	// A rate of at least fullShare times a pace or the peak uses it up. The peak decays by peakDecay in each window.
+	fullShare = 0.9
+	peakDecay = 0.998
 	// windowDuration is the shortest time over which a rate is measured.
 	windowDuration   = 1500 * time.Millisecond
 	measurementCount = 9
@@ -61,7 +69,10 @@ type controller struct {
 	isMeasured bool
 	delayLimit float64 // It is unlimited until a queue is seen, so a fast link is used at once.
 
-	measurements []float64 // Oldest first.
+	measurements       []float64 // Oldest first.
+	peak               float64   // Of uplink, which falls when the pace yields to another program.
+	unpacedWindowCount int
+	uncongestedAt      reactor.Instant // Or the time at which TCP last set the rate.
 	// jitter is the mean change of the downlink's delay. Wi-Fi and busy processors delay both directions, and a queue only one.
 	jitter       time.Duration
 	growthCount  int
@@ -84,6 +95,9 @@ func (c *controller) addSample(s sample) {
 	c.jitter += ((s.downlink - previous.downlink).Abs() - c.jitter) / 8
 	s.uplink = max(s.uplink-2*c.jitter, 0)
 	c.recent = [2]sample{s, previous}
+	if !s.isCongested() {
+		c.uncongestedAt = s.time
+	}
 	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
 	if !isContinuous {
 		c.growthCount, c.window = 0, window{first: s, minStreamCount: s.streamCount}
@@ -131,8 +145,14 @@ func (c *controller) extendWindow(s sample) {
 	if isAtPace(s.Sent-w.first.Sent, s.paceBytes-w.first.paceBytes) {
 		// A queue that comes and goes shows a pace near the link's rate. With a lasting one, the pace is yielding to other traffic.
 		isSaturated = w.congestedCount > 0 && w.congestedCount < w.sampleCount
+		if !c.isPeakProven() || s.time-c.uncongestedAt > maxDrainDuration {
+			c.unpacedWindowCount = 0
+		}
 	} else {
 		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
+		if w.congestedCount > 0 && w.minStreamCount >= provingStreamCount && fullShare*rate < c.peak {
+			c.unpacedWindowCount, c.uncongestedAt = c.unpacedWindowCount+1, s.time
+		}
 	}
 	if isSaturated {
 		c.addMeasurement(rate)
@@ -149,13 +169,16 @@ func (c *controller) addMeasurement(rate float64) {
 	}
 	c.measurements = append(c.measurements[max(len(c.measurements)+1-measurementCount, 0):], rate)
 	c.uplink, c.isMeasured = slices.Sorted(slices.Values(c.measurements))[(len(c.measurements)-1)*3/4], true
+	if c.peak = max(c.peak*peakDecay, c.uplink); !c.isPeakProven() {
+		c.peak = c.uplink
+	}
 }
 
 func (c *controller) addLowerBound(rate float64) {
 	switch {
 	case rate <= c.uplink:
 	case !c.isMeasured || rate > 2*c.uplink:
-		c.uplink, c.isMeasured, c.measurements = rate, false, nil
+		c.uplink, c.isMeasured, c.measurements, c.unpacedWindowCount = rate, false, nil, 0
 	default:
 		c.addMeasurement(rate)
 	}
@@ -163,7 +186,7 @@ func (c *controller) addLowerBound(rate float64) {
 
 // isAtPace reports whether the pace, rather than TCP or the supply of batches, limited the bytes sent.
 func isAtPace(sentBytes uint64, paceBytes float64) bool {
-	return paceBytes > 0 && float64(sentBytes) >= 0.9*paceBytes
+	return paceBytes > 0 && float64(sentBytes) >= fullShare*paceBytes
 }
 
 // getPace returns the highest pace without a queue, or the floor that the deadlines set.
@@ -171,5 +194,11 @@ func (c *controller) getPace() float64 {
 	if !c.isMeasured {
 		return max(c.delayLimit, c.requiredRate)
 	}
-	return max(c.delayLimit, min(c.requiredRate, maxFloorGain*c.uplink))
+	maxFloor := maxFloorGain * c.peak
+	if c.isPeakProven() && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
+		maxFloor = fullShare * c.peak // A higher pace would only fill the queue.
+	}
+	return max(c.delayLimit, min(c.requiredRate, maxFloor))
 }
+
+func (c *controller) isPeakProven() bool { return c.unpacedWindowCount >= provingWindowCount }

@@ -63,7 +63,7 @@ func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.I
 	p.requiredRate = max(p.requiredRate, requiredRateGain*float64(p.queuedBytes)/max(deadline+toleratedDelay-p.now, toleratedDelay).Seconds())
 	// A large object travels as one TCP flow, which may not fill the link, or need a second attempt.
 	reserveBytes := max(size-protocol.MaxBatchSize, 0) / 2
-	return deadline - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
+	return deadline - min(p.link.getSetupDuration(), batchDuration) - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
 }
 
 // ApplyRate makes the rate that the plan needs the floor of the pace.

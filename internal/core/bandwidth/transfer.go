@@ -63,15 +63,26 @@ func (l *Link) MayStartTransfer() bool {
 			sendingCount, unsentBytes = sendingCount+1, unsentBytes+t.getUnsentBytes()
 		}
 	}
-	setupDuration := l.preparationDuration + setupLatencyCount*l.reactor.GetLatency()
+	setupDuration := l.getSetupDuration()
 	switch {
 	case float64(unsentBytes) <= l.getExpectedRate()*max(setupDuration, tickInterval).Seconds():
 		return true
 	case sendingCount < 2 && unsentBytes <= protocol.MaxBatchSize:
 		return true
 	default:
-		return sendingCount < maxStreamCount && !l.latest.isAtPace && l.reactor.GetNow()-l.lastStartAt >= max(setupDuration/2, tickInterval)
+		return sendingCount < maxStreamCount && !l.isFull() && l.reactor.GetNow()-l.lastStartAt >= max(setupDuration/2, tickInterval)
 	}
+}
+
+// getSetupDuration returns the time from the decision to start a handoff until its stream runs at full rate.
+func (l *Link) getSetupDuration() time.Duration {
+	return l.preparationDuration + setupLatencyCount*l.reactor.GetLatency()
+}
+
+// isFull reports whether a further stream would get no further bytes through.
+func (l *Link) isFull() bool {
+	c := &l.controller
+	return l.latest.isAtPace || c.isPeakProven() && c.recent[0].getDeliveryRate(c.recent[1]) >= fullShare*c.peak
 }
 
 // StartTransfer registers a handoff whose last byte should leave by deadline. The caller must call Finish.
