@@ -38,7 +38,8 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 		h.receiving = slices.DeleteFunc(h.receiving, func(other *incomingTransfer) bool { return other == incoming })
 		h.link.SetIncomingCount(len(h.receiving))
 		// A broken handoff commits the objects that arrived. A store does not, because its request has one outcome.
-		if len(verified) > 0 && incoming.purpose != protocol.PurposeStore {
+		if err != nil && len(verified) > 0 && incoming.purpose != protocol.PurposeStore {
+			h.reactor.Logger.Info("a stream broke; committing the objects that arrived", "group", incoming.group, "object_count", len(verified))
 			err = nil
 		}
 		h.admission.streamed.objectCount -= claimed.objectCount
