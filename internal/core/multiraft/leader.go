@@ -33,6 +33,7 @@ type Leader struct {
 	lastProposal uint64
 	reads        readQueue
 	readQuorum   readQuorum
+	appendQuorum appendQuorum
 
 	followers          map[protocol.ReplicaID]*followerState
 	lastChangeIndex    uint64 // No later entry is a configuration change.
@@ -47,6 +48,7 @@ func newLeader(r *Replica, term uint64) *Leader {
 		followers: map[protocol.ReplicaID]*followerState{},
 	}
 	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
+	l.appendQuorum.fallbackTimer, l.appendQuorum.deferralTimer = l.reactor.NewTimer(l.releaseAppends), l.reactor.NewTimer(l.releaseAppends)
 	return l
 }
 
@@ -82,28 +84,31 @@ func (l *Leader) failRequests() {
 
 // ProposeCommand appends a command to the log, unless limit proposals are waiting, and replies once it is applied.
 func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) {
+	if err := l.appendCommand(caller, command, limit, reply); err != nil {
+		reply(err)
+	}
+}
+
+func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) *protocol.Error {
 	if !l.IsCurrent() {
-		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self))
-		return
+		return protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
 	}
 	if len(l.proposals) >= limit {
-		reply(protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals)))
-		return
+		return protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals))
 	}
 	l.lastProposal++
 	encoded := protocol.Encode(&protocol.LogEntry{
 		Proposal: l.lastProposal, Caller: caller, Time: l.reactor.Clock.GetWallTime(), Command: protocol.Operation{Message: command},
 	})
 	if len(encoded) > protocol.MaxCommandSize {
-		reply(protocol.NewError(protocol.CodeInvalid, "command has %d bytes, expected at most %d", len(encoded), protocol.MaxCommandSize))
-		return
+		return protocol.NewError(protocol.CodeInvalid, "command has %d bytes, expected at most %d", len(encoded), protocol.MaxCommandSize)
 	}
 	if err := l.replica.node.Propose(encoded); err != nil {
-		reply(protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err))
-		return
+		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
 	l.proposals[l.lastProposal] = reply
 	l.replica.host.markDirty(l.replica)
+	return nil
 }
 
 func (l *Leader) recordEntries(appended []*raftpb.Entry) {
@@ -115,12 +120,14 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 }
 
 func (l *Leader) handleApplied(applied appliedEntry) {
+	l.recordCommit()
 	if reply := l.proposals[applied.proposal]; reply != nil {
 		delete(l.proposals, applied.proposal)
 		reply(applied.reply)
 	}
 	if applied.change != nil {
 		l.readQuorum.followers = nil
+		l.releaseAppends()
 		maps.DeleteFunc(l.followers, func(id protocol.ReplicaID, _ *followerState) bool {
 			_, isMember := l.GetRoute().FindReplica(id)
 			return !isMember
@@ -158,6 +165,7 @@ func (l *Leader) proposeChange(changeType raftpb.ConfChangeType, changed protoco
 
 // TransferLeadership asks a voter to take over. Proposals fail until it has, or for timing.ElectionTimeout.
 func (l *Leader) TransferLeadership(successor protocol.ReplicaID) {
+	l.releaseAppends()
 	l.replica.node.TransferLeader(uint64(successor))
 	l.replica.host.markDirty(l.replica)
 }

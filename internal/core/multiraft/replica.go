@@ -153,6 +153,9 @@ func (r *Replica) processReadies() {
 		}
 		ready := r.node.Ready()
 		r.updateLeadership()
+		if r.leadership != nil {
+			r.leadership.classifyEntries(ready.Entries)
+		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -161,7 +164,9 @@ func (r *Replica) processReadies() {
 				r.applyEntries(message.GetEntries())
 				r.deliverResponses(message.GetResponses())
 			default:
-				r.sendMessage(message)
+				if r.leadership == nil || !r.leadership.withholdAppend(message) {
+					r.sendMessage(message)
+				}
 			}
 		}
 		if r.leadership != nil {
