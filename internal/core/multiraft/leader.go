@@ -120,7 +120,7 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 }
 
 func (l *Leader) handleApplied(applied appliedEntry) {
-	l.recordCommit()
+	l.updateSpares()
 	if reply := l.proposals[applied.proposal]; reply != nil {
 		delete(l.proposals, applied.proposal)
 		reply(applied.reply)

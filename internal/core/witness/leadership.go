@@ -29,8 +29,6 @@ type leaderContext struct {
 type leadership struct {
 	leaderContext
 	unregister func()
-	// Until deferCommitsUntil, the Commit of a store is deferrable. In a group with few stores none is.
-	deferCommitsUntil reactor.Instant
 
 	reader     *reader
 	placer     *placer
@@ -126,23 +124,6 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			return
 		}
 		command = l.leader.GetLedger().ShortenCommit(request)
-		if l.isDeferrable(request) {
-			l.leader.ProposeDeferrable(caller, command, limit, reply)
-			return
-		}
 	}
 	l.leader.ProposeCommand(caller, command, limit, reply)
-}
-
-// isDeferrable reports whether commit ends a store, less than multiraft.MaxDeferral after one that was not deferrable.
-func (l *leadership) isDeferrable(commit *protocol.Commit) bool {
-	if len(commit.Objects) == 0 || !l.leader.GetLedger().IsPendingStore(commit.Transfer, commit.Objects[0].Object) {
-		return false
-	}
-	now := l.reactor.GetNow()
-	if now < l.deferCommitsUntil {
-		return true
-	}
-	l.deferCommitsUntil = now + multiraft.MaxDeferral
-	return false
 }
