@@ -55,6 +55,16 @@ func (c *Client) NewCopyChecker(ctx context.Context) *CopyChecker {
 	return &CopyChecker{client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxActiveCheckCount), holders: map[PeerID]*checkedHolder{}}
 }
 
+// newRecordChecker returns a CopyChecker for a record that the leader has just sent. That reply also told
+// whether the holder is revoked, except to an administrator, whose own directory may be older than the leader's.
+func (c *Client) newRecordChecker(ctx context.Context, record *Record) *CopyChecker {
+	checker := c.NewCopyChecker(ctx)
+	if c.session.GetSelf().Role != protocol.RoleAdministrator {
+		checker.addHolder(record.Holder, c.IsPeerRetired(record.Holder))
+	}
+	return checker
+}
+
 // CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
 // if the holder has decrypted the start of the copy, or if the copy was handed off, replaced or deleted meanwhile.
 func (k *CopyChecker) CheckRecords(records []*Record) {
@@ -72,7 +82,7 @@ func (k *CopyChecker) CheckRecords(records []*Record) {
 // and returns nil if it cannot tell. Use it to find out whether a read that failed with CodeHolderUnreachable can ever succeed.
 func (c *Client) FindLoss(ctx context.Context, name string) (loss error) {
 	if record, err := c.StatRecord(ctx, name); err == nil {
-		checker := c.NewCopyChecker(ctx)
+		checker := c.newRecordChecker(ctx, &record)
 		checker.addHolders([]*Record{&record})
 		if holder := checker.holders[record.Holder]; holder != nil {
 			record.Damage = cmp.Or(record.Damage, holder.damage)
@@ -100,16 +110,20 @@ func (k *CopyChecker) addHolders(records []*Record) {
 		return // enqueueChecks reports their copies as unconfirmed.
 	}
 	for id := range added {
-		holder := &checkedHolder{}
 		// The administrator who revokes a peer knows it before the leader does.
-		if slices.Contains(retired, id) || k.client.IsPeerRetired(id) {
-			holder.damage = CodeHolderRevoked
-		}
-		k.mutex.Lock()
-		if k.holders[id] == nil {
-			k.holders[id] = holder
-		}
-		k.mutex.Unlock()
+		k.addHolder(id, slices.Contains(retired, id) || k.client.IsPeerRetired(id))
+	}
+}
+
+func (k *CopyChecker) addHolder(id PeerID, isRetired bool) {
+	holder := &checkedHolder{}
+	if isRetired {
+		holder.damage = CodeHolderRevoked
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.holders[id] == nil {
+		k.holders[id] = holder
 	}
 }
 

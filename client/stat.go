@@ -12,7 +12,7 @@ import (
 func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
 	record, err := c.StatRecord(ctx, name)
 	if err == nil {
-		c.NewCopyChecker(ctx).CheckRecords([]*Record{&record})
+		c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
 	}
 	return record, err
 }
