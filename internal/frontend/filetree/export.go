@@ -45,6 +45,7 @@ type exporter struct {
 	root        *os.Root // Confines every operation to the output directory, also through symbolic links.
 	tracker     *Tracker
 	paths       *pathClaims // Nil if the file system distinguishes letter case.
+	syncs       *sharedSync // Nil if each file needs its own fsync.
 	directories sync.Map    // The paths below root of the directories that lead to an exported entry.
 }
 
@@ -65,6 +66,10 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	if job.ignoresLetterCase() {
 		job.paths = newPathClaims()
 	}
+	if system, err := fsutil.OpenFileSystem(options.Directory); err == nil {
+		defer system.Close()
+		job.syncs = startSharedSync(system)
+	}
 	job.reader = archive.NewBulkReader(ctx)
 	documents := make(chan client.Record, exportWorkerCount)
 	var workers sync.WaitGroup
@@ -74,6 +79,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	err = job.listDocuments(ctx, documents)
 	workers.Wait()
 	job.reader.Close()
+	job.syncs.drainQueue()
 	return cmp.Or(ctx.Err(), job.syncDirectories(), err)
 }
 
@@ -132,9 +138,7 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 	case j.hasConflict(path):
 		j.recordResult(ctx, path, record.Info, errFileConflict)
 	default:
-		readListedDocument(ctx, j.archive, j.reader, record,
-			func(reader *client.Reader) error { return j.writeFile(path, reader) },
-			func(info client.Info, err error) { j.recordResult(ctx, path, info, err) })
+		j.queueDownload(ctx, record, path)
 	}
 	return false
 }
@@ -208,28 +212,52 @@ func (j *exporter) ignoresLetterCase() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// writeFile makes the contents durable before they get their name. syncDirectories makes the name durable.
-func (j *exporter) writeFile(path string, reader *client.Reader) error {
+// queueDownload makes the contents of a file durable before they get their name. syncDirectories makes the name durable.
+func (j *exporter) queueDownload(ctx context.Context, record client.Record, path string) {
 	// The temporary name depends only on path, so the next run reuses what a killed one left behind.
 	digest := sha256.Sum256([]byte(path))
 	temporaryPath := filepath.Join(filepath.Dir(path), fmt.Sprintf(".custody-%x.partial", digest[:12]))
-	file, err := j.createFile(temporaryPath)
-	if err != nil {
+	isDurable := false
+	readListedDocument(ctx, j.archive, j.reader, record, func(reader *client.Reader) (err error) {
+		isDurable, err = j.writeFile(temporaryPath, reader)
 		return err
+	}, func(info client.Info, err error) {
+		finish := func(err error) {
+			if err == nil {
+				err = j.renameFile(temporaryPath, path)
+			}
+			if err != nil {
+				_ = j.root.Remove(temporaryPath)
+			}
+			j.recordResult(ctx, path, info, err)
+		}
+		if err != nil || isDurable {
+			finish(err)
+		} else {
+			j.syncs.runAfterSync(finish)
+		}
+	})
+}
+
+func (j *exporter) writeFile(path string, reader *client.Reader) (isDurable bool, err error) {
+	file, err := j.createFile(path)
+	if err != nil {
+		return false, err
 	}
 	if _, err = reader.WriteTo(file); err == nil {
-		err = errors.Join(j.root.Chtimes(temporaryPath, time.Time{}, getModificationTime(reader.Info)), file.Sync())
+		err = j.root.Chtimes(path, time.Time{}, getModificationTime(reader.Info))
 	}
-	if err == nil && j.hasConflict(path) { // The file was created during the download.
-		err = errFileConflict
+	if err == nil && !j.syncs.acceptsFile(file, reader.Size) {
+		isDurable, err = true, file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = j.root.Rename(temporaryPath, path)
+	return isDurable, errors.Join(err, file.Close())
+}
+
+func (j *exporter) renameFile(temporaryPath, path string) error {
+	if j.hasConflict(path) { // The file was created during the download.
+		return errFileConflict
 	}
-	if err != nil {
-		_ = j.root.Remove(temporaryPath)
-	}
-	return err
+	return j.root.Rename(temporaryPath, path)
 }
 
 // createFile never opens an existing file, which could be a hard link to a file outside the directory.
