@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"log/slog"
 	"net/netip"
+	"sync"
 
 	"custody/internal/access/identity"
 	"custody/internal/core/directory"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
+
+// maxCachedRecordCount bounds the peer records that a Host resolves without an event.
+const maxCachedRecordCount = 256
 
 // HostConfig holds the dependencies of a Host.
 type HostConfig struct {
@@ -31,12 +35,16 @@ type Host struct {
 	addressOverrides         map[protocol.PeerID]string
 	remoteAddress            netip.AddrPort
 	isRevocationCheckPending bool
+
+	// cachedRecords has results of getRecord. Only events modify it, so it never lags behind the table.
+	cachedRecords map[protocol.PeerID]protocol.PeerRecord
+	cacheMutex    sync.RWMutex
 }
 
 // NewHost returns a running Host.
 func NewHost(config HostConfig) *Host {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	h := &Host{table: config.Table, addressOverrides: map[protocol.PeerID]string{}}
+	h := &Host{table: config.Table, addressOverrides: map[protocol.PeerID]string{}, cachedRecords: map[protocol.PeerID]protocol.PeerRecord{}}
 	h.Endpoint = transport.New(transport.Config{
 		Options:          config.Options,
 		Identity:         config.Identity,
@@ -65,6 +73,7 @@ func (h *Host) GetRemoteAddress() netip.AddrPort { return h.remoteAddress }
 // OverrideAddress makes dials to a peer use address instead of the table's; the empty string ends that.
 // It must be called inside Run.
 func (h *Host) OverrideAddress(peer protocol.PeerID, address string) {
+	h.updateCache(func() { delete(h.cachedRecords, peer) })
 	if address == "" {
 		delete(h.addressOverrides, peer)
 	} else {
@@ -72,14 +81,33 @@ func (h *Host) OverrideAddress(peer protocol.PeerID, address string) {
 	}
 }
 
-func (h *Host) getRecord(peer protocol.PeerID) (record protocol.PeerRecord) {
+// getRecord runs for every stream, so it avoids the loop's mutex if it can.
+func (h *Host) getRecord(peer protocol.PeerID) protocol.PeerRecord {
+	h.cacheMutex.RLock()
+	record, isCached := h.cachedRecords[peer]
+	h.cacheMutex.RUnlock()
+	if isCached {
+		return record
+	}
 	h.Run(func() {
 		record, _ = h.table.GetPeer(peer)
 		if address := h.addressOverrides[peer]; address != "" && address != record.Address {
 			record = protocol.PeerRecord{ID: peer, Address: address}
 		}
+		h.updateCache(func() {
+			if len(h.cachedRecords) == maxCachedRecordCount {
+				clear(h.cachedRecords)
+			}
+			h.cachedRecords[peer] = record
+		})
 	})
 	return record
+}
+
+func (h *Host) updateCache(update func()) {
+	h.cacheMutex.Lock()
+	defer h.cacheMutex.Unlock()
+	update()
 }
 
 func (h *Host) isRevoked(remote protocol.Caller) (isRevoked bool) {
@@ -105,8 +133,15 @@ func (h *Host) reportDisconnect(peer protocol.PeerID, cause error) {
 	h.Run(func() { h.Reactor.ReportDisconnect(peer, cause) })
 }
 
-// handleChange closes the connections of revoked IDs, once for all orders of an event.
+// handleChange invalidates cached records. It closes the connections of revoked IDs, once for all orders of an event.
 func (h *Host) handleChange(change directory.Change) {
+	switch change.Kind {
+	case directory.ChangeRoute:
+	case directory.ChangePeer:
+		h.updateCache(func() { delete(h.cachedRecords, change.Peer) })
+	case directory.ChangeOrder:
+		h.updateCache(func() { clear(h.cachedRecords) })
+	}
 	if change.Kind == directory.ChangeOrder && !h.isRevocationCheckPending {
 		h.isRevocationCheckPending = true
 		h.Reactor.Defer(func() {
