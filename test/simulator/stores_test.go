@@ -91,3 +91,17 @@ func TestLeaderAnswersAStoreWithinTheCallersTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestReceiverOfAStoreSendsItsCommitToTheLeader(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			c.assertTrue(to == leader || !isGroupRequest[*protocol.Commit](from, to, message), "peer %s sent a Commit to follower %s", from, to)
+			return false
+		})
+		for range 10 {
+			c.assertResult(c.storeFirstObject(), resultOK)
+		}
+	})
+}

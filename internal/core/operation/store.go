@@ -166,7 +166,10 @@ func (s *store) handlePrepared(prepared *protocol.Prepared) {
 
 // sendObjects streams the accepted objects to the receiver, which commits them.
 func (s *store) sendObjects(prepared *protocol.Prepared) {
-	header := &protocol.StreamHeader{Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes))}
+	header := &protocol.StreamHeader{
+		Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes)),
+		Leader: s.client.router.GetLeader(s.group),
+	}
 	bodies := make([]io.WriterTo, 0, len(s.writes))
 	for index, w := range s.writes {
 		if prepared.Codes[index] != protocol.CodeOK {
