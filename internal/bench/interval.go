@@ -52,6 +52,7 @@ type SeriesName string
 const (
 	SeriesFirstByte         SeriesName = "read_first_byte"
 	SeriesNotEvacuatedRead  SeriesName = "read_not_evacuated" // During an evacuation, of the objects that no alerted peer held.
+	SeriesReadAfterHeal     SeriesName = "read_after_heal"    // Those that began after a split had ended.
 	SeriesHotRead           SeriesName = "hot_read"
 	SeriesPlainGet          SeriesName = "plain_get"
 	SeriesPlainGetFirstByte SeriesName = "plain_get_first_byte"
@@ -60,7 +61,7 @@ const (
 )
 
 var allSeries = []SeriesName{
-	SeriesFirstByte, SeriesNotEvacuatedRead, SeriesHotRead, SeriesPlainGet, SeriesPlainGetFirstByte, SeriesNewHolder, SeriesOneOffGet,
+	SeriesFirstByte, SeriesNotEvacuatedRead, SeriesReadAfterHeal, SeriesHotRead, SeriesPlainGet, SeriesPlainGetFirstByte, SeriesNewHolder, SeriesOneOffGet,
 }
 
 func (f *Flows) addSeries(name SeriesName, operations *Operations) {

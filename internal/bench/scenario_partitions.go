@@ -17,6 +17,9 @@ import (
 // maxStaleCount bounds the objects that ScenarioStaleHolder overwrites.
 const maxStaleCount = 1000
 
+// afterHealPeriod is the longest time for which ScenarioSplit keeps reading after the heal, unless the cleanup takes longer.
+const afterHealPeriod = 30 * time.Second
+
 // runSplit separates 40% of the peers from the rest for Duration. It checks that rotation continues on
 // both sides, and measures the time from the heal until nothing that the split interrupted is left.
 func (s *scenario) runSplit(ctx context.Context) error {
@@ -30,7 +33,8 @@ func (s *scenario) runSplit(ctx context.Context) error {
 		return err
 	}
 	overdueErr := s.checkRotationOnBothSides(ctx, minority)
-	return errors.Join(overdueErr, s.measureHeal(ctx, s.local.GetPeers()))
+	end := time.Now().Add(min(s.Duration, afterHealPeriod))
+	return errors.Join(overdueErr, s.measureHeal(ctx, s.local.GetPeers()), concurrency.SleepUntil(ctx, end))
 }
 
 // checkRotationOnBothSides fails if an object is overdue although its holder is on the side of its group's majority.
@@ -116,6 +120,7 @@ func (s *scenario) measureHeal(ctx context.Context, peers []*testbed.Peer) error
 	return s.measureStage("heal", func() error {
 		healedAt := time.Now()
 		s.local.Heal()
+		s.isHealed.Store(true)
 		return waitForRecovery(ctx, func(ctx context.Context) error {
 			if err := errors.Join(s.discardWipedCopies(spare), s.discardCurrentCopies(ctx, spare)); err != nil {
 				return err

@@ -31,6 +31,7 @@ type traffic struct {
 	series      map[SeriesName]*operationCounter
 	// evacuatedObjects is the set of objects that alerted peers held, while they evacuate.
 	evacuatedObjects atomic.Pointer[map[protocol.ObjectID]bool]
+	isHealed         atomic.Bool
 	links            *linkMeter   // Nil without the home network.
 	hot              *hotDocument // Nil without HotReadRate.
 
@@ -103,6 +104,9 @@ func (t *traffic) measureRead(ctx context.Context, scheduledAt time.Time) {
 	}
 	if isEvacuated := t.evacuatedObjects.Load(); isEvacuated != nil && !(*isEvacuated)[t.client.GetObjectID(t.Dataset.GetName(index))] {
 		counters = append(counters, t.series[SeriesNotEvacuatedRead])
+	}
+	if t.isHealed.Load() {
+		counters = append(counters, t.series[SeriesReadAfterHeal])
 	}
 	open := func(name string) (io.ReadCloser, error) {
 		reader, err := newOpener(ctx, t.client)(name)
