@@ -98,11 +98,12 @@ func (p *Population) GetSpec(index, initialCount int) (spec Spec) {
 
 // GetClientSpec returns the client home, which is outbound-only. It represents all researchers, so it has no rate limit.
 func (p *Population) GetClientSpec() (spec Spec) {
-	if p.RoundTrip > 0 {
+	switch {
+	case p.RoundTrip > 0:
 		spec.RoundTrip = p.RoundTrip / 2
-	} else if p.Profile == ProfileRegions {
+	case p.Profile == ProfileRegions:
 		spec.Link = newRegionalLink(clientRegion)
-	} else if p.Profile != ProfileUnlimited {
+	case p.Profile != ProfileUnlimited:
 		spec.RoundTrip = (minHomeRoundTrip + maxHomeRoundTrip) / 2
 	}
 	if p.AdjustClient != nil {
