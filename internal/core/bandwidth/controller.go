@@ -198,7 +198,7 @@ func (c *controller) getPace() float64 {
 	if c.isPeakProven() && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
 		maxFloor = fullShare * c.peak // A higher pace would only fill the queue.
 	}
-	return max(c.delayLimit, min(c.requiredRate, maxFloor))
+	return max(min(c.delayLimit, maxFloorGain*c.peak), min(c.requiredRate, maxFloor))
 }
 
 func (c *controller) isPeakProven() bool { return c.unpacedWindowCount >= provingWindowCount }

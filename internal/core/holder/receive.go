@@ -26,6 +26,10 @@ func (h *Holder) AcceptStream(caller protocol.Caller, header *protocol.StreamHea
 	if header.Leader != 0 {
 		h.router.SuggestLeader(header.Group, header.Leader)
 	}
+	// A dial for the Commit would prolong the time in which two copies are readable.
+	if leader := h.router.GetLeader(header.Group); leader != 0 && h.inventory.groups[header.Group] == nil && h.link.GetUplink() > 0 {
+		h.reactor.Notify(leader, &protocol.Ping{})
+	}
 	incoming := &incomingTransfer{
 		transferKey: transferKey{header.Group, header.Transfer}, sender: caller.ID, purpose: header.Purpose, size: claimed.byteCount, stream: stream,
 	}
