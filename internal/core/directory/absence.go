@@ -66,3 +66,13 @@ func (t *Table) removePeer(id protocol.PeerID) {
 		t.replaceDigest(t.getPeerBucket(id), hashPeer(&record), 0)
 	}
 }
+
+// CountRecentAbsences counts the peers that are not retired, and whose absence began after earliestStart.
+func (t *Table) CountRecentAbsences(earliestStart protocol.Timestamp) (count int) {
+	for index := range t.GetUnexpiredCount() {
+		if id := t.GetPeerIDAt(index); t.IsAbsent(id) && !t.IsRetired(id) && t.GetPeerAt(index).AbsentSince > earliestStart {
+			count++
+		}
+	}
+	return count
+}

@@ -2,10 +2,14 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"custody/internal/core/placement"
 	"custody/internal/protocol"
 )
+
+// shutdownPeriod is the time within which stops count as parts of one shutdown.
+const shutdownPeriod = time.Hour
 
 const (
 	// A peer that stops without danger raises no receiver above maxStopLoadFactor times the fair load.
@@ -46,13 +50,20 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 		candidates = slices.Insert(candidates, 0, collector)
 		hints.CollectorRoom -= count
 	}
+	fairLoad, isOnlyStopping := hints.FairLoad, h.isStopping && !h.table.IsEvacuating(self.ID)
+	if isOnlyStopping {
+		// The peers that have stopped before this one must not raise the fair load, or the last ones would collect the archive.
+		eligibleCount := h.table.GetEligibleCount()
+		stoppedCount := h.table.CountRecentAbsences(protocol.NewTimestamp(h.reactor.Clock.GetWallTime().GetTime().Add(-shutdownPeriod)))
+		fairLoad = fairLoad * eligibleCount / max(1, eligibleCount+stoppedCount)
+	}
 	offer := protocol.Offer{
 		Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size,
-		LoadLimit: max(hints.FairLoad*5/4, hints.FairLoad+2*count),
+		LoadLimit: max(fairLoad*5/4, fairLoad+2*count),
 	}
 	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}
-	if h.isStopping && !h.table.IsEvacuating(self.ID) {
-		search.MaxLoad = max(maxStopLoadFactor*hints.FairLoad, offer.LoadLimit, minStopLoadLimit)
+	if isOnlyStopping {
+		search.MaxLoad = max(maxStopLoadFactor*fairLoad, offer.LoadLimit, minStopLoadLimit)
 	}
 	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })
 }
