@@ -119,7 +119,8 @@ func (p *Peer) monitorDuplicates() {
 }
 
 func (m *duplicateMonitor) describeInstance() *protocol.Instance {
-	itemCount := m.peer.node.Holder.GetStatus().CopyCount + m.peer.node.Witness.GetStatus().ReplicaCount
+	// The holder's count would include the copies of the other process, which the groups expect here.
+	itemCount := m.peer.disk.store.GetUsage().CopyCount + m.peer.node.Witness.GetStatus().ReplicaCount
 	return &protocol.Instance{
 		Nonce: m.nonce, IsYielding: m.isYielding, ItemCount: itemCount, StartedAt: m.peer.startedAt, Address: m.peer.node.Gossip.GetSelf().Address,
 	}
