@@ -32,6 +32,12 @@ var (
 		&protocol.Delete{Token: protocol.WriteToken{Since: protocol.NewPosition(1, BootstrapIndex)}, Object: protocol.ObjectID{1}},
 		&protocol.RecordProgress{Generation: 1, AskedPeers: []protocol.PeerID{2, 1}},
 	}}
+	mergeFixture = fixture{"testdata/v1/merge_record", "testdata/v1/merge_ledger", []protocol.Command{
+		&protocol.Adopt{Holder: 2, Labels: []protocol.Label{{Object: protocol.ObjectID{1}, Transfer: 7, Version: 6}}, Generation: 1},
+		&protocol.MergeSurvivor{Witness: protocol.Member{Peer: 1, Replica: 10}, RecoveryBase: 12, Objects: []protocol.SurvivorObject{
+			{Record: protocol.Record{Label: protocol.Label{Object: protocol.ObjectID{2}, Transfer: 9, Version: 8}}, UndecidedTransfers: []protocol.TransferID{12}},
+		}},
+	}}
 )
 
 var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
@@ -70,6 +76,11 @@ func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
 	initial := ledger.New(protocol.Route{})
 	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, nil)
+	for _, command := range commands {
+		if page, isMerge := command.(*protocol.MergeSurvivor); isMerge {
+			initial.AwaitWitnesses([]protocol.Member{page.Witness})
+		}
+	}
 	write := newBootstrapState(members[0].Replica, initial).newCompleteWrite()
 	appendEntry := func(entryType raftpb.EntryType, data []byte) {
 		write.Commit++
@@ -121,6 +132,12 @@ func TestRecordOfClosedGroupReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfMergeReplaysToItsSnapshot(t *testing.T) {
+	if status := mergeFixture.replayRecord(t).GetStatus(&protocol.GetGroupStatus{}, 0, 0); status.ObjectCount != 1 || status.DamagedCount != 1 {
+		t.Errorf("the snapshot has the status %+v, expected only the witness's record, as unrecovered", status)
+	}
+}
+
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
@@ -132,7 +149,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {
