@@ -111,3 +111,24 @@ func TestDepartedPeerKeepsNoAddress(t *testing.T) {
 	}
 	expectOutputText(t, cluster.RunCommand("leave", "--data-dir", peer.DataDirectory).ExpectExitCode(0).Stdout, "has left")
 }
+
+func TestPeerInDangerWithOnlyDamagedCopiesKeepsFewAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 11, GroupCount: 1, PausesRotation: true})
+	peer := cluster.JoinPeer()
+	fillPeer(t, cluster, peer, 2, 1000)
+	directoryPath := filepath.Join(peer.DataDirectory, "directory")
+	cluster.WaitUntil("the peer has saved every address", func(context.Context) error {
+		if count := countAddressesInFiles(t, cluster, peer, directoryPath); count != 11 {
+			return fmt.Errorf("it has saved %d", count)
+		}
+		return nil
+	})
+	damaged := listPeerCopies(t, peer)[0]
+	flipFileBit(t, damaged.Path, damaged.Offset+50)
+	runOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(1)
+	peer.Kill()
+	if count := countAddressesInFiles(t, cluster, peer, directoryPath); count > 8 {
+		t.Errorf("the directory file has %d addresses, expected at most 8", count)
+	}
+}

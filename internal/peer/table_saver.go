@@ -71,10 +71,16 @@ func (s *tableSaver) getDueRetention() datadir.Retention {
 	if node := s.peer.node; node.IsEvacuating() && node.IsEmpty() {
 		return datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
 	}
-	if s.peer.table.IsRevoked(s.peer.GetID()) {
+	if s.peer.table.IsRevoked(s.peer.GetID()) || s.peer.node.IsEvacuating() && s.hasOnlyDamage() {
 		return datadir.RetainContacts
 	}
 	return datadir.RetainAll
+}
+
+// hasOnlyDamage reports whether something remains on the disk, but nothing that can leave. The volunteer may then switch off.
+func (s *tableSaver) hasOnlyDamage() bool {
+	status := s.peer.node.Holder.GetStatus()
+	return len(status.Damaged)+status.DamagedLabelCount > 0 && status.CopyCount == len(status.Damaged)
 }
 
 // isReductionDue reports whether the disk has addresses that the peer must remove before it reports that it is empty.

@@ -8,10 +8,12 @@ import (
 )
 
 // EncodeWithContacts is like Encode, but keeps only the peer records of self and of at most contactCount others.
-// It prefers eligible witnesses, which are dialable and run for long.
+// It prefers those of its previous call, because a crash can leave both files, and then eligible witnesses, which are dialable and run for long.
 func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byte {
 	getRank := func(record *protocol.PeerRecord) int {
 		switch {
+		case slices.Contains(t.encodedContacts, record.ID):
+			return -1
 		case !t.IsEligible(record.ID):
 			return 2
 		case t.GetReplicaCount(record.ID) == 0:
@@ -27,6 +29,10 @@ func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byt
 		return cmp.Or(cmp.Compare(getRank(&left), getRank(&right)), cmp.Compare(left.ID^self, right.ID^self))
 	})
 	kept = kept[:min(len(kept), contactCount)]
+	t.encodedContacts = nil
+	for _, record := range kept {
+		t.encodedContacts = append(t.encodedContacts, record.ID)
+	}
 	if record, isKnown := t.GetPeer(self); isKnown {
 		kept = append(kept, record)
 	}

@@ -59,6 +59,8 @@ type Table struct {
 	orders         []storedOrder // In order of arrival.
 	effects        orderEffects
 	claims         []protocol.GenerationClaim // In group order. They are local, and outside the digests.
+	// encodedContacts are the other peers in the last result of EncodeWithContacts.
+	encodedContacts []protocol.PeerID
 
 	buckets    [bucketCount]bucket
 	rootDigest digest
