@@ -30,3 +30,26 @@ func TestStandingChecksStayRareInASplit(t *testing.T) {
 		c.assertTrue(max(minorityRate, majorityRate) < maxCallRate, "expected fewer than %.1f calls per peer and second", maxCallRate)
 	})
 }
+
+func TestClientsLeaveTheContactsOfTheirProfile(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, epoch: time.Hour}, func(c *cluster) {
+		shared := slices.Clone(c.hosts)
+		for range 93 {
+			c.joinPeer()
+		}
+		c.RunFor(20 * time.Second)
+		for range 10 {
+			c.startClient(protocol.RoleReader)
+		}
+		c.RunFor(5 * time.Second)
+		callCounts := map[bool]int{}
+		c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, _ protocol.Envelope, _ int) {
+			if sender.Caller.Role == protocol.RoleReader {
+				callCounts[slices.Contains(shared, c.hostsByID[to])]++
+			}
+		}
+		c.RunFor(30 * time.Second)
+		c.assertTrue(3*callCounts[true] < callCounts[false], "the 7 contacts of the profile got %d calls, and the 93 other peers %d", callCounts[true], callCounts[false])
+	})
+}

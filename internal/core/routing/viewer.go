@@ -303,7 +303,8 @@ func (v *viewer) endDial(peer protocol.PeerID) {
 // listCandidates returns the peers that have answered before, whose connections are probably open; then the contacts;
 // then other peers of the table. Each part is in random order, and suspect peers come last.
 //
-// All clients may share the contacts of their profiles, so those alternate with the learned ones, which differ.
+// All clients may share the contacts of their profiles, so in a large archive those follow the first
+// learned ones, which differ. They then alternate, because all learned ones may be outdated.
 func (v *viewer) listCandidates() []Contact {
 	random := v.reactor.Random
 	var preferred, suspect []Contact
@@ -323,10 +324,20 @@ func (v *viewer) listCandidates() []Contact {
 			add(Contact{ID: record.ID, Address: record.Address})
 		}
 	}
+	avoidsProfile := len(v.LearnedContacts) == MaxContactCount
 	for _, index := range random.Perm(len(v.responsive)) {
-		add(v.responsive[index])
+		contact := v.responsive[index]
+		isLearned := slices.ContainsFunc(v.LearnedContacts, func(record protocol.PeerRecord) bool { return record.ID == contact.ID })
+		if !avoidsProfile || isLearned || !slices.Contains(v.ProfileContacts, contact) {
+			add(contact)
+		}
 	}
 	learnedOrder, profileOrder := random.Perm(len(v.LearnedContacts)), random.Perm(len(v.ProfileContacts))
+	if avoidsProfile {
+		for _, index := range learnedOrder[:comparedPeerCount] {
+			addRecord(v.LearnedContacts[index])
+		}
+	}
 	for index := range max(len(learnedOrder), len(profileOrder)) {
 		if index < len(learnedOrder) {
 			addRecord(v.LearnedContacts[learnedOrder[index]])
