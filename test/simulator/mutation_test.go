@@ -22,6 +22,30 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
+		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "RevocationSeeds",
+		original: "response.IsIsolated = true", replacement: "response.IsIsolated = false",
+	},
+	{
+		name: "sleeping witness is not awaited", file: "core/multiraft/bootstrap.go", tests: "SleepingWitnessSeeds",
+		original: "AwaitWitnesses(request.AwaitedWitnesses)", replacement: "AwaitWitnesses(nil)",
+	},
+	{
+		name: "version superseded before the merge", file: "core/ledger/recovery.go", tests: "SleepingWitnessSeeds",
+		original: "if l.recovery.isAwaitingWitness() &&", replacement: "if false &&",
+	},
+	{
+		name: "older version wiped before the merge", file: "core/ledger/rescue.go", tests: "SleepingWitnessSeeds",
+		original: " || l.mayBeRestored(ref, current)", replacement: "",
+	},
+	{
+		name: "merge restores what a fresher survivor saw end", file: "core/ledger/merge.go", tests: "SleepingWitnessSeeds",
+		original: " && !l.recovery.isVersionGone(label)", replacement: "",
+	},
+	{
+		name: "peers count as asked before the merge", file: "core/recovery/adoption.go", tests: "SleepingWitnessSeeds",
+		original: " || len(g.UnreachableWitnesses) > 0 }", replacement: " }",
+	},
+	{
 		name: "resumed peer answers before its check", file: "core/standing/requests.go", tests: "ResumedLeaderAnswersNobody",
 		original: "case !m.isAdmitted:", replacement: "case false:",
 	},
@@ -178,8 +202,8 @@ var mutations = []mutation{
 		original: "cmp.Compare(left.checkAt, right.checkAt)", replacement: "cmp.Compare(0, 0)",
 	},
 	{
-		name: "recovery applies uncommitted entries", file: "core/multiraft/bootstrap.go", tests: "DeposedLeaderIgnores",
-		original: "applyThrough(survivor.commit)", replacement: "applyThrough(survivor.getTail().index)",
+		name: "recovery applies uncommitted entries", file: "core/multiraft/superseded.go", tests: "DeposedLeaderIgnores",
+		original: "applyThrough(r.commit)", replacement: "applyThrough(r.getTail().index)",
 	},
 	{
 		name: "replica accepted from a replaced bootstrap member", file: "core/witness/recruitment.go", tests: "AbandonedRecovery",
@@ -223,7 +247,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
-		original: "l.recovery.evidence = newEvidence(0)", replacement: "",
+		original: "l.recovery.evidence, l.recovery.mergeState = newEvidence(0), mergeState{}", replacement: "",
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",
