@@ -34,22 +34,19 @@ func TestStandingChecksStayRareInASplit(t *testing.T) {
 func TestClientsLeaveTheContactsOfTheirProfile(t *testing.T) {
 	t.Parallel()
 	runScript(t, shape{peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, epoch: time.Hour}, func(c *cluster) {
-		shared := slices.Clone(c.hosts)
 		for range 93 {
 			c.joinPeer()
 		}
 		c.RunFor(20 * time.Second)
-		for range 10 {
-			c.startClient(protocol.RoleReader)
-		}
+		reader := c.startClient(protocol.RoleReader)
 		c.RunFor(5 * time.Second)
 		callCounts := map[bool]int{}
 		c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, _ protocol.Envelope, _ int) {
-			if sender.Caller.Role == protocol.RoleReader {
-				callCounts[slices.Contains(shared, c.hostsByID[to])]++
+			if sender == reader.process {
+				callCounts[slices.ContainsFunc(reader.contacts, func(learned protocol.PeerRecord) bool { return learned.ID == to })]++
 			}
 		}
 		c.RunFor(30 * time.Second)
-		c.assertTrue(3*callCounts[true] < callCounts[false], "the 7 contacts of the profile got %d calls, and the 93 other peers %d", callCounts[true], callCounts[false])
+		c.assertTrue(callCounts[true] > 0 && callCounts[false] == 0, "the client's own contacts got %d calls, and shared ones %d", callCounts[true], callCounts[false])
 	})
 }

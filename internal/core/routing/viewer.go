@@ -324,7 +324,7 @@ func (v *viewer) listCandidates() []Contact {
 			add(Contact{ID: record.ID, Address: record.Address})
 		}
 	}
-	avoidsProfile := len(v.LearnedContacts) == MaxContactCount
+	avoidsProfile := len(v.LearnedContacts) >= 2*comparedPeerCount
 	for _, index := range random.Perm(len(v.responsive)) {
 		contact := v.responsive[index]
 		isLearned := slices.ContainsFunc(v.LearnedContacts, func(record protocol.PeerRecord) bool { return record.ID == contact.ID })
