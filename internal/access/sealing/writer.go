@@ -20,6 +20,7 @@ type Writer struct {
 	encrypter   io.WriteCloser
 	md5         hash.Hash
 	fingerprint hash.Hash
+	hasher      parallelHasher // Of md5 and fingerprint.
 	size        int64
 }
 
@@ -29,7 +30,9 @@ func (k *Keys) NewWriter(destination io.Writer) *Writer {
 	rand.Read(contentKey)
 	// The wrapper hides any Close method of destination, which sio would call.
 	encrypter := mustSucceed(sio.EncryptWriter(struct{ io.Writer }{destination}, newBodyConfig(contentKey, 0)))
-	return &Writer{keys: k, contentKey: contentKey, encrypter: encrypter, md5: md5.New(), fingerprint: k.contentHashes.acquireHash()}
+	w := &Writer{keys: k, contentKey: contentKey, encrypter: encrypter, md5: md5.New(), fingerprint: k.contentHashes.acquireHash()}
+	w.hasher.hashes = [2]hash.Hash{w.md5, w.fingerprint}
+	return w
 }
 
 // Write implements io.Writer. It fails with ErrTooLarge once the plaintext exceeds MaxDocumentSize.
@@ -37,8 +40,7 @@ func (w *Writer) Write(plaintext []byte) (int, error) {
 	if w.size += int64(len(plaintext)); w.size > protocol.MaxDocumentSize {
 		return 0, ErrTooLarge
 	}
-	w.md5.Write(plaintext)
-	w.fingerprint.Write(plaintext)
+	w.hasher.addBytes(plaintext)
 	return w.encrypter.Write(plaintext)
 }
 
@@ -48,6 +50,7 @@ var ErrTooLarge = errors.New("the document exceeds the size limit")
 // Finish ends the body, and sets the Size, MD5 and Fingerprint of attributes.
 func (w *Writer) Finish(attributes *Attributes) error {
 	attributes.Size = w.size
+	w.hasher.flushBytes()
 	w.md5.Sum(attributes.MD5[:0])
 	attributes.Fingerprint = Fingerprint(w.fingerprint.Sum(nil))
 	w.keys.contentHashes.releaseHash(w.fingerprint)
