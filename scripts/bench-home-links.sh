@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the scenarios on emulated home links side by side, and prints one row for each.
-# docs/benchmark.md explains the columns. It needs jq, about 24 cores, 20 GB of disk and 3.5 minutes.
+# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 3.5 minutes.
 #
 # Usage: scripts/bench-home-links.sh CUSTODY [BENCH_FLAG...]
 #
@@ -61,6 +61,6 @@ for name in "${scenarios[@]}"; do
   if read -ra row < <(jq -r "select(.run) | $row_filter" "$output_directory/$name.json"); then
     print_row "$name" "${row[@]}"
   else
-    printf '%-11s did not finish: %.110s\n' "$name" "$(tail -n 1 "$output_directory/$name.log")"
+    printf '%-11s did not finish: %.150s\n' "$name" "$(jq -c '.error // empty' "$output_directory/$name.json")$(tail -n 1 "$output_directory/$name.log")"
   fi
 done

@@ -11,6 +11,9 @@ import (
 const (
 	// MaxTransferCount bounds the handoffs that run at a time.
 	MaxTransferCount = 16
+	// Beyond minTransferCount handoffs, none starts while maxUnconfirmedSize bytes wait for their receivers' disks.
+	minTransferCount   = 3
+	maxUnconfirmedSize = 8 << 20
 	// maxStreamCount bounds those that are added only because the others do not fill the link.
 	maxStreamCount = 8
 	// setupLatencyCount reply times cover the placement hints before a handoff, and TCP's slow start after its preparation.
@@ -25,7 +28,7 @@ const (
 	minSampleSize = 256 << 10
 )
 
-var stallTimeouts = reactor.Backoff{Min: 4 * time.Second, Max: time.Minute}
+var stallTimeouts = reactor.Backoff{Min: 8 * time.Second, Max: time.Minute}
 
 // Stream controls the data connection of a Transfer.
 type Stream interface {
@@ -57,15 +60,19 @@ func (l *Link) MayStartTransfer() bool {
 	if len(l.transfers) > l.reactor.ScaleConcurrency(MaxTransferCount-1) {
 		return false
 	}
-	sendingCount, unsentBytes := 0, int64(0)
+	sendingCount, unsentBytes, unconfirmedBytes := 0, int64(0), int64(0)
 	for _, t := range l.transfers {
 		if !t.isSent {
 			sendingCount, unsentBytes = sendingCount+1, unsentBytes+t.getUnsentBytes()
+		} else {
+			unconfirmedBytes += t.size
 		}
 	}
 	setupDuration := l.getSetupDuration()
 	switch {
-	case float64(unsentBytes) <= l.getExpectedRate()*max(setupDuration, tickInterval).Seconds():
+	case len(l.transfers) >= minTransferCount && unconfirmedBytes >= maxUnconfirmedSize:
+		return false
+	case float64(unsentBytes) <= max(l.getExpectedRate()*setupDuration.Seconds(), minSampleSize):
 		return true
 	case sendingCount < 2 && unsentBytes <= protocol.MaxBatchSize:
 		return true
@@ -170,7 +177,7 @@ func (t *Transfer) checkProgress() {
 	case r.GetNow()-t.startedAt < minJudgedDuration:
 		return
 	// The receiver's fsync may need a part of the time that the bytes took.
-	case r.GetNow()-t.progressAt >= r.ScaleTimeout(2*t.stallTimeout)+(t.progressAt-t.startedAt)/2:
+	case r.GetNow()-t.progressAt >= r.ScaleTimeout(t.stallTimeout)+(t.progressAt-t.startedAt)/2:
 		t.cancelCause = protocol.FailureStalled
 	case t.detectSlowReceiver():
 		t.cancelCause = protocol.FailureSlowReceiver
