@@ -24,6 +24,7 @@ import (
 
 const (
 	documentSize      = 4096
+	largeDocumentSize = 100_000_000
 	filesPerDirectory = 1000
 	singleName        = "bench/package"
 )
@@ -83,19 +84,23 @@ func verifyFile(path string, expected []byte) error {
 
 func measurePackage(ctx context.Context, profilePath string) error {
 	var archive *client.Client
+	putDocument := func(size int) error {
+		_, err := archive.Put(ctx, singleName, bytes.NewReader(make([]byte, size)), client.PutOptions{})
+		return err
+	}
 	for _, step := range []struct {
 		name string
 		run  func() error
 	}{
 		{"Open", func() (err error) { archive, err = client.Open(ctx, profilePath, client.Options{}); return err }},
+		{"Put", func() error { return putDocument(documentSize) }},
+		{"Put-100MB", func() error { return putDocument(largeDocumentSize) }},
+		{"Put-100-calls", repeatCall(func() error { return putDocument(documentSize) })},
 		{"List", func() error { return listDocuments(ctx, archive, func(client.Record) {}) }},
 		{"BulkReader", func() error { return readAllDocuments(ctx, archive) }},
-		{"Put", func() error {
-			_, err := archive.Put(ctx, singleName, bytes.NewReader(make([]byte, documentSize)), client.PutOptions{})
-			return err
-		}},
 		{"Get", func() error { return discardDocument(archive.Get(ctx, singleName, client.GetOptions{})) }},
 		{"Stat", func() error { _, err := archive.Stat(ctx, singleName); return err }},
+		{"Stat-100-calls", repeatCall(func() error { _, err := archive.Stat(ctx, singleName); return err })},
 		{"Delete", func() error { return archive.Delete(ctx, singleName, client.DeleteOptions{}) }},
 	} {
 		startTime := time.Now()
@@ -105,6 +110,17 @@ func measurePackage(ctx context.Context, profilePath string) error {
 		fmt.Printf("go/%s %.4f\n", step.name, time.Since(startTime).Seconds())
 	}
 	return archive.Close()
+}
+
+func repeatCall(call func() error) func() error {
+	return func() error {
+		for range 100 {
+			if err := call(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 func listDocuments(ctx context.Context, archive *client.Client, consume func(client.Record)) error {

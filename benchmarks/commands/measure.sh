@@ -28,6 +28,9 @@ measure_command import-unchanged ./custody import input bench
 measure_command export ./custody export bench output
 measure_command export-unchanged ./custody export bench output
 measure_command put ./custody put bench/single input/0/0
+head -c 100000000 /dev/urandom >large
+measure_command put-100MB ./custody put bench/large large
+./custody rm bench/large >/dev/null
 measure_command get ./custody get bench/single single
 for name in stat history rm; do
   measure_command $name ./custody $name bench/single
