@@ -68,7 +68,7 @@ func (p *Peer) renewCertificate(certificate string) error {
 	if err := p.disk.RenewCertificate(certificate); err != nil {
 		return err
 	}
-	p.host.Endpoint.RetireConnections()
+	p.host.Endpoint.DrainConnections()
 	p.host.Endpoint.Flush()
 	return nil
 }

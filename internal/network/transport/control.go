@@ -16,9 +16,9 @@ const (
 
 // controlConnection carries envelopes. It has one goroutine, which reads.
 //
-// A graceful close loses no message. A side retires the connection by sending its new requests
+// A graceful close loses no message. A side drains the connection by sending its new requests
 // elsewhere, and sends frameGoAway once its calls on the connection are answered. A frameGoAway makes the
-// other side retire too. Each side answers requests until it has both sent and received a frameGoAway.
+// other side drain too. Each side answers requests until it has both sent and received a frameGoAway.
 type controlConnection struct {
 	*connection
 	startedAt time.Time
@@ -34,7 +34,7 @@ type controlConnection struct {
 
 func startControlLocked(base *connection) *controlConnection {
 	c := &controlConnection{connection: base, startedAt: time.Now()}
-	c.evict, c.hasOpenCalls = c.retireLocked, func() bool { return c.queue.callCount+c.owedReplyCount > 0 }
+	c.evict, c.hasOpenCalls = c.drainLocked, func() bool { return c.queue.callCount+c.owedReplyCount > 0 }
 	c.endpoint.startLocked(func() { c.finishReading(c.readFrames()) })
 	return c
 }
@@ -75,10 +75,10 @@ func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
 			c.owedReplyCount++
 		}
 	}
-	isRetired := c.isRetired()
+	isDraining := c.isDraining()
 	c.advanceCloseLocked()
 	c.endpoint.mutex.Unlock()
-	if isRetired {
+	if isDraining {
 		c.endpoint.Flush()
 	}
 }
@@ -91,10 +91,10 @@ func (c *controlConnection) handleSignal(kind frameKind) error {
 	switch {
 	case kind == frameGoAway:
 		c.hasReceivedGoAway = true
-		c.retireLocked()
+		c.drainLocked()
 	case kind != frameServing || c.isOutbound() || c.remote.Role != protocol.RolePeer:
 		return newUnexpectedFrameError(kind)
-	case !c.isRetired() && !c.remote.IsRestricted():
+	case !c.isDraining() && !c.remote.IsRestricted():
 		e.getLinkLocked(c.remote.ID).adoptLocked(c)
 	}
 	return nil
@@ -120,12 +120,12 @@ func (c *controlConnection) sendSignalLocked(kind frameKind) {
 	c.scheduleFlushLocked()
 }
 
-func (c *controlConnection) isRetired() bool { return c.drainTimer != nil }
+func (c *controlConnection) isDraining() bool { return c.drainTimer != nil }
 
-// retireLocked starts or continues the graceful close.
-func (c *controlConnection) retireLocked() {
+// drainLocked starts or continues the graceful close.
+func (c *controlConnection) drainLocked() {
 	c.evict = nil
-	if !c.isRetired() && c.closeCause == nil {
+	if !c.isDraining() && c.closeCause == nil {
 		c.detachLocked()
 		c.drainTimer = time.AfterFunc(drainTimeout, c.handleDrainTimeout)
 		c.countRetiringLocked(1)
@@ -151,7 +151,7 @@ func (c *controlConnection) detachLocked() bool {
 }
 
 func (c *controlConnection) advanceCloseLocked() {
-	if c.isRetired() && !c.hasQueuedGoAway && c.queue.callCount == 0 {
+	if c.isDraining() && !c.hasQueuedGoAway && c.queue.callCount == 0 {
 		c.hasQueuedGoAway = true
 		c.sendSignalLocked(frameGoAway)
 	}
@@ -178,7 +178,7 @@ func (c *controlConnection) finishReading(err error) {
 	e := c.endpoint
 	e.mutex.Lock()
 	c.closeLocked(err)
-	if c.isRetired() {
+	if c.isDraining() {
 		c.drainTimer.Stop()
 		c.countRetiringLocked(-1)
 	}

@@ -113,15 +113,15 @@ func (e *Endpoint) finishDial(l *link, c *connection) {
 	l.adoptLocked(control)
 }
 
-// adoptLocked makes c carry the link's requests, and retires the connection that is then redundant.
+// adoptLocked makes c carry the link's requests, and drains the connection that is then redundant.
 func (l *link) adoptLocked(c *controlConnection) {
 	previous := l.current
 	if previous != nil && previous.isPreferredTo(c) {
-		c.retireLocked()
+		c.drainLocked()
 		return
 	}
 	if previous != nil {
-		previous.retireLocked()
+		previous.drainLocked()
 	}
 	l.current, l.failure = c, dialFailure{}
 	c.queue.moveFrom(&l.queue)

@@ -67,9 +67,9 @@ func (e *Endpoint) checkRestrictedLimitLocked(c *connection) error {
 	return nil
 }
 
-// RetireConnections gracefully closes every connection without a running Stream, so that
+// DrainConnections gracefully closes every connection without a running Stream, so that
 // later requests present the current certificate. The caller must call Flush afterwards.
-func (e *Endpoint) RetireConnections() {
+func (e *Endpoint) DrainConnections() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
