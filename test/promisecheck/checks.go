@@ -30,6 +30,12 @@ var checks = []check{
 	{"a confirmed order is durable", checkOrders},
 	{"only a lost group is rebuilt", checkRecoveryRuns},
 	{"a rebuilt group waits for every peer", checkClosedGroup},
+	{"only the group's answer wipes", checkUnansweredWipes},
+	{"the last intact copy is rescued", checkRescues},
+	{"small damage stays small", checkDamageExtent},
+	{"an empty disk is always reachable", checkEmptyDiskIsReachable},
+	{"one command rebuilds every lost group", checkMassRecovery},
+	{"a revoked peer can be salvaged", func(history *record) []string { return history.MassLoss.SalvageFailures }},
 	{"peers have no plaintext", func(history *record) []string { return history.PlaintextFiles }},
 	{"no process fails", func(history *record) []string { return history.ProcessFailures }},
 	{"the run exercised the archive", checkCoverage},
@@ -53,7 +59,7 @@ func (v *violationList) addIf(isViolated bool, format string, arguments ...any) 
 	}
 }
 
-// checkCurrentCopiesExist accepts a missing copy only if the checker destroyed it. It corrupts none.
+// checkCurrentCopiesExist accepts a missing or corrupt copy only if the checker destroyed it, or made its reads fail.
 func checkCurrentCopiesExist(history *record) []string {
 	var violations violationList
 	lost, lostObjects := history.getLostCopies(), map[client.ObjectID]bool{}
@@ -65,7 +71,7 @@ func checkCurrentCopiesExist(history *record) []string {
 	}
 	for _, call := range history.Operations {
 		if call.Code == client.CodeCorrupt.String() || call.Code == client.CodeMissing.String() && !lostObjects[call.Object] {
-			violations = append(violations, call.describeCall())
+			violations.addIf(!isExplainedByDamage(history, call), "%s", call.describeCall())
 		}
 	}
 	return violations
@@ -75,9 +81,9 @@ func checkCurrentCopiesExist(history *record) []string {
 // A rebuilt group numbers its epochs from what survived, so the two sides of its loss are compared separately.
 func checkUniqueHolders(history *record) []string {
 	type versionKey struct {
-		object    client.ObjectID
-		version   client.Version
-		isRebuilt bool
+		object                            client.ObjectID
+		version                           client.Version
+		isRebuilt, isRebuiltAfterMassLoss bool
 	}
 	type epochKey struct {
 		object client.ObjectID
@@ -93,9 +99,12 @@ func checkUniqueHolders(history *record) []string {
 	readsByVersion, rebuiltGroups := map[versionKey][]operation{}, findRebuiltGroups(history)
 	for _, call := range history.Operations {
 		if found := call.Custody; found != nil {
-			key := versionKey{found.Object, found.Version, call.Start > history.Loss.Closed.Start && rebuiltGroups[call.Group]}
+			key := versionKey{
+				found.Object, found.Version, call.Start > history.Loss.Closed.Start && rebuiltGroups[call.Group],
+				call.Start > history.MassLoss.Start && slices.Contains(history.MassLoss.RebuiltGroups, call.Group),
+			}
 			readsByVersion[key] = append(readsByVersion[key], call)
-			if holder := eventHolders[epochKey{found.Object, found.Epoch}]; holder != 0 && holder != found.Holder && !key.isRebuilt {
+			if holder := eventHolders[epochKey{found.Object, found.Epoch}]; holder != 0 && holder != found.Holder && !key.isRebuilt && !key.isRebuiltAfterMassLoss {
 				violations.addIf(true, "%s shows holder %s in epoch %d, but the event has %s", call.describeCall(), found.Holder, found.Epoch, holder)
 			}
 		}
@@ -221,7 +230,7 @@ func checkAddresses(history *record) []string {
 		if entry.Command == "leave" {
 			maxContactCount, maxAddressCount = 0, 0
 		}
-		violations.addIf(entry.ExitCode == 0 && (entry.ContactCount > maxContactCount || entry.AddressCount > maxAddressCount),
+		violations.addIf(entry.ExitCode == 0 && !entry.IsDiskFull && (entry.ContactCount > maxContactCount || entry.AddressCount > maxAddressCount),
 			"%s after %s, peer %s has %d addresses in its identity file and %d in others, expected at most %d and %d",
 			entry.formatBounds(), entry.Command, entry.Peer, entry.ContactCount, entry.AddressCount, maxContactCount, maxAddressCount)
 	}
@@ -303,7 +312,10 @@ func checkCoverage(history *record) []string {
 	counts := map[string]int{
 		"probe": len(history.Probes), "event": len(history.Events), "order": len(history.Orders), "evacuation": len(history.Evacuations),
 		"superseded copy at the loss of a group": history.Loss.SupersededCount, "final state after the recovery": len(history.FinalStates) - 1,
+		"rescue": len(history.Rescues), "revoked peer": len(history.MassLoss.RevokedPeers),
 	}
+	violations.addIf(!slices.ContainsFunc(history.Damages, func(entry diskDamage) bool { return entry.IsolatedCopyCount > 0 }), "no isolated peer had a copy")
+	violations.addIf(!slices.Contains(history.MassLoss.StaleClientOutcomes, outcomeOK), "no operation of a client with an old cache succeeded")
 	for index, final := range history.FinalStates {
 		counts[fmt.Sprint("read in final state ", index)] = len(final.Reads)
 	}

@@ -83,6 +83,18 @@ func newValidRecord() *record {
 			{Command: "leave", Peer: 1},
 			{Command: "danger", Peer: 3, ExitCode: 1, ListedObjects: []client.ObjectID{lost.Object}},
 			{Command: "alert", Peer: 4, ContactCount: 32, AddressCount: 8},
+			{Command: "danger", Peer: 5, DiscardsDamage: true},
+			{interval: interval{500, 510}, Command: "danger", Peer: 6},
+		},
+		Damages: []diskDamage{
+			{damageSpec: damageSpec{damageBitFlip, objectsFile}, UnreadableCopies: []diskCopy{lost.getCopy()}, IsolatedCopyCount: 2},
+			{damageSpec: damageSpec{damageTornSector, labelsFile}, UnreadableCopies: slices.Repeat([]diskCopy{lost.getCopy()}, labelsPerSector)},
+			{interval: interval{10, 20}, damageSpec: damageSpec{damageReadError, labelsFile}},
+		},
+		Rescues: []rescue{{IsDamageRecorded: true, LastRead: operation{Outcome: outcomeOK}}},
+		MassLoss: massLoss{
+			Start: 300, Group: 1, RevokedPeers: []client.PeerID{6}, Closed: interval{310, 400},
+			IsRebuiltDuringAbsence: true, StaleClientOutcomes: []outcome{outcomeOK},
 		},
 		Orders: []confirmedOrder{
 			{Command: "revoke", SavedBy: []client.PeerID{1, 2, 3}},
@@ -190,12 +202,39 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Operations[6].Outcome = outcomeNotFound },
 			func(r *record) { r.Operations[6].Group = 0 },
 		},
-		"peers have no plaintext": {func(r *record) { r.PlaintextFiles = []string{"path"} }},
-		"no process fails":        {func(r *record) { r.ProcessFailures = []string{"panic"} }},
+		"only the group's answer wipes": {func(r *record) { r.Damages[0].WipedCopies = r.LostCopies }},
+		"the last intact copy is rescued": {
+			func(r *record) { r.Rescues[0].IsDamageRecorded = false },
+			func(r *record) { r.Rescues[0].LastRead.Outcome = outcomeRefused },
+		},
+		"small damage stays small": {
+			func(r *record) { r.Damages[0].File = labelsFile },
+			func(r *record) { r.Damages[0].UnreadableCopies = make([]diskCopy, 2) },
+			func(r *record) { r.Damages[1].UnreadableCopies = make([]diskCopy, labelsPerSector+1) },
+			func(r *record) { r.Damages[2].StartError = "input/output error" },
+		},
+		"an empty disk is always reachable": {
+			func(r *record) { r.Evacuations[3].ExitCode = 1 },
+			func(r *record) { r.Evacuations[3].LabelByteCount = 1 },
+			func(r *record) { r.Evacuations[4].ExitCode = 1 },
+		},
+		"one command rebuilds every lost group": {
+			func(r *record) { r.MassLoss.IsRebuiltDuringAbsence = false },
+			func(r *record) { r.MassLoss.AcceptLossExitCode = 4 },
+			func(r *record) {
+				r.Operations[6].interval, r.Operations[6].Outcome = interval{320, 330}, outcomeNotFound
+			},
+		},
+		"a revoked peer can be salvaged": {func(r *record) { r.MassLoss.SalvageFailures = []string{"exit code 1"} }},
+		"peers have no plaintext":        {func(r *record) { r.PlaintextFiles = []string{"path"} }},
+		"no process fails":               {func(r *record) { r.ProcessFailures = []string{"panic"} }},
 		"the run exercised the archive": {
 			func(r *record) { r.Operations[4].Outcome = outcomeRefused },
 			func(r *record) { r.Probes = nil },
 			func(r *record) { r.Orders = nil },
+			func(r *record) { r.Rescues = nil },
+			func(r *record) { r.Damages[0].IsolatedCopyCount = 0 },
+			func(r *record) { r.MassLoss.StaleClientOutcomes[0] = outcomeRefused },
 			func(r *record) { r.Loss.SupersededCount = 0 },
 			func(r *record) { r.FinalStates = r.FinalStates[:1] },
 		},

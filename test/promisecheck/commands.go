@@ -17,13 +17,21 @@ type commandResult struct {
 	stdout, stderr []byte
 }
 
-func (e *experiment) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, e.binary, append([]string{"--json", "--profile", e.archive.GetAdminProfilePath()}, arguments...)...)
+// commandRunner starts the custody executable with one profile.
+type commandRunner struct {
+	executablePath, profilePath string
+	environment                 []string // Added to that of this process.
 }
 
-func (e *experiment) runCommand(ctx context.Context, stdin []byte, arguments ...string) commandResult {
+func (r commandRunner) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, r.executablePath, append([]string{"--json", "--profile", r.profilePath}, arguments...)...)
+	command.Env = append(command.Environ(), r.environment...)
+	return command
+}
+
+func (r commandRunner) runCommand(ctx context.Context, stdin []byte, arguments ...string) commandResult {
 	var stdout, stderr bytes.Buffer
-	command := e.newCommand(ctx, arguments...)
+	command := r.newCommand(ctx, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(stdin), &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		stderr.WriteString(err.Error())

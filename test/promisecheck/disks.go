@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -59,10 +58,7 @@ func replaceTree(source, destination string) error {
 	if err := os.RemoveAll(destination); err != nil {
 		return err
 	}
-	if output, err := exec.Command("cp", "-a", source, destination).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s: %w: %s", source, err, output)
-	}
-	return nil
+	return runProgram("cp", "-a", source, destination)
 }
 
 // removeStoredData removes some of a peer's files, and keeps its identity.

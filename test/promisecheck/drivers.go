@@ -98,7 +98,7 @@ func classifyError(err error) outcome {
 }
 
 // newCommandDriver starts the executable for each operation, and takes the outcome from its exit code.
-func (e *experiment) newCommandDriver(outputPath string) driver {
+func newCommandDriver(runner commandRunner, outputPath string) driver {
 	return func(ctx context.Context, call *operation, body []byte) {
 		arguments := []string{"--timeout", clientTimeout.String(), string(call.Kind), call.Name}
 		switch call.Kind {
@@ -110,7 +110,7 @@ func (e *experiment) newCommandDriver(outputPath string) driver {
 		if call.IfVersion != nil {
 			arguments = append(arguments, "--if-version", fmt.Sprint(uint64(*call.IfVersion)))
 		}
-		result := e.runCommand(ctx, body, arguments...)
+		result := runner.runCommand(ctx, body, arguments...)
 		var report struct {
 			custodyRecord
 			Error struct{ Code, Message string }

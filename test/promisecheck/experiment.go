@@ -23,7 +23,7 @@ const (
 	peersPerGroup = 4
 	// rotationGracePeriod is the 60 s of P5. It also bounds each other wait for the archive after the faults.
 	rotationGracePeriod = time.Minute
-	// hangTimeout, added to the period with faults, ends a run that hangs.
+	// hangTimeout, added to the period with faults, ends a run that hangs. It starts again after the recovery, and after the damage phase.
 	hangTimeout = 6 * time.Minute
 	// homeSweepAllowance extends hangTimeout on the home network, where reading every name once takes minutes.
 	homeSweepAllowance = 6 * time.Minute
@@ -38,11 +38,12 @@ const (
 // experiment is one run: load, faults under load, and the collection of the final state.
 type experiment struct {
 	options
-	directory string
-	output    io.Writer
-	archive   *testbed.Archive
-	history   *record
-	names     nameSpace
+	commandRunner // With the administrator's profile.
+	directory     string
+	output        io.Writer
+	archive       *testbed.Archive
+	history       *record
+	names         nameSpace
 
 	sweepWorkers      []*worker
 	randomStreamCount uint64
@@ -51,14 +52,19 @@ type experiment struct {
 	retiredPeers      sync.Map                     // Its keys are the *testbed.Peer that were told to leave.
 }
 
+func (o options) getHangTimeout() time.Duration {
+	if o.homes != nil {
+		return hangTimeout + homeSweepAllowance
+	}
+	return hangTimeout
+}
+
 // runExperiment returns the record even if the run failed.
 func runExperiment(ctx context.Context, settings options, directory string, output io.Writer) (*record, error) {
-	timeout := settings.faultDuration + hangTimeout
-	if settings.homes != nil {
-		timeout += homeSweepAllowance
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	hangTimer := time.AfterFunc(settings.faultDuration+settings.getHangTimeout(), func() { cancel(context.DeadlineExceeded) })
+	defer hangTimer.Stop()
 	e := &experiment{
 		options: settings, directory: directory, output: output,
 		history: &record{Origin: time.Now(), Epoch: settings.epoch},
@@ -72,10 +78,11 @@ func runExperiment(ctx context.Context, settings options, directory string, outp
 	if err != nil {
 		return e.history, err
 	}
+	e.commandRunner = commandRunner{executablePath: e.binary, profilePath: e.archive.GetAdminProfilePath()}
 	if err = e.archive.Start(ctx); err == nil {
-		err = e.runPhases(ctx)
+		err = e.runPhases(ctx, hangTimer)
 	}
-	err = errors.Join(err, ctx.Err(), e.archive.Close())
+	err = errors.Join(err, context.Cause(ctx), e.archive.Close())
 	return e.history, errors.Join(err, visitPeers(e.archive.GetPeers(), e.scanFiles))
 }
 
@@ -130,7 +137,7 @@ func visitNames(workers []*worker, names []string, visit func(*worker, string) e
 	return tasks.Wait()
 }
 
-func (e *experiment) runPhases(ctx context.Context) error {
+func (e *experiment) runPhases(ctx context.Context, hangTimer *time.Timer) error {
 	workers, err := e.openWorkers(ctx, e.clientCount+commandClientCount+proberCount+bulkClientCount+1)
 	for _, opened := range workers {
 		defer opened.connection.Close()
@@ -152,7 +159,15 @@ func (e *experiment) runPhases(ctx context.Context) error {
 	if err := e.runRandomFaults(ctx, workers); err != nil {
 		return err
 	}
-	return e.runRecovery(ctx, workers)
+	if err := e.runRecovery(ctx, workers); err != nil {
+		return err
+	}
+	hangTimer.Reset(e.getHangTimeout())
+	if err := e.runDamagePhase(ctx, workers); err != nil {
+		return err
+	}
+	hangTimer.Reset(e.getHangTimeout())
+	return e.runMassLoss(ctx, workers)
 }
 
 func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) error {
@@ -192,7 +207,7 @@ func (e *experiment) startLoad(ctx context.Context, workers []*worker) (stop fun
 		case extra >= commandClientCount:
 			step = assigned.performProbe
 		case extra >= 0:
-			assigned.drive = e.newCommandDriver(filepath.Join(e.directory, fmt.Sprintf("output-%d", index)))
+			assigned.drive = newCommandDriver(e.commandRunner, filepath.Join(e.directory, fmt.Sprintf("output-%d", index)))
 		}
 		steps = append(steps, step)
 	}
@@ -307,10 +322,16 @@ func (e *experiment) collectFinalState(ctx context.Context, stopLoad func()) err
 		e.expectRunning(peer)
 	}
 	final.AuditExitCode = e.runCommand(ctx, nil, "audit").exitCode
-	return visitNames(e.sweepWorkers, e.names.all, func(w *worker, name string) error {
-		appendTo(e.history, &final.Reads, w.performOperation(ctx, operation{Kind: kindGet, Name: name}))
+	final.Reads = e.readDocuments(ctx, e.names.all)
+	return nil
+}
+
+func (e *experiment) readDocuments(ctx context.Context, names []string) (reads []operation) {
+	_ = visitNames(e.sweepWorkers, names, func(w *worker, name string) error {
+		appendTo(e.history, &reads, w.performOperation(ctx, operation{Kind: kindGet, Name: name}))
 		return nil
 	})
+	return reads
 }
 
 func (e *experiment) readRecordsAndDisks(ctx context.Context, final *finalState) (err error) {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/bench/homenet"
 	"custody/internal/bench/testbed"
 	"custody/internal/storage/datadir"
 )
@@ -31,6 +34,10 @@ type faultKind struct {
 	occursOnce bool
 	// needsIntactDisk excludes peers that may have lost a copy, and so cannot report an empty disk.
 	needsIntactDisk bool
+	// fillsDisk exempts an evacuation from the limit on addresses, because the peer cannot replace its directory file.
+	fillsDisk bool
+	// checkSupport, if not nil, returns the reason why this run cannot inject the fault.
+	checkSupport func(*experiment) error
 }
 
 var faultKinds = []faultKind{
@@ -49,6 +56,29 @@ var faultKinds = []faultKind{
 	dangerKind,
 	{name: "alert", inject: (*fault).alertPeers, countTargets: countPercentage(17), needsIntactDisk: true},
 	{name: "leave", inject: (*fault).replacePeer, countTargets: countOne, needsIntactDisk: true},
+}
+
+var (
+	bitFlips      = []damageKind{damageBitFlip}
+	readFaults    = []damageKind{damageReadError, damageBadRead}
+	syscallFaults = []damageKind{damageReadError, damageBadRead, damageWriteError}
+)
+
+// healthFaultKinds leave a peer running but impaired. They have their own schedule, so that they displace none of faultKinds.
+var healthFaultKinds = []faultKind{
+	{name: "label bit flip", inject: injectDamage(bitFlips, labelsFile), countTargets: countOne},
+	{name: "log bit flip", inject: injectDamage(bitFlips, witnessLogFile), countTargets: countOne, losesDisk: true},
+	{name: "metadata bit flip", inject: injectDamage(bitFlips, metadataFiles...), countTargets: countOne},
+	{name: "torn append", inject: injectDamage([]damageKind{damageTornAppend}, witnessLogFile, objectsFile), countTargets: countOne},
+	{name: "copy read fault", inject: injectDamage(readFaults, labelsFile, objectsFile), countTargets: countOne, checkSupport: (*experiment).checkTracerSupport},
+	{
+		name: "copy write error", inject: injectDamage([]damageKind{damageWriteError}, labelsFile, objectsFile),
+		countTargets: countOne, checkSupport: (*experiment).checkTracerSupport,
+	},
+	{name: "log I/O fault", inject: injectDamage(syscallFaults, witnessLogFile), countTargets: countOne, losesDisk: true, checkSupport: (*experiment).checkTracerSupport},
+	{name: "metadata I/O fault", inject: injectDamage(syscallFaults, metadataFiles...), countTargets: countOne, checkSupport: (*experiment).checkTracerSupport},
+	{name: "full disk", inject: (*fault).fillDisk, countTargets: countOne, fillsDisk: true, occursOnce: true, checkSupport: (*experiment).checkMountSupport},
+	{name: "cannot dial", inject: (*fault).blockDialling, countTargets: countOne, checkSupport: (*experiment).checkRouterSupport},
 }
 
 // dangerKind also replaces the witnesses of the bulk names.
@@ -71,6 +101,7 @@ type fault struct {
 	random          *rand.Rand
 	peers           []*testbed.Peer
 	hasRetiredPeers bool
+	discardsDamage  bool
 }
 
 // waitForRevert draws a duration below the election timeout, above it, or above the 30 s after which a witness is replaced.
@@ -181,6 +212,20 @@ func (f *fault) splitPeers(context.Context) error {
 	return nil
 }
 
+func (e *experiment) checkRouterSupport() error {
+	if e.homes == nil {
+		return errors.New("it needs -links")
+	}
+	return nil
+}
+
+func (f *fault) blockDialling(context.Context) error {
+	home := f.peers[0].Host.Home
+	err := home.UpdateRouter(func(router *homenet.Router) { router.BlocksDialling = true })
+	f.waitForRevert()
+	return errors.Join(err, home.UpdateRouter(func(router *homenet.Router) { router.BlocksDialling = false }))
+}
+
 func (f *fault) restoreOldDisk(ctx context.Context) error {
 	peer := f.peers[0]
 	f.killTargets()
@@ -227,8 +272,12 @@ func (f *fault) evacuateTargets(ctx context.Context, arguments ...string) error 
 		logSize, logErr := measureCustodyLog(peer)
 		contactCount, addressCount, err := f.countAddresses(peer)
 		entry.CopyCount, entry.CustodyLogSize, entry.ContactCount, entry.AddressCount = len(copies), logSize, contactCount, addressCount
+		labelErr := visitFiles(filepath.Join(peer.DataDirectory, labelsFile), func(_ string, contents []byte) {
+			entry.LabelByteCount = len(contents) - bytes.Count(contents, []byte{0})
+		})
+		entry.IsDiskFull, entry.DiscardsDamage = f.fillsDisk, f.discardsDamage
 		appendTo(f.history, &f.history.Evacuations, entry)
-		return errors.Join(inspectErr, logErr, err)
+		return errors.Join(inspectErr, labelErr, logErr, err)
 	})
 }
 
@@ -245,6 +294,12 @@ func (f *fault) reportDanger(ctx context.Context) error {
 		return err
 	}
 	f.waitBetween(0, 5*time.Second)
+	return f.endDanger(ctx)
+}
+
+// endDanger starts a target that was killed after its evacuation.
+func (f *fault) endDanger(ctx context.Context) error {
+	peer := f.peers[0]
 	return errors.Join(f.runCommand(ctx, nil, "danger", "--clear", "--data-dir", peer.DataDirectory).getFailure(), peer.Start(ctx))
 }
 

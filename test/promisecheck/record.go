@@ -130,6 +130,9 @@ type evacuation struct {
 	ListedObjects  []client.ObjectID // Those that the command reported as missing or corrupt.
 	CopyCount      int
 	CustodyLogSize int64
+	LabelByteCount int // The bytes of the label file that are not zero.
+	IsDiskFull     bool
+	DiscardsDamage bool
 	ContactCount   int // Other peers whose address is in the identity file.
 	AddressCount   int // Other peers whose address is in any other file.
 }
@@ -162,6 +165,45 @@ type groupLoss struct {
 	SupersededCount int
 }
 
+// diskDamage is the period for which a peer ran with a fault of one file.
+type diskDamage struct {
+	interval
+	damageSpec
+	Peer             client.PeerID
+	StartError       string     `json:",omitempty"`
+	UnreadableCopies []diskCopy // Those that "custody inspect" listed before the damage, and not after it.
+	ExposedCopies    []diskCopy // Those that the disk had when a fault of system calls ended.
+	// IsolatedCopyCount is the number of copies on a peer that was cut off throughout. WipedCopies are those that it then lacked.
+	IsolatedCopyCount int
+	WipedCopies       []diskCopy
+}
+
+func (d diskDamage) describeDamage() string {
+	return fmt.Sprintf("%s a %s in %s of peer %s", d.formatBounds(), d.Kind, d.File, d.Peer)
+}
+
+// rescue is a document whose current copy was corrupted before a former holder returned with an intact one.
+type rescue struct {
+	Name             string
+	IsDamageRecorded bool
+	LastRead         operation
+}
+
+// massLoss describes the revocation of a group's majority, the recovery of all groups, and the return of the revoked peers.
+type massLoss struct {
+	Start                  time.Duration
+	Group                  client.GroupID
+	HasSurvivor            bool
+	PausesPeers            bool // The revoked peers are paused and resumed, instead of killed and started.
+	RevokedPeers           []client.PeerID
+	RebuiltGroups          []client.GroupID
+	Closed                 interval // From the revocation until the start of the absent peers.
+	IsRebuiltDuringAbsence bool
+	StaleClientOutcomes    []outcome // Of the clients with an old or empty cache.
+	SalvageFailures        []string
+	AcceptLossExitCode     int
+}
+
 // finalState describes the archive after a period with faults.
 type finalState struct {
 	RotatedAt     time.Duration   // When the listing Rotated began.
@@ -184,13 +226,16 @@ type record struct {
 	Events          []epochEvent // Of the objects that are written only once.
 	Faults          []injectedFault
 	Evacuations     []evacuation
-	LostCopies      []diskCopy // Copies that the checker destroyed with an old or empty disk.
+	LostCopies      []diskCopy // Copies that the checker destroyed with an old, empty or damaged disk.
 	PlaintextFiles  []string
 	ProcessFailures []string
 	Orders          []confirmedOrder
 	RecoveryRuns    []recoveryRun
 	Loss            groupLoss
-	FinalStates     []*finalState // After the random faults, and after the recovery.
+	Damages         []diskDamage
+	Rescues         []rescue
+	MassLoss        massLoss
+	FinalStates     []*finalState // One after each phase.
 }
 
 func (r *record) getNow() time.Duration { return time.Since(r.Origin) }

@@ -20,7 +20,9 @@ const (
 	// meanFaultGap is the mean time between the starts of two faults among referencePeerCount peers.
 	meanFaultGap       = 2 * time.Second
 	referencePeerCount = 24
-	groupPollPause     = time.Second
+	// healthFaultGapFactor makes healthFaultKinds that many times rarer.
+	healthFaultGapFactor = 2
+	groupPollPause       = time.Second
 )
 
 // groupReport is a row of "custody groups --json".
@@ -100,11 +102,34 @@ func (e *experiment) findWitnesses(ctx context.Context, group client.GroupID) (w
 func (s *scheduler) injectRandomFaults(ctx, period context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { s.pollGroups(period); return nil })
-	random := s.newRandom()
+	random, healthRandom := s.newRandom(), rand.New(rand.NewPCG(s.seed, 0))
+	tasks.Go(func() error {
+		s.scheduleFaults(ctx, period, tasks, healthRandom, s.selectSupportedKinds(healthFaultKinds), healthFaultGapFactor)
+		return nil
+	})
+	s.scheduleFaults(ctx, period, tasks, random, slices.Clone(faultKinds), 1)
+	return tasks.Wait()
+}
+
+// selectSupportedKinds prints each kind that it omits.
+func (s *scheduler) selectSupportedKinds(kinds []faultKind) []faultKind {
+	return slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool {
+		if kind.checkSupport == nil {
+			return false
+		}
+		err := kind.checkSupport(s.experiment)
+		if err != nil {
+			s.printProgress("the fault %q is omitted: %v", kind.name, err)
+		}
+		return err != nil
+	})
+}
+
+// scheduleFaults starts faults of kinds in tasks until period ends. It modifies kinds.
+func (s *scheduler) scheduleFaults(ctx, period context.Context, tasks *errgroup.Group, random *rand.Rand, kinds []faultKind, gapFactor int) {
 	gap := max(meanFaultGap*referencePeerCount/time.Duration(s.peerCount), meanFaultGap/2)
-	gap = min(gap, s.faultDuration/time.Duration(len(faultKinds)))
+	gap = min(time.Duration(gapFactor)*gap, s.faultDuration/time.Duration(len(kinds)))
 	var queue []faultKind
-	kinds := slices.Clone(faultKinds)
 	for period.Err() == nil && ctx.Err() == nil {
 		// Shuffling instead of drawing makes every kind occur early.
 		if len(queue) == 0 {
@@ -118,7 +143,6 @@ func (s *scheduler) injectRandomFaults(ctx, period context.Context) error {
 		}
 		sleepFor(period, time.Duration(random.Int64N(int64(2*gap))))
 	}
-	return tasks.Wait()
 }
 
 func (s *scheduler) runFault(ctx context.Context, active *fault) error {
