@@ -281,7 +281,7 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 		revoked[0]: protocol.StandingRevoked, revoked[1]: protocol.StandingRevoked, expired: protocol.StandingExpired,
 	} {
 		for _, message := range listEncodableMessages() {
-			if accessRules[protocol.GetMessageName(message)].standings&standing != 0 {
+			if rule := accessRules[protocol.GetMessageName(message)]; rule.standings&standing != 0 && rule.roles&caller.Role != 0 {
 				continue
 			}
 			for _, path := range listPaths(message) {
