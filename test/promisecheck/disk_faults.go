@@ -182,6 +182,9 @@ func injectDamage(kinds []damageKind, files ...string) func(*fault, context.Cont
 			err = errors.Join(err, undo(), peer.Start(ctx))
 		}
 		f.recordDamage(entry)
+		if spec.File == stateFile { // A peer without a readable state is in danger.
+			err = errors.Join(err, f.runCommand(ctx, nil, "danger", "--clear", "--data-dir", peer.DataDirectory).getFailure())
+		}
 		return errors.Join(err, f.clearDamage(ctx, peer))
 	}
 }

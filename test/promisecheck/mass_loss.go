@@ -16,6 +16,8 @@ import (
 
 const (
 	staleClientCount = 4
+	// electionDelay lets the superseded generation elect a leader.
+	electionDelay = 4 * time.Second
 	// staleClientNameCount is the number of names that clients with an old cache read and write after the return of the revoked peers.
 	staleClientNameCount = 24
 )
@@ -153,6 +155,9 @@ func (p *massLossPhase) returnRevokedPeers(ctx context.Context, idle *client.Cli
 	if err := storeDocuments(ctx, p.sweepWorkers, names, nil); err != nil {
 		return err
 	}
+	// Without the partition the revoked peers learn of their revocation before any client can ask them.
+	p.archive.Partition(p.revoked...)
+	defer p.archive.Heal()
 	if p.loss.PausesPeers {
 		err = sendSignal(p.revoked, testbed.ResumeSignal)
 	} else {
@@ -161,6 +166,7 @@ func (p *massLossPhase) returnRevokedPeers(ctx context.Context, idle *client.Cli
 	if err != nil {
 		return err
 	}
+	sleepFor(ctx, electionDelay)
 	var staleWorkers []*worker
 	for range staleClientCount {
 		staleWorkers = append(staleWorkers, p.newWorker(p.newRandom(), idle, false))
