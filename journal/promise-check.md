@@ -173,3 +173,67 @@ Both were fixed in 55765f9: a run postpones a copy with a read error while a pee
 
 At 55765f9, `-peers 100 -clients 128 -duration 90s` with seed 160722175 passed all 17 checks: 278,961 operations, 73 faults, and one rebuilt group.
 So did 50,000 simulator seeds from 2000001 and 6,000 recovery seeds from 2100001.
+
+# Third check: failing disks, sick peers and the return of revoked peers
+
+A reader who wrote none of the product compared the promises with the checker again.
+
+| Promise | Now |
+|---|---|
+| P1 to P5 and the other 17 checks | Also under bit flips, torn appends, read errors, bad reads, write errors, a full tmpfs and a peer that cannot dial |
+| Only the group's answer wipes; the last intact copy is rescued; small damage stays small; an empty disk is always reachable | One check each |
+| One `revoke` and `recover-group --all` beside absent peers; revoked peers return to old caches; `salvage` | Linearizability across them, and two checks |
+| Expiry of absent peers, frozen and copy-on-write file systems, a damaged disk accepts nothing, roles, S3 | Only other tests |
+
+`strace` alters the system calls on one file, so the shipped executable runs. The new kinds have their own schedule, so that they displace no earlier fault.
+Two checks accept more than before, each only where a new fault explains it: a refusal as `corrupt`, and the addresses on a full disk.
+
+## Runs
+
+The load average of the 32 cores was between 100 and 800, which weakens every finding about time.
+
+| Seed | Product | Links, peers, clients | Operations | Faults | Result |
+|---|---|---|---|---|---|
+| 1 | 5456436 | loopback, 14, 8 | 79,410 | 26 | **2 peers did not start** |
+| 506601464 | 5456436 | loopback, 30, 12 | 95,764 | 56 | **3 peers did not start** |
+| 870422152 | 5456436 | mixed, 20, 8 | 37,318 | 25 | Linearizable. **5 stalled evacuations, 31 violations of P5, a recovery over 60 s.** Interrupted in the second phase. |
+| 693429309 | 460eb15 | home, 70% outbound-only, 36, 12 | 43,222 | 34 | Linearizable. **2 peers did not start, 9 addresses on a safe disk, a recovery over 60 s.** Interrupted in the second phase. |
+| 415587945 | 460eb15 | mixed, 20, 8 | 62,989 | 31 | **2 peers did not start.** Interrupted in the last reading of the last phase, which left 4,249 reads refused. The other 21 checks pass. |
+| 1 | 2468682 | loopback, 14, 8; on tmpfs | 69,425 | 24 | pass |
+| 388793267 | 2468682 | loopback, 24, 12; on tmpfs | 77,647 | 29 | pass |
+
+## Findings
+
+| Finding | Cause | State at this check |
+|---|---|---|
+| A peer does not start, so its intact copies are stranded | A failed fsync of the copies or the witness log, a failed write of `revision`, or one wrong bit of `state` was fatal. | Fixed in 5a108fd. `doctor --clear-damage` still fails until `danger --clear` has replaced a damaged state. |
+| None of five evacuating witnesses of the large group is replaced in 64 s | Not proven. Recruitment did not fail, so probably no learner was promoted, and nothing logs why. Another seed took about 7 s for each witness. | Open |
+| A holder keeps 31 objects for 64 to 70 s | The first five were on a peer behind a symmetric NAT, while half of the dialable peers evacuated. The others had probably all become witnesses. | Open |
+| `recover-group` takes 130 s for 8,000 objects on home links | Probably the read and the command for each name, 64 at a time. With `--reply-timeout 1s` it also called 20 of 20 running peers unreachable. | Open |
+| A safe disk has 9 addresses outside its identity file | Not proven. The choice of 8 changes with eligibility, and the kill may have interrupted a replacement of the file. | Open |
+| A disk with only missing copies keeps all 37 addresses, although the volunteer is told to switch off | The promise covers only exit code 0. | Open |
+
+## Planted bugs
+
+| Bug | Result |
+|---|---|
+| A start erases damaged labels | 1,444 copies wiped without an answer, on 2 peers |
+| A spare copy of a corrupt record is obsolete | 3 of 3 rescues fail |
+| A label is not repaired | One flipped bit makes a copy unreadable |
+| A returning peer answers before its check, and a client trusts the first view | **Missed twice**, the second time with the revoked peers partitioned from the others for over 4 s. Both runs restarted them, and none resumed a paused leader. The simulator has these mutations. |
+
+## Review of the changed tests since 812c015
+
+| Change | Verdict |
+|---|---|
+| The mutation test counted any failing seed | **Too weak, fixed.** The seed must pass without the mutation. |
+| The test of revoked and expired certificates skipped a message if any role may send it with that standing | **Weaker, restored.** |
+| 192 groups in `TestHolderWithABacklog…`; a wait of 40 s in `TestReceiverSendsItsCommit…` | **Reverted.** Both pass without the change. |
+| `TestSlowdownThatHasEnded…` calls every peer | Stricter. Its former form no longer catches its mutation. |
+| The simulator cancels 15% of operations, runs the shipped client, and runs in parallel | As strict. A cancelled write is still judged as refused or unknown, and trace hashes are still compared. |
+| `--force`, `--overwrite`, `StatRecord`, `RecordsOnly` | As strict: each selects the former behaviour. The checker's commands use the new `stat` and `ls`. |
+| The oracle accepts damage after two failed reads, rescues, and retained or unlisted copies | Accepted. Each needs an injected fault or a recovery, and two new checks bound a rescue. It accepts any sender for an adopted record, and counts failed reads over a copy's whole life. |
+| The oracle ignores an uninformed peer that was given up | Accepted. The clients' history still judges it. |
+| The log and label tests; a foreign caller is unreachable instead of denied; an expired client completes a handshake | As strict for the new behaviour. The access test denies that client's requests. |
+| Deleted tests of earlier releases, the proxy's delay and the client's directory pull | Their code is gone. The other deleted tests were moved or replaced. |
+| 6 more minutes for the checker on home links | Accepted. It bounds no promise, and every 60 s limit stands. |
