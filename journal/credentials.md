@@ -21,6 +21,8 @@ A year of 5% hourly churn among 12,000 peers is 5.3 million IDs. The signed orde
 for an ID, so even a sorted array beside the orders would make 17. The IDs are now packed and sorted inside the order, and the index has only
 6 bytes that lead to the order. `go test ./internal/core/directory -run '^$' -bench YearOfRevocations`, with one order of 600 IDs an hour:
 14.9 bytes of heap and 8.7 of file for each ID, and 0.8 µs for a lookup. An order itself has about 430 bytes, so single revocations are not compact.
+In memory the orders of one administrator share its certificate, which is most of that. Folding old revocations into a new order was rejected: a stolen key could
+fold them, and revoking that key would then void them all. Every separately signed order therefore keeps its 64-byte signature.
 
 ## The list of credentials
 

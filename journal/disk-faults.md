@@ -41,7 +41,26 @@ when it was cleared: otherwise each restart finds them again and stops the peer.
   released only after another read: 3 minutes later if no group expects an absent copy, when the store empties, or when a batch needs the room.
 - Running the CRC backwards locates any one wrong byte in linear time. A damaged digest is recomputed. The key has no checksum, so its 256 single-bit neighbours are tried
   against a GCM tag. Repairs stay in memory, because the copy leaves within an epoch and a write could harm the sector's other 31 labels.
-- Those 32 labels still share a sector. One sector each would make a batch of 4 KiB objects write twice as much.
+
+## Torn label sectors
+
+A store or wipe rewrote a sector with up to 31 labels of other copies. `TestPowerFailureThatDestroysALabelSectorLosesNoOtherCopy` destroys each sector in flight, and lost them.
+
+| Option | Result |
+|---|---|
+| One sector for each label | Not built: a batch of 4 KiB objects would write twice as much. |
+| A mirror of the label file | Not built: one more fsync in every store and wipe. |
+| Own sectors for each batch, and a backup in free pages before a partial wipe | Chosen. A handoff of a whole batch costs the same, and the format is unchanged. A partial wipe takes two fsyncs, and shares neither. |
+
+`GOMAXPROCS=4 go test -run '^$' -bench Rotation/4K -benchtime 600x ./internal/storage/blobstore`, three alternating runs at load averages of 200 to 750, in thousand objects/s.
+
+| 4 KiB objects | Before | After | Disk space per live byte |
+|---|---|---|---|
+| Batch 1 | 3.9, 0.2, 5.6 | 3.6, 2.9, 3.4 | 2.04, then 3.01 |
+| Batch 64 | 64, 48, 66 | 62, 51, 61 | 1.27, then 1.27 |
+| Batch 64, fragmented | 38, 26, 35 | interrupted, 26, 25 | 1.47, then 1.48 |
+
+A crash can leave a label and its backup. Opening treats them as one copy, whose wipe erases both. On a full file system there is no backup, because a wipe must not need space.
 
 ## Witness log
 
@@ -50,6 +69,7 @@ That shows no slowdown, and is too noisy to show more. A small append writes eig
 
 Keeping only the file's valid prefix was the first plan. A checkpoint has one record per group, so one bit in the first would still lose every group. The log therefore returns
 all valid records and marks the gaps, and each replica keeps its writes up to the first missing sequence number. A last frame that is one bit from valid is damage, not a torn write.
+So is one with a valid header or intact padding, if none of its 512-byte sectors is all zeros. A mistake in that direction costs one replica.
 
 ## Full copy-on-write file systems
 

@@ -14,8 +14,19 @@ also had separate drivers, so removing the fence from the shipped one failed no 
 
 The driver runs one step per call, so the simulator suspends, races and kills the shipped code. A silent peer holds one of 256 slots for 0.5 s, not for its 6 s timeout.
 
-A group with a sleeping witness stays blocked, even if most of its voters are revoked. That witness may be the only one that knows of a delete.
-Most blocked groups below have lost no majority at all, and heal when their witnesses wake.
+## Sleeping witnesses
+
+At first a sleeping witness blocked its group even if most voters were revoked, because it may be the only one that knows of a delete or a refused store.
+With 30 of 60 peers lost and 10 asleep, that left 72 of 128 groups blocked and rebuilt 30.
+
+| Option | Result |
+|---|---|
+| Ignore its ledger | A deleted document or a refused store returns. It is now a mutation that `TestSleepingWitnessSeeds` catches. |
+| Start a further generation from it when it wakes | Not built: its knowledge is void unless the generation between provably never opened, and that one's handoffs would have to be adopted again. |
+| Start closed, let no version supersede another, and merge its ledger when it wakes | Chosen. Knowledge that a version is gone only grows, so merges need no order. |
+
+The witness sends its ledger by itself, so one that wakes up in danger does not wait for the administrator.
+A group stays blocked if its unrevoked voters could form a majority. It has lost nothing, and heals when they wake.
 
 ## Measurements
 
@@ -34,11 +45,12 @@ go test ./test -run AfterMassLoss -v -mass-loss-peers 60 -mass-loss-groups 128 -
 | 10 | 16 | 3 | 43 | 14.5 s | 15.5 s |
 | 20 | 13 | 14 | 62 | 14.4 s | 16.9 s |
 | 30 | 10 | 30 | 72 | 14.7 s | 15.1 s |
+| 30 | 10, with the merge, at a load average above 200 | 58 | 46 | 20.5 s | 25.9 s |
 
 Two timeouts of 6 s dominate: one for the sleeping peers, and one for the groups without a majority.
 
 `TestRecoveryOfAllGroupsAsksEachPeerOnce` runs the driver against 12,000 mock peers and 1,024 groups, with a sixth revoked, a third of the rest silent,
-round trips of up to 160 ms, and no limit on CPU or bandwidth. In simulated time 19 generations start at 24.9 s, and their copies are adopted at 43.4 s. 399 groups wait for a witness.
+round trips of up to 160 ms, and no limit on CPU or bandwidth. In simulated time 40 generations start at 24.9 s, and their copies are adopted at 43.5 s. 378 groups, whose majority only sleeps, wait for a witness.
 
 ## Where claims and fences are kept
 

@@ -33,6 +33,12 @@ that waited during its pause. It holds back only group requests: an election amo
 Reading found two more. The router checked the generation of every reply except a refusal, so "not found" from an old generation passed.
 And a sample must include absent peers, because an isolated minority reports all the others as absent.
 
+## Calls in a split
+
+A peer repeats its check of 16 calls at most every 5 s, whatever the size of the archive. In a 60/40 split of 200 simulated peers, over 2 minutes, that was 2.16 calls
+per peer and second on the smaller side, and 0.64 on the larger. After three failed checks a peer now asks two unresponsive peers at a time: 0.7 on the smaller side, with 100 peers (`TestStandingChecksStayRareInASplit`).
+A connected peer keeps the full check, because noticing its isolation late can cause a wrong answer.
+
 ## Addresses
 
 A lookup by peer ID would let a client pull the directory one entry at a time, so addresses travel only with the replies that name their peers.

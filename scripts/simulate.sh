@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 seed_count=${1:-10000}
 first_seed=${2:-1001}
 process_count=${3:-$(getconf _NPROCESSORS_ONLN)}
-test_name=${4:-TestSeeds} # Or TestRecoverySeeds or TestRevocationSeeds.
+test_name=${4:-TestSeeds} # Or TestRecoverySeeds, TestSleepingWitnessSeeds or TestRevocationSeeds.
 chunk_size=200
 
 work_directory=$(mktemp -d)
