@@ -76,7 +76,7 @@ func New(config Config, stored []StoredBatch) *Holder {
 		inventory: inventory{groups: map[protocol.GroupID]*group{}},
 		admission: admission{streams: map[transferKey]bool{}},
 	}
-	h.dialQueue = h.reactor.NewCallQueue(maxContactSlotCount, contactSlotTimeout)
+	h.dialQueue = h.reactor.NewCallQueue(maxDialSlotCount, dialSlotTimeout)
 	h.scheduler = scheduler{timer: h.reactor.NewTimer(h.startDueHandoffs), epoch: h.table.GetSettings().Epoch}
 	h.link = bandwidth.New(bandwidth.Config{
 		Reactor: h.reactor, Shaper: config.Streamer, MaxUploadRate: config.MaxUploadRate, IsDialable: h.isDialable, OnChange: h.requestScheduling,

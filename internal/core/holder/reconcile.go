@@ -42,7 +42,7 @@ func (h *Holder) checkCopies(g *group) {
 		return
 	}
 	g.isChecking = true
-	h.contactGroup(g, func(done func()) { h.sendCheck(g, done) })
+	h.enqueueGroupCall(g, func(done func()) { h.sendCheck(g, done) })
 }
 
 func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }

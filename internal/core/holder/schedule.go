@@ -115,7 +115,7 @@ func (h *Holder) startDueHandoffs() {
 			hintsBudget--
 			h.requestHints(g)
 		default:
-			h.scheduler.timer.RunWithin(h.reactor.ScaleTimeout(contactSlotTimeout))
+			h.scheduler.timer.RunWithin(h.reactor.ScaleTimeout(dialSlotTimeout))
 		}
 	}
 }
@@ -143,11 +143,11 @@ func (h *Holder) countDueBatches(plan *bandwidth.Plan, now reactor.Instant) (due
 }
 
 // getHintsBudget returns how many more groups may be asked for placement hints. With a backlog nearly every group is due,
-// and placement hints beyond the handoffs that can start would expire unused. An unresponsive group counts only for contactSlotTimeout.
+// and placement hints beyond the handoffs that can start would expire unused. An unresponsive group counts only for dialSlotTimeout.
 func (h *Holder) getHintsBudget() int {
 	budget := h.reactor.ScaleConcurrency(bandwidth.MaxTransferCount)
 	for _, g := range h.inventory.groups {
-		if g.isRequestingHints && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(contactSlotTimeout) {
+		if g.isRequestingHints && !g.isBlocked && h.reactor.GetNow()-g.askedAt < h.reactor.ScaleTimeout(dialSlotTimeout) {
 			budget--
 		}
 	}
@@ -158,7 +158,7 @@ func (h *Holder) getHintsBudget() int {
 // leader, so that the batches of a group without a majority never occupy a handoff slot.
 func (h *Holder) requestHints(g *group) {
 	g.isRequestingHints, g.askedAt = true, h.reactor.GetNow()
-	h.contactGroup(g, func(done func()) {
+	h.enqueueGroupCall(g, func(done func()) {
 		routing.Call(h.router, g.id, &protocol.GetPlacementHints{}, h.router.ScaleTimeout(g.id, queryTimeout), func(hints *protocol.PlacementHints, err error) {
 			done()
 			h.recordGroupResult(g, err)

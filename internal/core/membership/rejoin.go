@@ -40,10 +40,10 @@ func (r *rejoiner) runRound() {
 			candidates, r.cursor = append(candidates, id), id
 		}
 	}
-	collectResults(candidates, r.contactPeer, func([]bool) { r.timer.Reset(minRejoinInterval) })
+	collectResults(candidates, r.pingCandidate, func([]bool) { r.timer.Reset(minRejoinInterval) })
 }
 
-func (r *rejoiner) contactPeer(peer protocol.PeerID, done func(isAlive bool)) {
+func (r *rejoiner) pingCandidate(peer protocol.PeerID, done func(isAlive bool)) {
 	r.pingPeer(peer, func(isAlive bool) {
 		if isAlive && r.windowSize > 1 {
 			r.windowSize = 1 // One exchange brings the whole directory.

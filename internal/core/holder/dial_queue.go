@@ -8,16 +8,16 @@ import (
 
 const (
 	// A group that answered within connectedPeriod can be reached over an open connection.
-	connectedPeriod     = 30 * time.Second
-	maxContactSlotCount = 4
-	// contactSlotTimeout frees the slot of a request that is unanswered, so that unresponsive groups do not block the rest.
-	contactSlotTimeout = 500 * time.Millisecond
+	connectedPeriod  = 30 * time.Second
+	maxDialSlotCount = 4
+	// dialSlotTimeout frees the slot of a request that is unanswered, so that unresponsive groups do not block the rest.
+	dialSlotTimeout = 500 * time.Millisecond
 )
 
-// contactGroup runs send, which must call done when its request ends. A request that probably needs a TLS handshake
+// enqueueGroupCall runs send, which must call done when its request ends. A request that probably needs a TLS handshake
 // waits for a slot: after a mass evacuation or a power failure every holder asks all of its groups at once, and each
 // handshake costs a leader about a millisecond. A group has at most two waiting requests: a check, and one for placement hints.
-func (h *Holder) contactGroup(g *group, send func(done func())) {
+func (h *Holder) enqueueGroupCall(g *group, send func(done func())) {
 	switch {
 	case g.isBlocked:
 		h.dialQueue.EnqueueCall(reactor.PriorityLow, send)
