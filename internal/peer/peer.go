@@ -153,7 +153,9 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.table.Observe(func(directory.Change) { p.updateConnectionLimit() })
 		p.updateConnectionLimit()
 		p.logEvacuation()
-		p.scheduleMaintenance(&heapTuner{})
+		processors := newProcessorTuner(p.host.Reactor.Clock)
+		p.host.OnEvent = processors.recordEvent
+		p.scheduleMaintenance(&heapTuner{}, processors)
 		p.monitorReachability(bound)
 	})
 	return err
@@ -189,8 +191,9 @@ func (p *Peer) updateConnectionLimit() {
 }
 
 // scheduleMaintenance repeats all periodic work of the process with one timer. It must be called inside an event.
-func (p *Peer) scheduleMaintenance(heap *heapTuner) {
+func (p *Peer) scheduleMaintenance(heap *heapTuner, processors *processorTuner) {
 	p.host.Reactor.RunAfter(maintenanceInterval, func() {
+		processors.releaseIdleProcessors()
 		p.runInBackground(func() error {
 			heap.adjustGCPercent()
 			if err := p.applyRecordedState(); err != nil {
@@ -201,7 +204,7 @@ func (p *Peer) scheduleMaintenance(heap *heapTuner) {
 			if err != nil && p.lifetime.Err() == nil {
 				p.logger.Error("checking the data directory failed", "error", err)
 			}
-			p.scheduleMaintenance(heap)
+			p.scheduleMaintenance(heap, processors)
 		})
 	})
 }

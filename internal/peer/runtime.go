@@ -2,30 +2,21 @@ package peer
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 )
 
-// journal/peer-runtime.md has the measurements behind these values. GOMAXPROCS and GOGC in the environment override them.
+// journal/peer-runtime.md has the measurements behind these values. GOGC in the environment overrides them.
 const (
-	// maxProcessorCount is low because events are serialized: further processors add idle spinning and allocator caches.
-	maxProcessorCount = 2
-	gcPercentStep     = 10
-	minGCPercent      = 25
-	maxGCPercent      = 300
+	gcPercentStep = 10
+	minGCPercent  = 25
+	maxGCPercent  = 300
 	// A live heap above largeHeapBytes is mostly ledgers, which have no pointers to scan, so its minimum is gcPercentStep.
 	largeHeapBytes = 8 << 20
 	// The heap may also grow by the mean allocation of averagedPeriodCount periods, up to maxAveragedBytes.
 	averagedPeriodCount = 4
 	maxAveragedBytes    = 8 << 20
 )
-
-func limitProcessors() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
-	}
-}
 
 // heapTuner lets the heap grow by what the process allocated in the last period. A quiet peer
 // therefore stays near its live heap, and a busy one spends memory to collect less often.

@@ -29,6 +29,8 @@ type Network interface {
 type Loop struct {
 	// Reactor, and all state that its callbacks use, may be accessed only inside Run.
 	Reactor *reactor.Reactor
+	// OnEvent, unless nil, runs at the start of each event. It may be set only inside Run.
+	OnEvent func()
 	network Network
 
 	mutex     sync.Mutex
@@ -68,6 +70,9 @@ func (l *Loop) runExclusively(event func()) bool {
 	defer l.mutex.Unlock()
 	if l.isStopped {
 		return false
+	}
+	if l.OnEvent != nil {
+		l.OnEvent()
 	}
 	event()
 	// A later deadline keeps the runtime timer: one early wake-up costs less than a reset for each call.
