@@ -22,7 +22,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "RevocationSeeds",
+		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "JustBeforeARecovery",
 		original: "response.IsIsolated = true", replacement: "response.IsIsolated = false",
 	},
 	{
@@ -30,11 +30,11 @@ var mutations = []mutation{
 		original: "AwaitWitnesses(request.AwaitedWitnesses)", replacement: "AwaitWitnesses(nil)",
 	},
 	{
-		name: "version superseded before the merge", file: "core/ledger/recovery.go", tests: "SleepingWitnessSeeds",
+		name: "version superseded before the merge", file: "core/ledger/recovery.go", tests: "RefusedStoreThatOnly",
 		original: "if l.recovery.isAwaitingWitness() &&", replacement: "if false &&",
 	},
 	{
-		name: "older version wiped before the merge", file: "core/ledger/rescue.go", tests: "SleepingWitnessSeeds",
+		name: "older version wiped before the merge", file: "core/ledger/rescue.go", tests: "RefusedStoreThatOnly",
 		original: " || l.mayBeRestored(ref, current)", replacement: "",
 	},
 	{

@@ -161,7 +161,10 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
 	}
 	object.record, object.exists = *record, true
-	object.newest.observeRecord(record)
+	// A group that awaits a witness serves nothing, and may yet learn that a store which it has adopted never committed.
+	if record.Label.Version <= object.newest.ref.Version || !o.getGroupState(record.Label.Object).ledger.IsAwaitingWitness() {
+		object.newest.observeRecord(record)
+	}
 	o.checkSparesAreKept(record)
 	return object
 }

@@ -131,3 +131,54 @@ func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
 		}
 	}
 }
+
+func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) {
+	t.Parallel()
+	for _, hasSurvivor := range []bool{false, true} {
+		runPausedScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 5 * time.Second}, func(c *cluster) {
+			_, followers := c.getRoles()
+			sleeper, outdated := followers[0], followers[1]
+			outdated.crashPeer(false)
+			receiver := c.abortDeliveredStore()
+			removeCut := c.isolateHosts(sleeper)
+			for _, h := range c.listWitnesses() {
+				if h != sleeper && (h != outdated || !hasSurvivor) {
+					h.destroyHost()
+				}
+			}
+			outdated.startPeer()
+			receiver.startPeer()
+			s := &recoveryScenario{injector: &injector{cluster: c}}
+			s.runUntilAdopted([]*host{sleeper})
+			c.RunFor(4 * time.Minute) // Every holder has asked about its copies.
+			recorded := getValue(c.oracle.objects[c.objects[0]].record.Label.Digest)
+			c.assertTrue(!hasSurvivor || recorded == 1, "value %d has replaced the survivor's record before the merge", recorded)
+			removeCut()
+			c.waitForCondition(time.Minute, "the witness has merged its ledger", sleeper.node.Witness.IsEmpty)
+			c.resumeRecovery(sleeper)
+			c.assertFirstObjectIs(1)
+		})
+	}
+}
+
+// abortDeliveredStore returns a stopped peer with the copy of a store that its group has aborted.
+func (c *cluster) abortDeliveredStore() (receiver *host) {
+	writer := c.startClient(protocol.RoleWriter)
+	c.holdMessages(func(from, _ *host, message protocol.Message) (isCommit bool) {
+		if request, isRequest := message.(*protocol.GroupRequest); isRequest && receiver == nil {
+			if _, isCommit = request.Body.Message.(*protocol.Commit); isCommit {
+				receiver = from
+			}
+		}
+		return isCommit
+	})
+	writer.process.Run(func() { writer.storeObjects(c.objects[:1], smallObjectSize, false, func() {}) })
+	c.assertTrue(c.RunUntil(time.Minute, func() bool { return receiver != nil }), "no receiver sent a Commit")
+	receiver.crashPeer(false)
+	writer.process.Crash(true)
+	c.waitForCondition(25*time.Second, "the store is aborted", func() bool {
+		return c.oracle.groups[0].ledger.GetStatus(&protocol.GetGroupStatus{}, 0, 0).PendingTransferCount == 0
+	})
+	c.RunFor(time.Second)
+	return receiver
+}

@@ -139,8 +139,7 @@ func (s *revocationScenario) removeHosts() (returnHost func(*host)) {
 	}
 }
 
-func (s *revocationScenario) recoverGroup() {
-	present := s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
+func (s *revocationScenario) giveUpHosts() {
 	for _, h := range s.absent {
 		for _, key := range h.disk.listCopyKeys() {
 			s.oracle.lostCopies[key] = true
@@ -149,6 +148,11 @@ func (s *revocationScenario) recoverGroup() {
 			s.publishOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
 		}
 	}
+}
+
+func (s *revocationScenario) recoverGroup() {
+	present := s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
+	s.giveUpHosts()
 	s.oracle.acceptsStale = !s.isRevoked
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
 		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: true})
@@ -250,5 +254,26 @@ func TestResumedLeaderAnswersNobodyBeforeItHasCheckedItsStanding(t *testing.T) {
 		c.waitForCondition(5*time.Second, "the leader knows of its revocation", leader.node.IsRevoked)
 		c.RunFor(time.Second)
 		c.assertTrue(code == protocol.CodeNotWitness, "the request that waited during the pause has code %s, expected not_witness", code)
+	})
+}
+
+func TestClientThatComparedViewsJustBeforeARecoveryReadsNothingStale(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		reader := c.clients[0]
+		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}}, append(c.listWitnesses(), c.getHolder(c.objects[0])), true}
+		c.addCut(func(from, to protocol.PeerID) bool {
+			source, destination := c.hostsByID[from], c.hostsByID[to]
+			return from != reader.process.Caller.ID && to != reader.process.Caller.ID && s.isAbsent(source) != s.isAbsent(destination)
+		})
+		c.RunFor(isolationDetectionTime)
+		s.giveUpHosts()
+		run := c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim)
+		isCompared := false
+		reader.process.Run(func() { reader.router.RefreshNow(func(error) { isCompared = true }) })
+		c.waitForCondition(time.Minute, "the client has compared views", func() bool { return isCompared })
+		run.requireFinish()
+		c.assertResult(c.readFirstObject(), resultNotFound)
 	})
 }

@@ -28,6 +28,9 @@ func (l *Ledger) AwaitWitnesses(witnesses []protocol.Member) {
 	l.recovery.mergeState = mergeState{awaitedWitnesses: slices.Concat(l.recovery.awaitedWitnesses, witnesses)}
 }
 
+// IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version is gone.
+func (l *Ledger) IsAwaitingWitness() bool { return l.recovery.isAwaitingWitness() }
+
 func (s *mergeState) isAwaitingWitness() bool { return len(s.awaitedWitnesses) > 0 }
 
 func (s *mergeState) releaseWitnesses(released ...protocol.Member) {
