@@ -138,7 +138,7 @@ func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) 
 		runPausedScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 5 * time.Second}, func(c *cluster) {
 			_, followers := c.getRoles()
 			sleeper, outdated := followers[0], followers[1]
-			outdated.crashPeer(false)
+			reconnectOutdated := c.isolateHosts(outdated)
 			receiver := c.abortDeliveredStore()
 			removeCut := c.isolateHosts(sleeper)
 			for _, h := range c.listWitnesses() {
@@ -146,7 +146,7 @@ func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) 
 					h.destroyHost()
 				}
 			}
-			outdated.startPeer()
+			reconnectOutdated()
 			receiver.startPeer()
 			s := &recoveryScenario{injector: &injector{cluster: c}}
 			s.runUntilAdopted([]*host{sleeper})
