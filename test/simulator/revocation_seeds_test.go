@@ -257,23 +257,55 @@ func TestResumedLeaderAnswersNobodyBeforeItHasCheckedItsStanding(t *testing.T) {
 	})
 }
 
-func TestClientThatComparedViewsJustBeforeARecoveryReadsNothingStale(t *testing.T) {
-	t.Parallel()
+// runBeforeRecovery runs script once the witnesses and the holder are revoked and cut off from all but the client, and a recovery is claimed.
+func runBeforeRecovery(t *testing.T, script func(*cluster, *recoveryRun)) {
 	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
-		reader := c.clients[0]
+		clientID := c.clients[0].process.Caller.ID
 		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}}, append(c.listWitnesses(), c.getHolder(c.objects[0])), true}
 		c.addCut(func(from, to protocol.PeerID) bool {
-			source, destination := c.hostsByID[from], c.hostsByID[to]
-			return from != reader.process.Caller.ID && to != reader.process.Caller.ID && s.isAbsent(source) != s.isAbsent(destination)
+			return from != clientID && to != clientID && s.isAbsent(c.hostsByID[from]) != s.isAbsent(c.hostsByID[to])
 		})
 		c.RunFor(isolationDetectionTime)
 		s.giveUpHosts()
-		run := c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim)
-		isCompared := false
-		reader.process.Run(func() { reader.router.RefreshNow(func(error) { isCompared = true }) })
-		c.waitForCondition(time.Minute, "the client has compared views", func() bool { return isCompared })
+		script(c, c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim))
+	})
+}
+
+func (cl *client) waitForComparison() {
+	isCompared := false
+	cl.process.Run(func() { cl.router.RefreshNow(func(error) { isCompared = true }) })
+	cl.cluster.waitForCondition(time.Minute, "the client has compared views", func() bool { return isCompared })
+}
+
+func TestClientThatComparedViewsJustBeforeARecoveryReadsNothingStale(t *testing.T) {
+	t.Parallel()
+	runBeforeRecovery(t, func(c *cluster, run *recoveryRun) {
+		c.clients[0].waitForComparison()
 		run.requireFinish()
 		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestStoreThatASupersededGenerationCommitsIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	runBeforeRecovery(t, func(c *cluster, run *recoveryRun) {
+		writer, isCommitHeld, hasEnded := c.clients[0], false, false
+		deliverHeld := c.holdMessages(func(_, _ *host, message protocol.Message) (isCommit bool) {
+			if request, isRequest := message.(*protocol.GroupRequest); isRequest {
+				_, isCommit = request.Body.Message.(*protocol.Commit)
+			}
+			isCommitHeld = isCommitHeld || isCommit
+			return isCommit
+		})
+		var stored *operation
+		writer.process.Run(func() { stored = writer.storeObjects(c.objects, smallObjectSize, false, func() { hasEnded = true })[0] })
+		c.waitForCondition(operationTimeout, "the receiver commits", func() bool { return isCommitHeld })
+		run.requireThrough(recovery.StepList)
+		writer.waitForComparison()
+		c.holdMessages(func(_, _ *host, _ protocol.Message) bool { return false })
+		deliverHeld()
+		c.waitForCondition(2*operationTimeout, "the store ends", func() bool { return hasEnded })
+		c.assertResult(stored, resultUnknown)
 	})
 }

@@ -187,7 +187,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 	s.upload = s.client.uploader.SendObjects(prepared.Receiver, header, bodies, func(outcome *protocol.Outcome, err error) {
 		stallErr := m.stopChecks()
 		if err == nil {
-			err = checkCodeCount(outcome.Codes, len(s.writes))
+			err = cmp.Or(checkCodeCount(outcome.Codes, len(s.writes)), s.client.router.AcceptTransfer(s.group, prepared.Transfer))
 		}
 		if err != nil {
 			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), m.getProgressDuration())
