@@ -105,6 +105,25 @@ func TestRolledBackReplicaDoesNotConfirmARead(t *testing.T) {
 	})
 }
 
+func TestHolderThatLearnsOfItsRevocationDuringAConfirmationDoesNotServe(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.RunFor(2 * time.Second)
+		revoked := c.getHolder(c.objects[0])
+		deliverReports := c.holdMessages(func(_, to *host, _ protocol.Message) bool { return to == revoked })
+		var reply readReply
+		revoked.process.Run(func() { revoked.serveRead(c.objects[0], func(actual readReply) { reply = actual }) })
+		c.RunFor(500 * time.Millisecond)
+		revoked.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}}))
+		c.waitForCondition(time.Second, "the holder knows of its revocation", revoked.node.IsRevoked)
+		deliverReports()
+		c.RunFor(10 * time.Second)
+		c.assertTrue(reply.err != nil, "the revoked holder replied %+v, expected a refusal", reply)
+	})
+}
+
 func TestConfirmationOverlapsTheHandshake(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {

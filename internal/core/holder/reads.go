@@ -17,6 +17,8 @@ func (h *Holder) confirmRead(object protocol.ObjectID, announced *announcedRead,
 		switch held := h.inventory.findCopy(id, location.Copy); {
 		case err != nil:
 			done(protocol.Location{}, protocol.Label{}, err)
+		case h.table.IsRevoked(h.reactor.Self): // Witnesses that were revoked with it may have given the answer.
+			done(protocol.Location{}, protocol.Label{}, protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", h.reactor.Self))
 		case location.Holder != h.reactor.Self:
 			location.Contacts = h.table.AppendContacts(nil, location.Holder)
 			done(location, protocol.Label{}, nil)
