@@ -30,6 +30,12 @@ func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Gen
 func (r *Router) mergeContacts(contacts []protocol.PeerRecord) {
 	if r.viewer != nil && !r.viewer.IsAdministrator {
 		r.table.MergeContacts(contacts)
+		// The client is about to dial these peers, and a comparison may be trying an outdated address of the profile.
+		for _, contact := range contacts {
+			if r.viewer.dialCounts[contact.ID] > 0 {
+				r.viewer.OverrideAddress(contact.ID, "")
+			}
+		}
 	}
 }
 

@@ -176,7 +176,13 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 		if r.viewer == nil || err != nil {
 			done(response, err)
 		} else {
-			r.viewer.awaitFreshView(r.viewer.getRequiredStart(response.IsIsolated, requestedAt), func(err error) { done(response, err) })
+			r.viewer.awaitFreshView(r.viewer.getRequiredStart(response.IsIsolated, requestedAt), func(err error) {
+				// A revoked witness may not know of its revocation, nor the client of the recovery that followed it.
+				if err == nil && r.viewer.isRetired(target) {
+					err = protocol.NewError(protocol.CodeNotWitness, "witness %s of group %d is revoked or has left", target, request.Group)
+				}
+				done(response, err)
+			})
 		}
 	})
 }
