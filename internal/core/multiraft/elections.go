@@ -42,6 +42,7 @@ func (r *Replica) tickElectionClock() {
 		r.expireLeaderLease()
 		r.resetElectionClock()
 		assertNoError(r.node.Campaign()) // Raft ignores it on a learner.
+		r.host.markDirty(r)
 	}
 }
 

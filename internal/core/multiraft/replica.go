@@ -122,10 +122,10 @@ func (r *Replica) tickReplica() {
 	if r.IsActive() {
 		if r.leadership != nil {
 			r.node.Tick()
+			r.host.markDirty(r)
 		} else if !r.isAwaitingSlowLeader() {
 			r.tickElectionClock()
 		}
-		r.host.markDirty(r)
 		r.compactLog()
 		if r.leadership != nil {
 			// The bootstrap member of a generation keeps polling until it has voters, because another recovery may have replaced it.
@@ -136,7 +136,7 @@ func (r *Replica) tickReplica() {
 		}
 	}
 	// Without a leader the replica may have been removed, and only a poll can tell.
-	if now-r.lastLeaderTime > timing.ElectionTimeout || r.getTail().isBehind(r.floor) {
+	if now-r.lastLeaderTime > timing.ElectionTimeout || r.floor != (logTail{}) && r.getTail().isBehind(r.floor) {
 		r.schedulePoll(pollInterval)
 	} else if _, isMember := r.getRoute().FindReplica(r.id); !isMember {
 		r.schedulePoll(0)
