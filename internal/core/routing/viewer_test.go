@@ -24,7 +24,7 @@ func (f *clientFixture) Send(_ protocol.PeerID, envelope protocol.Envelope) { f.
 func newClientFixture() *clientFixture {
 	f := &clientFixture{overrides: map[protocol.PeerID]string{}}
 	r := reactor.New(reactor.Config{Self: 100, Clock: f, Network: f, Random: rand.New(rand.NewPCG(1, 2))})
-	f.Router = NewClient(r, directory.NewTable(protocol.Archive{GroupCount: 1}), ClientConfig{
+	f.Router = NewClient(r, directory.NewTable(directory.Archive{GroupCount: 1}), ClientConfig{
 		OverrideAddress: func(peer protocol.PeerID, address string) { f.overrides[peer] = address },
 		SaveContacts:    func([]protocol.PeerRecord) {},
 	})
