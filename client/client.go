@@ -36,6 +36,8 @@ type Client struct {
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
 
+	readAdmission readAdmission
+
 	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
 }
@@ -109,7 +111,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	}
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	groupCount := connection.GetArchive().GroupCount
-	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount}
+	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
 	config.Reactor, config.Table, config.Router = connection.GetCore()
 	c.operations = operation.NewClient(config)

@@ -63,6 +63,11 @@ func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Rea
 	if options.Length < 0 {
 		return nil, wrapError("get", name, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length))
 	}
+	slot, err := c.readAdmission.acquireSlot(ctx)
+	if err != nil {
+		return nil, wrapError("get", name, err)
+	}
+	defer c.readAdmission.releaseSlot(slot)
 	source := &sealedReader{client: c, ctx: ctx, object: c.resolveName(name), viaPeer: options.ViaPeer, noWait: options.NoWait}
 	if options.UnlessVersion != 0 {
 		version, err := source.confirmVersion()
