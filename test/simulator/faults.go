@@ -234,7 +234,7 @@ func (i *injector) alertDomain(victim *host) {
 	i.recordEvent("alert", "domain", victim.record.Domain)
 	i.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Domain: victim.record.Domain})
 	i.scheduleUndo(func() {
-		// The first host is never destroyed, so the order spreads once it runs.
-		i.hosts[0].saveOrder(i.signOrder(protocol.Order{Kind: protocol.OrderClearAlert, Domain: victim.record.Domain}))
+		// The order spreads once that host runs.
+		i.listHosts(func(h *host) bool { return !h.isDestroyed })[0].saveOrder(i.signOrder(protocol.Order{Kind: protocol.OrderClearAlert, Domain: victim.record.Domain}))
 	})
 }
