@@ -217,7 +217,7 @@ func (o *oracle) recordDurableCopy(h *host, key copyKey) {
 	if o.durableCopies[key] = h; h.isUninformed() {
 		o.lostCopies[key] = true
 	}
-	if protocol.Position(key.transfer).GetGeneration() < o.getGroupState(key.object).position.GetGeneration() {
+	if protocol.Position(key.transfer).GetGeneration() < h.table.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration() {
 		o.unlistedCopies[key] = true
 	}
 }
