@@ -299,7 +299,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "replica of a damaged log votes", file: "core/multiraft/restart.go", tests: "DamagedLogs",
-		original: `replica.retireReplica("the witness log is damaged")`, replacement: "_ = replica",
+		original: `replica.disqualifyReplica("the witness log is damaged")`, replacement: "_ = replica",
 	},
 	{
 		name: "failed append blocks the last checkpoint", file: "core/multiraft/log_writer.go", tests: "FullDisk",

@@ -58,7 +58,7 @@ type Status struct {
 	ReplicaCount  int
 	LeaderCount   int
 	ElectionCount uint64 // Elections won.
-	RetiredCount  uint64 // Replicas retired on evidence of a rollback.
+	RetiredCount  uint64 // Replicas disqualified on evidence of a rollback.
 }
 
 // NewHost restores the replicas in config.Records and starts their restart checks.
@@ -81,7 +81,7 @@ func NewHost(config Config) (*Host, error) {
 		restored.beginRestartCheck()
 	}
 	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {
-		h.retireAllReplicas()
+		h.disqualifyAllReplicas()
 	}
 	reactor.Handle(r, h.handleRaftBatch)
 	reactor.Handle(r, h.handleSnapshotChunk)

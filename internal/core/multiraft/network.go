@@ -120,7 +120,7 @@ func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatc
 			if replica.leadership != nil {
 				replica.leadership.recordWatermarks(protocol.ReplicaID(message.GetFrom()), packet.Watermarks)
 			}
-			if !replica.isRetired {
+			if !replica.isDisqualified {
 				replica.stepMessage(request.Caller.ID, message)
 				continue
 			}
@@ -156,7 +156,7 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 		}
 		// A heartbeat's commit index never exceeds what this replica acknowledged.
 		if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.getTail().index {
-			r.retireReplica("the leader has an acknowledgement beyond the local log")
+			r.disqualifyReplica("the leader has an acknowledgement beyond the local log")
 			return
 		}
 		r.recordLeaderMessage(sender)

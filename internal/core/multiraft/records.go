@@ -14,7 +14,7 @@ import (
 // newWrite returns a write of the replica's hard state and the given entries.
 func (s *replicaState) newWrite(entries []*raftpb.Entry) protocol.ReplicaWrite {
 	write := protocol.ReplicaWrite{
-		Group: s.group, Replica: s.id, Sequence: s.sequence, IsRetired: s.isRetired,
+		Group: s.group, Replica: s.id, Sequence: s.sequence, IsRetired: s.isDisqualified,
 		Term: s.term, Vote: s.vote, Commit: s.commit, Watermarks: slices.Clone(s.watermarks),
 	}
 	for _, entry := range entries {
@@ -103,7 +103,7 @@ func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
 		}}))
 	}
 	s.term, s.vote, s.commit = write.Term, write.Vote, max(write.Commit, s.getAppliedIndex())
-	s.sequence, s.isRetired, s.watermarks = write.Sequence, write.IsRetired, write.Watermarks
+	s.sequence, s.isDisqualified, s.watermarks = write.Sequence, write.IsRetired, write.Watermarks
 	if last := s.getTail().index; s.commit > last {
 		return fmt.Errorf("commit index %d exceeds last index %d", s.commit, last)
 	}

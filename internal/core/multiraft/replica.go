@@ -27,7 +27,7 @@ type Replica struct {
 	*replicaState
 	host *Host
 
-	// node is nil while the replica takes no part in Raft: during its restart check, and once retired or deleted.
+	// node is nil while the replica takes no part in Raft: during its restart check, and once disqualified or deleted.
 	node       *raft.RawNode
 	leader     protocol.ReplicaID
 	leadership *Leader // Set while this replica is the leader.

@@ -12,7 +12,7 @@ import (
 //
 //  1. It resumes when every other voter of the newest reported configuration has
 //     answered, or after restartTimeout with a majority that counts itself.
-//  2. A watermark of a write that its disk lacks retires it. The leader then replaces it.
+//  2. A watermark of a write that its disk lacks disqualifies it. The leader then replaces it.
 //  3. While its log is behind the freshest reported, it does not campaign, votes
 //     only for logs that fresh, and polls again.
 //  4. It resumes in the highest reported term, and casts no new vote in that term.
@@ -46,7 +46,7 @@ func (r *Replica) schedulePoll(delay time.Duration) {
 	}
 }
 
-func (r *Replica) isCheckingRestart() bool { return r.node == nil && !r.isRetired }
+func (r *Replica) isCheckingRestart() bool { return r.node == nil && !r.isDisqualified }
 
 func (r *Replica) startPoll() {
 	round := &poll{newest: r.getRoute(), answers: map[protocol.ReplicaID]*protocol.ReplicaState{}}
@@ -160,26 +160,26 @@ func (r *Replica) forfeitVote(term uint64) {
 	}
 }
 
-// retireReplica permanently withdraws a replica whose disk may have lost promises.
+// disqualifyReplica permanently withdraws a replica whose disk may have lost promises.
 // Its log stays until the group has removed it, because a recovery may need it.
-func (r *Replica) retireReplica(reason string) {
-	if r.isRetired {
+func (r *Replica) disqualifyReplica(reason string) {
+	if r.isDisqualified {
 		return
 	}
 	r.host.reactor.Logger.Warn("retiring a replica that may have lost writes", "group", r.group, "evidence", reason)
 	r.host.counters.RetiredCount++
 	r.stopRaft()
-	r.isRetired = true
+	r.isDisqualified = true
 	if r.ledger != nil {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
 }
 
-// retireAllReplicas replaces a damaged log by what remains of it. Any of the replicas may have lost a vote or an acknowledged entry.
-func (h *Host) retireAllReplicas() {
+// disqualifyAllReplicas replaces a damaged log by what remains of it. Any of the replicas may have lost a vote or an acknowledged entry.
+func (h *Host) disqualifyAllReplicas() {
 	h.reactor.Logger.Error("the witness log is damaged; its replicas no longer vote, and stay until their groups have replaced them")
 	for _, replica := range h.ordered {
-		replica.retireReplica("the witness log is damaged")
+		replica.disqualifyReplica("the witness log is damaged")
 	}
 	h.writer.needsCheckpoint, h.writer.needsRewrite = true, true
 	h.writer.startWrite()
@@ -194,7 +194,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	tail := replica.getTail()
 	return &protocol.ReplicaState{
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
-		IsRetired: replica.isRetired, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
+		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 	}
 }
 

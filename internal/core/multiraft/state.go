@@ -20,12 +20,12 @@ type replicaState struct {
 	id     protocol.ReplicaID
 	ledger *ledger.Ledger // Nil until a new replica receives its first snapshot.
 
-	term       uint64
-	vote       protocol.ReplicaID
-	commit     uint64
-	sequence   uint64 // Number of writes submitted to the log.
-	isRetired  bool
-	watermarks watermarkSet // Of the other members.
+	term           uint64
+	vote           protocol.ReplicaID
+	commit         uint64
+	sequence       uint64 // Number of writes submitted to the log.
+	isDisqualified bool
+	watermarks     watermarkSet // Of the other members.
 }
 
 func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaState {

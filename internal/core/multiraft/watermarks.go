@@ -69,11 +69,11 @@ func (r *Replica) appendWatermarks(marks []protocol.Watermark) []protocol.Waterm
 	return marks
 }
 
-// mergeWatermarks records what another peer knows, and retires the replica if that proves a rollback.
+// mergeWatermarks records what another peer knows, and disqualifies the replica if that proves a rollback.
 func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
-			r.retireReplica("another peer remembers a write that the local log lacks")
+			r.disqualifyReplica("another peer remembers a write that the local log lacks")
 		}
 	}
 	r.watermarks.mergeMarks(marks)

@@ -12,7 +12,7 @@ import (
 // ErrGroupIsAlive is matched by the error for a group that needs no recovery.
 var ErrGroupIsAlive = errors.New("the group is not rebuilt")
 
-// survivor is a replica that a peer reported. A retired one, such as the valid prefix of a damaged log, cannot vote but is a survivor.
+// survivor is a replica that a peer reported. A disqualified one, such as the valid prefix of a damaged log, cannot vote but is a survivor.
 type survivor struct {
 	peer protocol.PeerID
 	protocol.ReplicaState
