@@ -6,6 +6,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -19,8 +20,6 @@ const (
 	comparisonInterval = 10 * time.Second
 	// minComparisonInterval limits the rate of the comparisons that failures cause.
 	minComparisonInterval = time.Second
-	// MaxViewAge is the time after a comparison from which a client accepts no answer until it has made another.
-	MaxViewAge = 20 * time.Second
 
 	// MaxContactCount is the number of learned contacts that a client keeps, beside those of its profile.
 	MaxContactCount = 24
@@ -65,9 +64,7 @@ type viewer struct {
 	finishedAt, comparedAt      reactor.Instant
 	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
 	startedAt, viewStartedAt reactor.Instant
-	// isConnected means that the last comparison got the views that it requires, so that another would be quick.
-	isConnected        bool
-	comparedAtWallTime protocol.Timestamp
+	comparedAtWallTime       protocol.Timestamp
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
@@ -115,9 +112,8 @@ func (v *viewer) compareSoon(done func(error)) {
 
 // getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
 // Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request.
-// A client that is itself cut off is exempt, because each of its comparisons waits for the silent contacts.
 func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
-	if isIsolated && v.isConnected {
+	if isIsolated {
 		return requestedAt
 	}
 	return 0
@@ -126,7 +122,7 @@ func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) 
 // isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
 func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
 	age := max(v.reactor.GetNow()-v.comparedAt, v.reactor.Clock.GetWallTime().Sub(v.comparedAtWallTime))
-	return v.hasView && age < MaxViewAge && v.viewStartedAt >= requiredStart
+	return v.hasView && age < timing.MaxViewAge && v.viewStartedAt >= requiredStart
 }
 
 // awaitFreshView runs done at once if the last comparison is recent enough, and otherwise after one that is.
@@ -150,7 +146,6 @@ func (v *viewer) compareViews() {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
 	poll.done = func(views []peerView, err error) {
-		v.isConnected = countConnectedViews(views) >= requiredViewCount
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
 		} else {

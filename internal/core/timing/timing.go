@@ -16,10 +16,18 @@ const (
 	GroupRequestTimeout = 5 * time.Second
 	// PartInterval separates the events of a job that reads a whole ledger, so that heartbeats and requests run between them.
 	PartInterval = time.Millisecond
+	// MaxViewAge is the time after a comparison of views from which a client accepts no answer until it has made another.
+	MaxViewAge = 20 * time.Second
+	// StandingLease is how long a peer counts as connected after the start of a check that most of its sample answered.
+	StandingLease = 30 * time.Second
+	// LeaseExpiryDelay is how long a recovery beside revoked peers waits between its last fence and the opening of a group.
+	LeaseExpiryDelay = 32 * time.Second
 )
 
 // Each conversion fails to compile if its operand is negative, which asserts the relation above it.
 const (
+	// No lease and no comparison from before a recovery's fences is valid when the group opens, although clock rates differ by 5%.
+	_ = uint64(LeaseExpiryDelay - max(StandingLease, MaxViewAge)*21/20)
 	// Two lost heartbeats cause no election.
 	_ = uint64(ElectionTimeout - 3*TickInterval)
 	// A follower waits for a forwarded request until it would have replaced an unresponsive leader.
