@@ -38,6 +38,10 @@ const (
 // checkBackoff follows a full check that decides nothing.
 var checkBackoff = reactor.Backoff{Min: time.Second, Max: 15 * time.Second}
 
+// secondFamilyBackoff shortens the first intervals of a peer whose public IPv6 address is not announced.
+// A check is conclusive with one family, although the observers of the other may have been unreachable.
+var secondFamilyBackoff = reactor.Backoff{Min: 2 * portCheckInterval, Max: fullCheckInterval}
+
 // Config holds the dependencies of a Monitor. Table and Gossip are used only inside Host.Run.
 type Config struct {
 	Identity   *identity.Identity
@@ -75,10 +79,10 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer relays.Wait()
 	relays.Go(func() { m.maintainRelays(ctx) })
 	defer m.removeMapping(context.WithoutCancel(ctx))
-	for retryCount := 0; ctx.Err() == nil; {
+	for retryCount, checkCount := 0, 0; ctx.Err() == nil; {
 		if m.checkAddresses(ctx) {
-			retryCount = 0
-			m.waitForChange(ctx)
+			m.waitForChange(ctx, m.getCheckInterval(checkCount))
+			retryCount, checkCount = 0, checkCount+1
 		} else {
 			waitForSignal(ctx, nil, checkBackoff.GetDelay(retryCount))
 			retryCount++
@@ -86,9 +90,16 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-// waitForChange returns when a full check is due.
-func (m *Monitor) waitForChange(ctx context.Context) {
-	for range fullCheckInterval / portCheckInterval {
+func (m *Monitor) getCheckInterval(checkCount int) time.Duration {
+	if m.getSelf().Reachability.SecondAddress == "" && m.findInterfaceAddress(transport.FamilyIPv6).IsValid() {
+		return secondFamilyBackoff.GetDelay(checkCount)
+	}
+	return fullCheckInterval
+}
+
+// waitForChange returns when a full check is due, after about interval at the latest.
+func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
+	for range interval / portCheckInterval {
 		if waitForSignal(ctx, m.checkRequests, portCheckInterval) {
 			return
 		}

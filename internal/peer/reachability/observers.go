@@ -52,20 +52,25 @@ func IsPublicAddress(address string) bool {
 // checkInterfaceAddress asks observers of any family to dial a public address of this machine.
 // Without it, no peer could be the first of an archive to announce an address of its second family.
 func (m *Monitor) checkInterfaceAddress(ctx context.Context, family transport.Family) finding {
-	interfaceAddresses, _ := net.InterfaceAddrs() // Without them there is nothing to check.
-	for _, interfaceAddress := range interfaceAddresses {
-		prefix, _ := netip.ParsePrefix(interfaceAddress.String()) // An invalid one is not public.
-		address := netip.AddrPortFrom(prefix.Addr(), m.ListenPort)
-		if !IsPublicAddress(address.String()) || !hasFamily(address.String(), family) {
-			continue
-		}
+	if address := m.findInterfaceAddress(family); address.IsValid() {
 		observations := m.askObservers(ctx, transport.FamilyAny, &protocol.DialBack{DialAddress: address.String()})
 		if slices.ContainsFunc(observations, func(observation Observation) bool { return observation.DialError == "" }) {
 			return finding{address: address, isReached: true}
 		}
-		break
 	}
 	return finding{}
+}
+
+// findInterfaceAddress returns the first public address of this machine in family, or the zero value.
+func (m *Monitor) findInterfaceAddress(family transport.Family) netip.AddrPort {
+	interfaceAddresses, _ := net.InterfaceAddrs() // Without them there is nothing to check.
+	for _, interfaceAddress := range interfaceAddresses {
+		prefix, _ := netip.ParsePrefix(interfaceAddress.String()) // An invalid one is not public.
+		if address := netip.AddrPortFrom(prefix.Addr(), m.ListenPort); IsPublicAddress(address.String()) && hasFamily(address.String(), family) {
+			return address
+		}
+	}
+	return netip.AddrPort{}
 }
 
 // askObservers returns the answers of those that replied.
