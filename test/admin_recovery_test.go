@@ -79,7 +79,7 @@ func TestRecoverGroupFromSurvivorThatLacksCommits(t *testing.T) {
 	if !slices.Equal(plan.Survivors, []protocol.PeerID{survivor.ID}) || plan.FoundObjectCount != len(documents) || plan.Generation != 1 {
 		t.Fatalf("the dry run reported %+v, expected survivor %s, %d objects and generation 1", plan, survivor.ID, len(documents))
 	}
-	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
 	if report.IsResumed || report.AdoptedCount != len(documents) || report.UnrecoveredCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected a new generation that adopted %d objects", report, len(documents))
 	}
@@ -91,7 +91,7 @@ func TestRecoverGroupWithoutSurvivors(t *testing.T) {
 	cluster, documents := startRecoveryCluster(t)
 	witnesses := cluster.GetWitnesses(0)
 	destroyPeers(cluster, witnesses...)
-	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
 	if len(report.Survivors) != 0 || report.AdoptedCount != len(documents) || report.NamelessCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected no survivor and %d named objects", report, len(documents))
 	}
@@ -121,7 +121,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			}
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
-			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0")
+			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
 			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount {
 				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects", report, absentCount)
 			}
@@ -192,7 +192,7 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	cluster.ExpectDocuments(testcluster.Documents{"papers/0": documents["papers/0"]})
 	cluster.StartPeer(stale)
 	if !report.IsFinished { // The names of the documents on that peer are still unread.
-		cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+		cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	}
 	expectWorkingArchive(t, cluster, documents, destroyed...)
 }
@@ -207,7 +207,7 @@ func TestRecoverGroupThatAcceptsStaleCopiesAdoptsNewerOnesLater(t *testing.T) {
 	cluster.ExpectDocuments(original)
 	expectUnrecovered(t, cluster, "stat", "papers/absent")
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	expectWorkingArchive(t, cluster, documents, destroyed...)
 }
 
@@ -218,7 +218,7 @@ func TestRecoverGroupRefusesDocumentWhoseNewestCopyIsUnreadable(t *testing.T) {
 	testassert.RequireNoError(t, os.Truncate(filepath.Join(current.DataDirectory, "copies", "objects.v1"), 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 }
 
@@ -230,7 +230,7 @@ func TestRecoverGroupFinishesOnceAnAskedHolderIsRevoked(t *testing.T) {
 	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
 	destroyPeers(cluster, current)
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	cluster.RunCommand("get", "papers/0", "-", "--timeout", "2s").ExpectExitCode(4)
 }
 
@@ -252,7 +252,7 @@ func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
 	}
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.StartPeer(witnesses[0])
-	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--json"))
+	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-loss", "--json"))
 	if report.Generation != 1 {
 		t.Fatalf("the recovery reported %+v, expected generation 1", report)
 	}
@@ -268,7 +268,9 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 	var runs sync.WaitGroup
 	exitCodes := make([]int, runCount)
 	for index := range exitCodes {
-		runs.Go(func() { exitCodes[index] = cluster.RunCommand("recover-group", "0", "--timeout", "1m").ExitCode })
+		runs.Go(func() {
+			exitCodes[index] = cluster.RunCommand("recover-group", "0", "--accept-loss", "--timeout", "1m").ExitCode
+		})
 	}
 	runs.Wait()
 	bootstrapMembers := map[string]protocol.PeerID{}
@@ -283,7 +285,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 		}
 	}
 	if !slices.Contains(exitCodes, 0) { // The runs may have split the grants.
-		cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+		cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	} else if len(bootstrapMembers) == 0 {
 		t.Fatalf("no log names a bootstrap member, although the exit codes are %v", exitCodes)
 	}
@@ -305,7 +307,7 @@ func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
 		testassert.RequireNoError(t, errors.Join(os.Remove(directoryPath), os.WriteFile(directoryPath, []byte("damaged"), 0o600)))
 		cluster.StartPeer(peer)
 	}
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.Generation != 2 {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.Generation != 2 {
 		t.Fatalf("the recovery reported %+v, expected generation 2", report)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)

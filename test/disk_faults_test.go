@@ -301,7 +301,7 @@ func TestDangerEndsAfterARecoveryFindsALabelWithoutBytes(t *testing.T) {
 	lost := listPeerCopies(t, holder)[0]
 	testassert.RequireNoError(t, os.Truncate(lost.Path, 0))
 	destroyPeers(cluster, cluster.GetWitnesses(0)...)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	expectOutputText(t, runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(1).Stdout, lost.Label.Object.String())
 	runOnPeerDirectory(cluster, holder, "danger", "--discard-damaged").ExpectExitCode(0)
 }
@@ -320,6 +320,21 @@ func TestRecoveryWaitsForAPeerWithADamagedLabel(t *testing.T) {
 	current.Kill()
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(current), labels, 0o600))
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	cluster.ExpectDocuments(documents)
+}
+
+func TestClearDamageReplacesADamagedStateFileByDanger(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
+	peer := cluster.GetWitnesses(0)[0]
+	peer.Kill()
+	for _, isRunning := range []bool{false, true} {
+		testassert.RequireNoError(t, os.WriteFile(filepath.Join(peer.DataDirectory, "state"), []byte("damaged"), 0o600))
+		if isRunning {
+			cluster.StartPeer(peer)
+		}
+		expectOutputText(t, runOnPeerDirectory(cluster, peer, "doctor", "--clear-damage").ExpectExitCode(0).Stderr, "danger --clear")
+		expectOutputText(t, runOnPeerDirectory(cluster, peer, "doctor", "--json").Stdout, `"state":"danger"`)
+	}
 }

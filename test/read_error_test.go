@@ -28,7 +28,7 @@ func TestRecoverGroupAdoptsCopyThatIsListedDuringReadError(t *testing.T) {
 	witnesses := cluster.GetWitnesses(0)
 	destroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.AdoptedCount != len(documents) {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the recovery reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
@@ -51,7 +51,7 @@ func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsUnresponsive(t *testi
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
 	cluster.StartPeer(unresponsive)
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.AdoptedCount != len(documents) {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)

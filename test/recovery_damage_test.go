@@ -110,7 +110,7 @@ func TestRecoverGroupKeepsTheIntactOfTwoCopies(t *testing.T) {
 	corruptCurrentCopy(t, cluster, "papers/0", 150_000)
 	destroyPeers(cluster, witnesses...)
 	cluster.StartPeer(sender)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	expectRescue(t, cluster, documents, witnesses...)
 }
 
@@ -122,7 +122,7 @@ func recoverWithUnmountedHolder(t *testing.T, cluster *testcluster.Cluster, dest
 	copiesPath := filepath.Join(holder.DataDirectory, "copies")
 	testassert.RequireNoError(t, os.Rename(copiesPath, copiesPath+".unmounted"))
 	cluster.StartPeer(holder)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	holder.Kill()
 	testassert.RequireNoError(t, errors.Join(os.RemoveAll(copiesPath), os.Rename(copiesPath+".unmounted", copiesPath)))
 	cluster.StartPeer(holder)
@@ -151,7 +151,7 @@ func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
 	testassert.RequireNoError(t, os.Truncate(listPeerCopies(t, current)[0].Path, 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	expectOrphanedCopy(t, cluster, stale)
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.RunCommand("danger", "--wait", "--data-dir", current.DataDirectory).ExpectExitCode(1)
@@ -169,7 +169,7 @@ func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
 	corruptCurrentCopy(t, cluster, "papers/0", 10)
 	destroyPeers(cluster, cluster.GetWitnesses(0)...)
 	for range 2 {
-		if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); report.NamelessCount != 1 {
+		if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.NamelessCount != 1 {
 			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
 		}
 	}
@@ -203,7 +203,7 @@ func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
 	destroyed := slices.DeleteFunc(cluster.GetWitnesses(0), func(peer *testcluster.Peer) bool { return peer == witnesses[0] })
 	destroyPeers(cluster, destroyed...)
 	cluster.StartPeer(witnesses[0])
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 
 	if output := cluster.RunCommand("ls", "papers/").ExpectExitCode(4); !strings.Contains(output.Stdout, "unrecovered") {
 		t.Errorf("ls printed %q, expected an unrecovered row", output.Stdout)
@@ -222,10 +222,11 @@ func TestRecoverGroupWithoutSurvivorOrHolderConfirmsNoAbsenceUntilTheLossIsAccep
 	t.Parallel()
 	cluster, _ := startPausedGroup(t, 1)
 	holder := cluster.GetHolder("papers/0")
-	destroyPeers(cluster, append(cluster.GetWitnesses(0), holder)...)
+	destroyed := append(cluster.GetWitnesses(0), holder)
+	destroyPeers(cluster, destroyed...)
 	for range 2 {
 		report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
-		if !report.IsOpen || !slices.Equal(report.LostHolders, []protocol.PeerID{holder.ID}) {
+		if !report.IsOpen || len(report.LostHolders) != len(destroyed) || !slices.Contains(report.LostHolders, holder.ID) {
 			t.Fatalf("the recovery reported %+v, expected an open group that lacks holder %s", report, holder.ID)
 		}
 		expectUnrecovered(t, cluster, "get", "papers/0", filepath.Join(t.TempDir(), "document"))

@@ -52,6 +52,9 @@ func runClearDamage(ctx context.Context, app *application, flag *dataDirectoryFl
 	if err != nil {
 		return err
 	}
+	if progress.State == protocol.PeerDanger {
+		app.printNotice("The peer is in danger, because you reported that or its state file was damaged. 'custody danger --clear' ends that.")
+	}
 	return app.printResult(newDiskReport(progress), "The damage is cleared. It no longer keeps this peer from accepting documents; new damage will.")
 }
 

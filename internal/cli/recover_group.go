@@ -26,7 +26,10 @@ func newRecoverGroupCommand(app *application) *cobra.Command {
 the group's witnesses will never return, and revoke those first. During a network split, wait instead.
 
 Rotation and evacuation resume at once. The group refuses all reads and writes, and the exit code is 4, until every
-peer has answered one run of this command or is revoked. Repeating the command resumes the recovery.`,
+peer has answered one run of this command or is revoked. Repeating the command resumes the recovery.
+
+If any peer was revoked unasked, the command waits 32 s before it opens the group, until no client trusts that peer.
+The group then confirms no absence and no listing until a run has --accept-loss.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options recovery.Options
@@ -35,7 +38,7 @@ peer has answered one run of this command or is revoked. Repeating the command r
 	command.Flags().BoolVar(&options.AcceptsStale, "accept-stale", false,
 		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false,
-		"let a group without a surviving replica answer \"not found\" again, also for the documents that were lost with revoked peers")
+		"let a rebuilt group answer \"not found\" again, also for the documents that were lost with revoked peers")
 	var groups []protocol.GroupID
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		if *selectsAll == (len(arguments) == 1) {
@@ -85,7 +88,7 @@ func describeObstacle(result recovery.Result) error {
 			result.Group, len(result.UnreachablePeers), result.DamagedPeers)
 	case len(result.UnreachablePeers) == 0 && len(result.LostHolders) > 0:
 		return newExitError(exitRefused, errorIncomplete,
-			"group %d serves the copies that were found, but confirms no absence and no listing, because nothing records what %d revoked peers held: "+
+			"group %d serves the copies that were found, but confirms no absence and no listing, because %d revoked peers may have held documents that it has no record of: "+
 				"repeat the command with --accept-loss to give up those documents", result.Group, len(result.LostHolders))
 	}
 	state := "refuses all reads and writes"

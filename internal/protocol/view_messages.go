@@ -26,7 +26,7 @@ type GetView struct {
 
 // View is the part of a peer's directory that any member of the archive may learn.
 type View struct {
-	// IsConnected means that most of the peers that the answering one checks with have answered, and none knows it as revoked.
+	// IsConnected means that most of the peers that the answering one checks with have answered within its lease, and none knew it as revoked.
 	IsConnected    bool
 	Epoch          time.Duration
 	RotationPaused bool

@@ -97,7 +97,7 @@ func (r *recoveryRun) requireFinish() {
 
 // requirePlan returns a run that has polled the peers, and may start a generation.
 func (c *cluster) requirePlan() *recoveryRun {
-	return c.startRecovery(c.findRunningHost(), recovery.Options{}).requireThrough(recovery.StepPlan)
+	return c.startRecovery(c.findRunningHost(), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepPlan)
 }
 
 // listCandidates returns a run that has listed the copies of the recovering group.

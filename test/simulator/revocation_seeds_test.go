@@ -257,8 +257,8 @@ func TestResumedLeaderAnswersNobodyBeforeItHasCheckedItsStanding(t *testing.T) {
 	})
 }
 
-// runBeforeRecovery runs script once the witnesses and the holder are revoked and cut off from all but the client, and a recovery is claimed.
-func runBeforeRecovery(t *testing.T, script func(*cluster, *recoveryRun)) {
+// runBeforeRecovery runs script once the witnesses and the holder are cut off from all but the client. claimRecovery revokes them first.
+func runBeforeRecovery(t *testing.T, script func(c *cluster, claimRecovery func() *recoveryRun)) {
 	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		clientID := c.clients[0].process.Caller.ID
@@ -267,8 +267,10 @@ func runBeforeRecovery(t *testing.T, script func(*cluster, *recoveryRun)) {
 			return from != clientID && to != clientID && s.isAbsent(c.hostsByID[from]) != s.isAbsent(c.hostsByID[to])
 		})
 		c.RunFor(isolationDetectionTime)
-		s.giveUpHosts()
-		script(c, c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim))
+		script(c, func() *recoveryRun {
+			s.giveUpHosts()
+			return c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim)
+		})
 	})
 }
 
@@ -280,7 +282,8 @@ func (cl *client) waitForComparison() {
 
 func TestClientThatComparedViewsJustBeforeARecoveryReadsNothingStale(t *testing.T) {
 	t.Parallel()
-	runBeforeRecovery(t, func(c *cluster, run *recoveryRun) {
+	runBeforeRecovery(t, func(c *cluster, claimRecovery func() *recoveryRun) {
+		run := claimRecovery()
 		c.clients[0].waitForComparison()
 		run.requireFinish()
 		c.assertResult(c.readFirstObject(), resultNotFound)
@@ -289,7 +292,7 @@ func TestClientThatComparedViewsJustBeforeARecoveryReadsNothingStale(t *testing.
 
 func TestStoreThatASupersededGenerationCommitsIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
-	runBeforeRecovery(t, func(c *cluster, run *recoveryRun) {
+	runBeforeRecovery(t, func(c *cluster, claimRecovery func() *recoveryRun) {
 		writer, isCommitHeld, hasEnded := c.clients[0], false, false
 		deliverHeld := c.holdMessages(func(_, _ *host, message protocol.Message) (isCommit bool) {
 			if request, isRequest := message.(*protocol.GroupRequest); isRequest {
@@ -301,7 +304,7 @@ func TestStoreThatASupersededGenerationCommitsIsNotAcknowledged(t *testing.T) {
 		var stored *operation
 		writer.process.Run(func() { stored = writer.storeObjects(c.objects, smallObjectSize, false, func() { hasEnded = true })[0] })
 		c.waitForCondition(operationTimeout, "the receiver commits", func() bool { return isCommitHeld })
-		run.requireThrough(recovery.StepList)
+		claimRecovery().requireThrough(recovery.StepList)
 		writer.waitForComparison()
 		c.holdMessages(func(_, _ *host, _ protocol.Message) bool { return false })
 		deliverHeld()

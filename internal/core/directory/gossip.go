@@ -43,9 +43,9 @@ func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	return g
 }
 
-// ObserveFailures sets a callback that runs when a link breaks, or an exchange with any peer fails.
-func (g *Gossip) ObserveFailures(observer func(peer protocol.PeerID, isDenied bool)) {
-	g.overlay.reportFailure = observer
+// ObserveDenials sets a callback that runs when a peer denies an exchange.
+func (g *Gossip) ObserveDenials(observer func(peer protocol.PeerID)) {
+	g.overlay.reportDenial = observer
 }
 
 // HasNeighbor reports whether the last exchange with some peer was complete.

@@ -36,8 +36,8 @@ type overlay struct {
 	reactor     *reactor.Reactor
 	table       *Table
 	runExchange func(peer protocol.PeerID, done func(error))
-	// reportFailure gets each exchange that fails, and each link that breaks.
-	reportFailure func(peer protocol.PeerID, isDenied bool)
+	// reportDenial gets each peer that denies an exchange.
+	reportDenial func(peer protocol.PeerID)
 
 	neighbors   []protocol.PeerID // Each completed its last exchange. Least recently synchronized first.
 	exchanging  []protocol.PeerID // Peers with an exchange in progress.
@@ -55,7 +55,7 @@ type subscriber struct {
 }
 
 func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
-	o := &overlay{reactor: r, table: t, runExchange: runExchange, reportFailure: func(protocol.PeerID, bool) {}}
+	o := &overlay{reactor: r, table: t, runExchange: runExchange, reportDenial: func(protocol.PeerID) {}}
 	o.roundTimer = r.RunAfter(r.AddJitter(roundBackoff.Min), o.runRound)
 	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
 	r.ObserveDisconnects(o.dropLinks)
@@ -120,8 +120,8 @@ func (o *overlay) synchronizePeer(peer protocol.PeerID) {
 	}
 	o.exchanging = append(o.exchanging, peer)
 	o.runExchange(peer, func(err error) {
-		if err != nil {
-			o.reportFailure(peer, protocol.GetCode(err) == protocol.CodeDenied)
+		if protocol.GetCode(err) == protocol.CodeDenied {
+			o.reportDenial(peer)
 		}
 		o.exchanging, o.neighbors = removePeer(o.exchanging, peer), removePeer(o.neighbors, peer)
 		if err == nil {
@@ -141,9 +141,6 @@ func (o *overlay) scheduleRefill() {
 }
 
 func (o *overlay) dropLinks(peer protocol.PeerID) {
-	if slices.Contains(o.listLinks(), peer) {
-		o.reportFailure(peer, false)
-	}
 	o.removeSubscriber(peer)
 	o.neighbors = removePeer(o.neighbors, peer)
 	o.scheduleRefill()

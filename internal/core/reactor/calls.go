@@ -34,11 +34,12 @@ func Handle[Message protocol.Message](r *Reactor, handler func(Request, Message)
 }
 
 type pendingCall struct {
-	peer      protocol.PeerID
-	timer     *Timer
-	startedAt Instant
-	isPing    bool                          // A ping costs its receiver nothing, so its reply time would hide congestion.
-	callback  func(protocol.Message, error) // Nil after the timeout.
+	peer         protocol.PeerID
+	timer        *Timer
+	startedAt    Instant
+	isBackground bool
+	isPing       bool                          // A ping costs its receiver nothing, so its reply time would hide congestion.
+	callback     func(protocol.Message, error) // Nil after the timeout.
 }
 
 // Call sends a request and later runs callback exactly once, never before Call returns.
@@ -57,6 +58,15 @@ func Call[Reply protocol.Message](
 		timer:     r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
 	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
+}
+
+// CallInBackground is Call for a request that nothing waits for. Its timeout does not make the peer
+// suspect, because it is so long that the peer may have answered many later calls.
+func CallInBackground[Reply protocol.Message](
+	r *Reactor, peer protocol.PeerID, request protocol.Message, timeout time.Duration, callback func(Reply, error),
+) {
+	Call(r, peer, request, timeout, callback)
+	r.calls[r.lastCallID].isBackground = true
 }
 
 // Notify sends a message that has no reply.
@@ -96,7 +106,9 @@ func (r *Reactor) expireCall(id uint64, timeout time.Duration) {
 	}
 	call.callback = nil
 	call.timer.Reset(lateReplyPeriod)
-	r.MarkSuspect(call.peer)
+	if !call.isBackground {
+		r.MarkSuspect(call.peer)
+	}
 	callback(nil, protocol.NewError(protocol.CodeUnreachable, "peer %s did not reply within %s", call.peer, timeout.Round(time.Millisecond)))
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -85,9 +86,9 @@ func (r *Run) sendAskedPeers(g *groupRun, asked []protocol.PeerID, done func()) 
 		default:
 			g.UnreachablePeers = excludePeers(r.listUnretiredPeers(), progress.AskedPeers)
 		}
-		if progress.LacksSurvivor {
-			slices.Sort(progress.FormerWitnesses)
-			g.LostHolders = excludePeers(excludePeers(r.listRevokedPeers(), progress.AskedPeers), progress.FormerWitnesses)
+		if !progress.IsFinished {
+			// Any survivor may lack the last stores, and a witness may have been recruited while it had copies.
+			g.LostHolders = excludePeers(r.listRevokedPeers(), progress.AskedPeers)
 		}
 		done()
 	})
@@ -98,6 +99,15 @@ func (g *groupRun) isComplete() bool { return len(g.UnreachablePeers) == 0 }
 
 func (r *Run) openGroups(done func()) {
 	groups := r.selectGroups(func(g *groupRun) bool { return !g.IsFinished && (g.isComplete() || r.options.AcceptsStale) })
+	// Revoked peers that were not fenced may still run the former generation. Clients trust it until its leases and their comparisons expire.
+	if slices.ContainsFunc(groups, func(g *groupRun) bool { return !g.IsOpen && len(g.LostHolders) > 0 }) {
+		r.config.Reactor.RunAfter(timing.LeaseExpiryDelay, func() { r.sendOpenCommands(groups, done) })
+	} else {
+		r.sendOpenCommands(groups, done)
+	}
+}
+
+func (r *Run) sendOpenCommands(groups []*groupRun, done func()) {
 	visitItems(groups, groupConcurrency, func(g *groupRun, done func()) {
 		command := &protocol.RecordProgress{Generation: g.Generation, OpensGroup: true, IsComplete: g.isComplete()}
 		callGroup(r, g, command, done, func(progress *protocol.RecoveryProgress) {

@@ -32,7 +32,7 @@ type Options struct {
 	IsDryRun bool
 	// AcceptsStale starts and opens a group although some peers cannot be asked. It may then serve superseded versions.
 	AcceptsStale bool
-	// AcceptsLoss finishes the recovery of a group without a survivor, although revoked peers may have held some of its objects.
+	// AcceptsLoss finishes a recovery although revoked peers may have held objects that no survivor records.
 	AcceptsLoss bool
 }
 
@@ -58,7 +58,7 @@ type Report struct {
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 	// DamagedPeers answered, but do not count as asked, because a damaged label may hide the newest copy of an object.
 	DamagedPeers []protocol.PeerID `json:"damaged_peers,omitempty"`
-	// LostHolders were revoked unasked, and no survivor records what they held. Only AcceptsLoss finishes such a recovery.
+	// LostHolders were revoked unasked, and may have held objects that no survivor records. Only AcceptsLoss finishes such a recovery.
 	LostHolders []protocol.PeerID `json:"lost_holders"`
 }
 

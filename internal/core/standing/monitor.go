@@ -12,6 +12,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -20,8 +21,9 @@ const (
 	checkPeriod = 2 * time.Second
 	// callTimeout allows for a first packet that takes seconds. An answer after checkPeriod still counts.
 	callTimeout = 10 * time.Second
-	// minCheckInterval limits the rate of the checks that failures of gossip cause.
-	minCheckInterval = 5 * time.Second
+	// A peer renews its lease between minRenewalAge and maxRenewalAge, by its ID, so that peers that start together drift apart.
+	minRenewalAge = timing.StandingLease - callTimeout
+	maxRenewalAge = timing.StandingLease - 3*checkPeriod
 	// After fullCheckCount checks that leave it unconnected, a peer asks only probedPeerCount of the unresponsive peers at a time.
 	fullCheckCount  = 3
 	probedPeerCount = 2
@@ -34,8 +36,8 @@ const (
 // checkBackoff is the pause between the checks of a peer that is not connected.
 var checkBackoff = reactor.Backoff{Min: 250 * time.Millisecond, Max: 5 * time.Second}
 
-// Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, when gossip
-// fails, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
+// Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, before its lease
+// expires, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
 // revoked, or that a generation of its groups is superseded.
 type Monitor struct {
 	reactor *reactor.Reactor
@@ -47,8 +49,9 @@ type Monitor struct {
 	retryCount int
 	checkTimer *reactor.Timer
 	// isAdmitted is false from a start or a pause until a check has ended. Until then the peer answers no group request.
-	isAdmitted  bool
-	isConnected bool // As in protocol.View.
+	isAdmitted bool
+	// lease is the last check that most of the sample answered, or nil.
+	lease *check
 
 	tickedAt         reactor.Instant
 	tickedAtWallTime protocol.Timestamp
@@ -58,15 +61,16 @@ type Monitor struct {
 
 // check is one round of GetView calls.
 type check struct {
-	startedAt      reactor.Instant
-	timer          *reactor.Timer
-	hasEnded       bool
-	askedCount     int
-	pendingCount   int
-	answeredCount  int
-	connectedCount int
-	unresponsive   []protocol.PeerID
-	proxies        []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
+	startedAt         reactor.Instant
+	startedAtWallTime protocol.Timestamp
+	timer             *reactor.Timer
+	hasEnded          bool
+	sample            []protocol.PeerID
+	pendingCount      int
+	answeredCount     int
+	connectedCount    int
+	unresponsive      []protocol.PeerID
+	proxies           []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
 }
 
 // NewMonitor starts the first check. The handler of GroupRequest must already be registered.
@@ -78,7 +82,8 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 		ticker.Reset(tickInterval)
 		m.detectPause()
 	})
-	gossip.ObserveFailures(m.handleGossipFailure)
+	// A peer that denies an exchange may be the only reachable one that knows why.
+	gossip.ObserveDenials(func(peer protocol.PeerID) { m.askPeer(peer, func(protocol.Message) {}) })
 	reactor.Handle(r, m.handleGetView)
 	reactor.Intercept(r, m.interceptGroupRequest)
 	m.startCheck()
@@ -89,25 +94,26 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 func (m *Monitor) detectPause() {
 	now, wallTime := m.reactor.GetNow(), m.reactor.Clock.GetWallTime()
 	if max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime)) >= minPauseDuration {
-		m.isAdmitted, m.isConnected, m.retryCount = false, false, 0
+		m.isAdmitted, m.lease, m.retryCount = false, nil, 0
 		m.startCheck()
 	}
 	m.tickedAt, m.tickedAtWallTime = now, wallTime
 }
 
-// handleGossipFailure asks a peer that has denied an exchange at once, because it may be the only reachable one that knows why.
-func (m *Monitor) handleGossipFailure(peer protocol.PeerID, isDenied bool) {
-	if isDenied {
-		m.askPeer(peer, func(protocol.Message) {})
-	} else if m.isConnected {
-		m.checkTimer.RunWithin(m.current.startedAt + minCheckInterval - m.reactor.GetNow())
-	}
+// isConnected reports whether the lease is valid by both clocks, as in detectPause.
+func (m *Monitor) isConnected() bool {
+	return m.lease != nil && max(m.reactor.GetNow()-m.lease.startedAt, m.reactor.Clock.GetWallTime().Sub(m.lease.startedAtWallTime)) < timing.StandingLease
 }
 
 // repeatCheck spares the smaller side of a lasting split most of its calls. The first answer from the other side starts a full check.
 func (m *Monitor) repeatCheck() {
 	round := m.current
-	if m.retryCount < fullCheckCount || !m.isAdmitted || m.isRevoked() || len(round.unresponsive) == 0 {
+	if self := m.reactor.Self; m.retryCount == 0 && m.table.IsOutboundOnly(self) && m.table.GetReplicaCount(self) == 0 {
+		m.checkTimer.Reset(checkBackoff.Max) // Only witnesses and the contacts of clients need a lease.
+		return
+	}
+	if m.retryCount < fullCheckCount || !m.isAdmitted || m.isRevoked() || len(round.unresponsive) == 0 ||
+		!slices.Equal(round.sample, m.table.SamplePeers(m.reactor.Self)) {
 		m.startCheck()
 		return
 	}
@@ -135,7 +141,8 @@ func (m *Monitor) startCheck() {
 			sample = m.current.proxies[:min(len(m.current.proxies), proxyCount)]
 		}
 	}
-	round := &check{startedAt: m.reactor.GetNow(), askedCount: len(sample), pendingCount: len(sample), unresponsive: slices.Clone(sample)}
+	round := &check{startedAt: m.reactor.GetNow(), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
+	round.startedAtWallTime = m.reactor.Clock.GetWallTime()
 	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.finishCheck)
 	m.checkTimer.Stop()
 	for _, peer := range sample {
@@ -149,7 +156,7 @@ func (m *Monitor) startCheck() {
 
 // askPeer merges what the peer knows about this one and its groups. It passes the reply to done, or nil.
 func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
-	reactor.Call(m.reactor, peer, &protocol.GetView{}, callTimeout, func(reply protocol.Message, _ error) {
+	reactor.CallInBackground(m.reactor, peer, &protocol.GetView{}, callTimeout, func(reply protocol.Message, _ error) {
 		switch reply := reply.(type) {
 		case *protocol.View:
 			m.fetchNewerRoutes(peer, reply, done)
@@ -178,7 +185,7 @@ func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, do
 		done(view)
 		return
 	}
-	reactor.Call(m.reactor, peer, request, callTimeout, func(next *protocol.View, err error) {
+	reactor.CallInBackground(m.reactor, peer, request, callTimeout, func(next *protocol.View, err error) {
 		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.Route) bool { return !m.table.MergeRoute(route) })) > 0 {
 			m.fetchNewerRoutes(peer, next, done)
 		} else {
@@ -203,7 +210,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 		}
 	}
 	// Peers that have only just returned may answer first, so their answers alone do not end a check early.
-	if round.pendingCount == 0 || round.hasEnded || 2*round.connectedCount > round.askedCount {
+	if round.pendingCount == 0 || round.hasEnded || 2*round.connectedCount > len(round.sample) {
 		m.finishCheck()
 	}
 }
@@ -215,8 +222,10 @@ func (m *Monitor) finishCheck() {
 	round.hasEnded = true
 	round.timer.Stop()
 	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
-	if m.isConnected = 2*round.answeredCount > round.askedCount; m.isConnected && !m.isRevoked() {
-		m.retryCount = 0
+	if 2*round.answeredCount > len(round.sample) && !m.isRevoked() {
+		m.lease, m.retryCount = round, 0
+		renewalAge := minRenewalAge + time.Duration(uint64(m.reactor.Self)%uint64(maxRenewalAge-minRenewalAge))
+		m.checkTimer.Reset(max(0, round.startedAt+renewalAge-m.reactor.GetNow()))
 	} else if isFirstEnd {
 		m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
 		m.retryCount++

@@ -27,7 +27,7 @@ func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView
 			request.Reply(refusal)
 			return
 		}
-		view.IsConnected = m.isConnected
+		view.IsConnected = m.isConnected()
 		request.Reply(view)
 	}
 }
@@ -56,7 +56,7 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
 	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
-	case !m.isConnected:
+	case !m.isConnected():
 		next(request.MapReply(markIsolated), message)
 	default:
 		next(request, message)

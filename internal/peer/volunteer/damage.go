@@ -73,7 +73,13 @@ func discardScanned(directory *datadir.Directory, scan blobstore.ScanResult, lis
 }
 
 // ClearDamage durably lets a running or stopped peer accept transfers despite the damage that its disk has caused so far.
+// It replaces an unreadable state by danger, which a peer also assumes at its start.
 func ClearDamage(ctx context.Context, directory *datadir.Directory) (Progress, error) {
+	if _, err := directory.ReadState(); err != nil {
+		if err := directory.WriteState(protocol.PeerDanger); err != nil {
+			return Progress{}, err
+		}
+	}
 	report, err := control.GetReport(ctx, directory.Path, control.Request{ClearDamage: true})
 	if err == nil {
 		return convertReport(report), nil
