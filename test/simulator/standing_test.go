@@ -50,3 +50,24 @@ func TestClientsLeaveTheContactsOfTheirProfile(t *testing.T) {
 		c.assertTrue(callCounts[true] > 0 && callCounts[false] == 0, "the client's own contacts got %d calls, and shared ones %d", callCounts[true], callCounts[false])
 	})
 }
+
+func TestOutdatedContactDoesNotHideTheAddressOfAHolder(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		holder := c.getHolder(c.objects[0])
+		// No peer is connected, so each comparison of views tries every contact.
+		for _, h := range c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) }) {
+			h.crashPeer(false)
+		}
+		holder.crashPeer(false)
+		holder.changeAddress()
+		holder.startPeer()
+		c.RunFor(isolationDetectionTime)
+		c.readFirstObject()
+		c.RunFor(20 * time.Second)
+		isHidden := func() bool { return c.clients[0].process.ResolveAddress(holder.record.ID) != holder.record.Address }
+		c.assertTrue(!c.RunUntil(time.Minute, isHidden), "the client dials the holder at its former address")
+	})
+}

@@ -70,6 +70,9 @@ func (p *viewPoll) startPoll(askedCount int) {
 func (p *viewPoll) askCandidates(count int) {
 	for range min(count, maxAskedCount-len(p.asking)) {
 		index := slices.IndexFunc(p.untried, func(c Contact) bool {
+			if len(p.views) > 0 && p.viewer.isOutdated(c) {
+				return false
+			}
 			return !p.viewer.isRetired(c.ID) && !slices.ContainsFunc(p.asking, func(asked Contact) bool { return asked.ID == c.ID }) &&
 				!slices.ContainsFunc(p.views, func(view peerView) bool { return view.contact.ID == c.ID })
 		})

@@ -283,6 +283,13 @@ func (v *viewer) isRetired(peer protocol.PeerID) bool {
 	return v.retired[peer] || v.table.IsRetired(peer)
 }
 
+// isOutdated reports whether a peer has published another address than that of a contact.
+// A dial to the contact hides the published address from every other request, so it is only a last resort.
+func (v *viewer) isOutdated(contact Contact) bool {
+	record, _ := v.table.GetPeer(contact.ID)
+	return record.Revision > 0 && record.Address != contact.Address
+}
+
 func (v *viewer) beginDial(contact Contact) {
 	v.dialCounts[contact.ID]++
 	v.OverrideAddress(contact.ID, contact.Address)
@@ -302,11 +309,13 @@ func (v *viewer) endDial(peer protocol.PeerID) {
 // learned ones, which differ. They then alternate, because all learned ones may be outdated.
 func (v *viewer) listCandidates() []Contact {
 	random := v.reactor.Random
-	var preferred, suspect []Contact
+	var preferred, suspect, outdated []Contact
 	isListed := map[Contact]bool{}
 	add := func(candidate Contact) {
 		switch {
 		case isListed[candidate] || v.isRetired(candidate.ID):
+		case v.isOutdated(candidate):
+			outdated = append(outdated, candidate)
 		case v.reactor.IsSuspect(candidate.ID):
 			suspect = append(suspect, candidate)
 		default:
@@ -346,6 +355,6 @@ func (v *viewer) listCandidates() []Contact {
 	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
 		addRecord(v.table.GetPeerAt((start + offset) % peerCount))
 	}
-	candidates := slices.Concat(preferred, suspect)
+	candidates := slices.Concat(preferred, suspect, outdated)
 	return candidates[:min(len(candidates), protocol.MaxViewPeerCount)]
 }
