@@ -71,3 +71,22 @@ func TestOutdatedContactDoesNotHideTheAddressOfAHolder(t *testing.T) {
 		c.assertTrue(!c.RunUntil(time.Minute, isHidden), "the client dials the holder at its former address")
 	})
 }
+
+func TestPeersAreConnectedOnceTheLostMajorityIsRevoked(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}}, c.hosts[5:], true}
+		c.isolateHosts(s.absent...)
+		c.RunFor(2 * isolationDetectionTime)
+		s.giveUpHosts()
+		c.RunFor(15 * time.Second)
+		viewCounts := map[bool]int{}
+		c.ObserveSend = func(sender *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {
+			if view, isView := envelope.Body.Message.(*protocol.View); isView && !s.isAbsent(c.hostsByID[sender.Caller.ID]) {
+				viewCounts[view.IsConnected]++
+			}
+		}
+		c.RunFor(15 * time.Second)
+		c.assertTrue(viewCounts[true] > 0 && viewCounts[false] == 0, "%d views are connected and %d are not", viewCounts[true], viewCounts[false])
+	})
+}
