@@ -16,11 +16,20 @@ const codeMapPath = "../docs/code.md"
 var codeReferencePattern = regexp.MustCompile("`([\\w/]+\\.go)`(?:: (`\\w+`(?:, `\\w+`)*))?")
 
 func TestCodeMapNamesExistingFunctions(t *testing.T) {
-	page, err := os.ReadFile(codeMapPath)
+	checkCodeReferences(t, codeMapPath)
+}
+
+func TestProtocolNamesExistingFiles(t *testing.T) {
+	checkCodeReferences(t, "../docs/protocol.md")
+}
+
+func checkCodeReferences(t *testing.T, pagePath string) {
+	t.Helper()
+	page, err := os.ReadFile(pagePath)
 	testassert.RequireNoError(t, err)
 	references := codeReferencePattern.FindAllStringSubmatch(string(page), -1)
 	if len(references) == 0 {
-		t.Fatalf("%s has no reference that matches %s", codeMapPath, codeReferencePattern)
+		t.Fatalf("%s has no reference that matches %s", pagePath, codeReferencePattern)
 	}
 	for _, reference := range references {
 		path := reference[1]
@@ -31,7 +40,7 @@ func TestCodeMapNamesExistingFunctions(t *testing.T) {
 		testassert.RequireNoError(t, err)
 		for _, name := range regexp.MustCompile(`\w+`).FindAllString(reference[2], -1) {
 			if !regexp.MustCompile(`(?m)^func (\(.*?\) )?` + name + `\b`).Match(source) {
-				t.Errorf("%s has no function %s: update %s", path, name, codeMapPath)
+				t.Errorf("%s has no function %s: update %s", path, name, pagePath)
 			}
 		}
 	}
