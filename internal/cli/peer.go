@@ -48,7 +48,7 @@ On SIGTERM or Ctrl-C the peer hands off documents for as long as that makes prog
 	flags := command.Flags()
 	addSettingFlags(flags, &options.overrides)
 	flags.DurationVar(&options.stopTimeout, "stop-timeout", defaultStopTimeout, "longest time to hand off documents before stopping")
-	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least severe log `level`: debug, info, warn or error")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least severe log `level`: debug, info, warn or error; only debug logs the addresses of other machines")
 	return command
 }
 
@@ -145,13 +145,4 @@ func (o *peerOptions) overrideSettings(flags *pflag.FlagSet, settings *datadir.C
 			settings.Metrics = o.overrides.Metrics
 		}
 	})
-}
-
-// createLogger returns a structured log on stderr, as JSON with --json.
-func (a *application) createLogger(level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if a.isJSON {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
 }

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+)
+
+func TestPeerLogRedactsAddressesInErrors(t *testing.T) {
+	for message, expected := range map[string]string{
+		"read tcp 192.0.2.1:7100->198.51.100.7:51234: connection reset": "read tcp [address]->[address]: connection reset",
+		"dial tcp [2001:db8::7]:7100: i/o timeout":                      "dial tcp [address]: i/o timeout",
+		"dial tcp [fe80::1%eth0]:7100: i/o timeout":                     "dial tcp [address]: i/o timeout",
+		"handshake with ada.example.org:7100: EOF":                      "handshake with [address]: EOF",
+		"dial tcp: lookup ada.example.org: no such host":                "dial tcp: [address]: no such host",
+		"write copies/labels.v1 at 2027-01-08T09:30:00Z: [3 4]":         "write copies/labels.v1 at 2027-01-08T09:30:00Z: [3 4]",
+	} {
+		for level, expected := range map[slog.Level]string{slog.LevelInfo: expected, slog.LevelDebug: message} {
+			var log strings.Builder
+			(&application{stderr: &log}).createLogger(level).Warn("failed", "error", errors.New(message), "address", "192.0.2.1:7100")
+			if suffix := `error="` + expected + "\" address=192.0.2.1:7100\n"; !strings.HasSuffix(log.String(), suffix) {
+				t.Errorf("level %s logged %q, expected the suffix %q", level, log.String(), suffix)
+			}
+		}
+	}
+}
