@@ -33,11 +33,10 @@ const devInstructions = `%d peers are running, with logs in %s. Try, in another 
   echo hello | custody put demo/hello.txt -
   custody get demo/hello.txt -
   custody history demo/hello.txt
-  custody status
+  custody status --profile %s
 
-Administrator  --profile %s
-S3 gateway     %[5]s (settings: custody s3-config --endpoint %[5]s)
-Dashboard      %[6]s
+S3 gateway  %[5]s (settings: custody s3-config --endpoint %[5]s)
+Dashboard   %[6]s
 
 ready: Ctrl-C stops everything`
 
