@@ -89,6 +89,11 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 	})
 	defer storage.uploads.Close()
 	front := &handler{config: config, backend: storage, library: library.Server(), requestSlots: semaphore.NewWeighted(maxActiveRequestCount)}
+	if mayLimitProcessors() {
+		tuningContext, stopTuning := context.WithCancel(ctx)
+		defer stopTuning()
+		go front.processors.adjustProcessors(tuningContext, setProcessorsLimited)
+	}
 	return listener.Serve(ctx, front, config.Logger)
 }
 

@@ -21,6 +21,7 @@ type handler struct {
 	backend      *backend
 	library      http.Handler
 	requestSlots *semaphore.Weighted
+	processors   processorTuner
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -32,6 +33,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		response.writeError(current.convertError(err))
 	}
 	response.finishResponse()
+	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)
 }
 
 func (h *handler) serveCall(response *responseWriter, request *http.Request, current *call) error {

@@ -20,9 +20,10 @@ var encryptedOperations = []operation{putObject, getObject, headObject, createMu
 // Write errors are not reported: they mean that the S3 client has disconnected.
 type responseWriter struct {
 	http.ResponseWriter
-	call    *call
-	status  int          // Zero until the header is written.
-	pending bytes.Buffer // The body of a successful ListObjects or CompleteMultipartUpload, which finishResponse sends.
+	call     *call
+	status   int          // Zero until the header is written.
+	pending  bytes.Buffer // The body of a successful ListObjects or CompleteMultipartUpload, which finishResponse sends.
+	sentSize int64
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -73,6 +74,7 @@ func (w *responseWriter) sendBytes(data []byte) (int, error) {
 	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
 		return 0, err
 	}
+	w.sentSize += int64(len(data))
 	return w.ResponseWriter.Write(data)
 }
 
