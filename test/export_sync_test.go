@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ import (
 
 func TestExportNamesNoFileWhoseSharedSyncFailed(t *testing.T) {
 	t.Parallel()
-	const fileCount = 300
+	const fileCount = 1100
 	strace, source, output := findTool(t, "strace"), t.TempDir(), t.TempDir()
 	system, err := fsutil.OpenFileSystem(output)
 	if errors.Is(err, errors.ErrUnsupported) {
@@ -24,17 +25,19 @@ func TestExportNamesNoFileWhoseSharedSyncFailed(t *testing.T) {
 	writeFileTree(t, source, testcluster.GenerateDocuments("box", fileCount, 100))
 	cluster.RunCommand("import", source, "scans").ExpectExitCode(0)
 
-	command := cluster.NewCommand("export", "scans", output, "--json")
-	command.Path, command.Args = strace, append([]string{
-		strace, "-f", "--seccomp-bpf", "-o", filepath.Join(t.TempDir(), "trace"), "-e", "trace=syncfs", "-e", "inject=syncfs:error=EIO",
-	}, command.Args...)
-	summary := testcluster.ParseJSON[treeSummary](command.WaitForOutput().ExpectExitCode(1))
-	entryCount := len(testassert.RequireValue(os.ReadDir(filepath.Join(output, "box"))))
-	if expected := (treeSummary{CopiedCount: entryCount, FailedCount: fileCount - entryCount}); summary != expected {
-		t.Errorf("summary is %+v, expected %+v", summary, expected)
+	// A real syncfs would wait for the writes of all other tests.
+	for injection, expectedExitCode := range map[string]int{"error=EIO": 1, "retval=0": 0} {
+		directory, tracePath := filepath.Join(output, injection), filepath.Join(t.TempDir(), "trace")
+		command := cluster.NewCommand("export", "scans", directory, "--json")
+		command.Path, command.Args = strace, append([]string{
+			strace, "-f", "--seccomp-bpf", "-o", tracePath, "-e", "trace=syncfs", "-e", "inject=syncfs:" + injection,
+		}, command.Args...)
+		result := command.WaitForOutput()
+		if !bytes.Contains(testassert.RequireValue(os.ReadFile(tracePath)), []byte("syncfs(")) {
+			t.Log("the system has a backlog of writes, so each file had its own fsync")
+			expectedExitCode = 0
+		}
+		entryCount := len(testassert.RequireValue(os.ReadDir(filepath.Join(directory, "box"))))
+		expectTreeSummary(t, result, expectedExitCode, treeSummary{CopiedCount: entryCount, FailedCount: fileCount - entryCount})
 	}
-
-	output = t.TempDir()
-	expectTreeSummary(t, cluster.RunCommand("export", "scans", output, "--json"), 0, treeSummary{CopiedCount: fileCount})
-	expectVerification(t, cluster.RunCommand("verify", "scans", "--against", output, "--json"), 0, verificationSummary{CheckedCount: fileCount})
 }

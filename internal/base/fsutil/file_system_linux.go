@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -54,6 +55,27 @@ func reportsSyncErrors(kernelRelease string) bool {
 func (s *FileSystem) ContainsFile(file *os.File) bool {
 	status, err := file.Stat()
 	return err == nil && status.Sys().(*syscall.Stat_t).Dev == s.status.Dev
+}
+
+// GetUnwrittenSize returns the bytes that wait for a write to any disk, which bounds the work of SyncFiles.
+func (*FileSystem) GetUnwrittenSize() (int64, error) {
+	report, err := os.ReadFile("/proc/meminfo")
+	if err != nil {
+		return 0, err
+	}
+	return parseUnwrittenSize(string(report))
+}
+
+func parseUnwrittenSize(memoryReport string) (size int64, err error) {
+	for _, field := range []string{"Dirty", "Writeback"} {
+		var kibibyteCount int64
+		_, value, _ := strings.Cut(memoryReport, "\n"+field+":")
+		if _, err := fmt.Sscanf(value, "%d kB", &kibibyteCount); err != nil {
+			return 0, fmt.Errorf("parse the field %s of /proc/meminfo: %w", field, err)
+		}
+		size += kibibyteCount << 10
+	}
+	return size, nil
 }
 
 // SyncFiles makes all earlier writes durable, also those of other processes.

@@ -16,3 +16,12 @@ func TestFileSystemSyncIsRefusedWhereItIsWeakerThanFsync(t *testing.T) {
 	_, err := OpenFileSystem("/proc")
 	testassert.RequireErrorIs(t, err, errors.ErrUnsupported)
 }
+
+func TestUnwrittenSizeIncludesRunningWrites(t *testing.T) {
+	size, err := parseUnwrittenSize("MemTotal:  900 kB\nDirty:     30 kB\nWriteback:  2 kB\nWritebackTmp:  7 kB\n")
+	if size != 32<<10 || err != nil {
+		t.Errorf("size is %d with the error %v, expected %d", size, err, 32<<10)
+	}
+	_, err = parseUnwrittenSize("MemTotal:  900 kB\n")
+	testassert.RequireErrorText(t, err, "Dirty")
+}

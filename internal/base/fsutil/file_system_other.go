@@ -16,6 +16,9 @@ func OpenFileSystem(string) (*FileSystem, error) { return nil, errors.ErrUnsuppo
 // ContainsFile returns false on this platform.
 func (*FileSystem) ContainsFile(*os.File) bool { return false }
 
+// GetUnwrittenSize returns errors.ErrUnsupported on this platform.
+func (*FileSystem) GetUnwrittenSize() (int64, error) { return 0, errors.ErrUnsupported }
+
 // SyncFiles returns errors.ErrUnsupported on this platform.
 func (*FileSystem) SyncFiles() error { return errors.ErrUnsupported }
 

@@ -14,7 +14,23 @@ type scriptedFileSystem chan error
 
 func (scriptedFileSystem) ContainsFile(*os.File) bool { return true }
 
+func (scriptedFileSystem) GetUnwrittenSize() (int64, error) { return 0, nil }
+
 func (s scriptedFileSystem) SyncFiles() error { return <-s }
+
+type busyFileSystem struct{ scriptedFileSystem }
+
+func (busyFileSystem) GetUnwrittenSize() (int64, error) { return maxUnwrittenSize + 1, nil }
+
+func TestNoSyncIsSharedBehindTheWritesOfOtherPrograms(t *testing.T) {
+	syncs := startSharedSync(busyFileSystem{})
+	defer syncs.drainQueue()
+	for index := range 2 * minSharedFileCount {
+		if syncs.acceptsFile(nil, 1) {
+			t.Fatalf("acceptsFile is true for file %d", index)
+		}
+	}
+}
 
 func TestFileWaitsForASyncThatStartsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
