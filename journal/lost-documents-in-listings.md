@@ -24,7 +24,8 @@ costs one timeout for each pass. An absent copy is usually one that has just mov
 | 2,000 of 200 KB | 0.055, 0.066, 0.059 | 0.073, 0.067, 0.083 |
 
 This hides the real costs, which were not measured: a connection to each holder, and a cold read of up to 64 KiB for each document.
-`Stat` and HeadObject make three calls instead of one.
+`Stat` and HeadObject first made three calls instead of one. The leader's reply already marks a revoked holder, so they now make two, except for an administrator.
+100 calls of `Stat` on loopback took 95, 91 and 101 ms with three, 77, 66 and 64 ms with two, and 46, 46 and 45 ms without the holder.
 
 ## What an S3 listing shows
 

@@ -70,3 +70,23 @@ Their CPU per PUT was 16 to 18 times the generator's with cgo, and 12 to 15 with
 
 The disk's counters showed fewer than one flush per PUT, and the peers used 17 cores, so I first took PUT for CPU-bound. The kernel merges
 concurrent flushes, and the scratch program showed that the fsync rate is the limit all the same.
+
+## The gateway's processors
+
+After the client became a state machine and holders began to confirm by quorum reads, GET was slower than in the release. An idle 32-vCPU guest
+showed what the busy one had hidden. Three rounds with phases of 1.2 s; the host was busy in the first:
+
+| GET/s | Uniform | Zipf |
+|---|---|---|
+| MinIO | 27,000, 28,500, 31,800 | 28,300, 30,200, 31,800 |
+| `ebe09b5` | 17,600, 16,500, 18,700 | 17,000, 17,400, 19,700 |
+| Before | 14,400, 14,900, 17,000 | 13,000, 14,100, 15,200 |
+| A stream resolves its peer without the event loop's mutex | 12,300, 15,600, 16,700 | 14,500, 15,200, 16,000 |
+| That, and `GOGC=800` in the gateway | 15,200, 18,700, 17,500 | 15,000, 16,600, 17,000 |
+| That, and one processor per peer | 15,600, 18,100, 17,100 | 15,800, 17,200, 16,400 |
+| That, and 8 processors in the gateway | 17,000, 19,600, 18,800 | 18,100, 20,100, 19,500 |
+
+The mutex had been the suspect, but a profile at low concurrency showed only 4% of the gateway's CPU time under it.
+The gateway now uses 8 processors while it serves over 1,000 requests a second of at most 16 KiB on average, so large objects keep all.
+One processor per peer raised the p99 of PUT from 59, 47 and 42 ms to 58, 55 and 55 ms, and was not kept.
+[store-fsyncs.md](store-fsyncs.md) continues with PUT.

@@ -8,5 +8,11 @@ which it found no copy, so those are stored without one.
 For 20,000 files of 4 KiB from `custody dev`, alternately on a busy 32-core machine, it took 0.81, 0.91 and 0.67 s before, and 2.77, 1.82 and 1.79 s after.
 One `syncfs` at the end was not built: only Linux has it, and a replaced file could be empty after a power cut in the middle of the run.
 
+**Shared syncs.** On ext4, XFS and btrfs, the small files that were written during one `syncfs` now share the next, and are renamed after it.
+For 100,000 files of 4 KiB on an idle 32-vCPU guest, in turn: 6.48, 6.67 and 6.28 s with an fsync each, and 2.28, 2.15 and 2.07 s with shared syncs.
+`ebe09b5` took 1.78, 1.77 and 1.54 s, and `sync` afterwards another 1.13, 0.97 and 0.93 s.
+The first version blocked an export of 600 files for over four minutes on a busy machine, because `syncfs` waits for every program's writes.
+Files therefore keep their own fsync while the system has over 128 MiB to write, and so do the first 1,024. A backlog that begins just after that check can still delay one sync.
+
 **Modification times** go in the metadata key `mtime`, in rclone's format. `ModifiedAt` would have needed no extra bytes, but it
 is S3's `Last-Modified`: an overwrite with an older file would then get "not modified" from `If-Modified-Since`.
