@@ -237,3 +237,11 @@ The load average of the 32 cores was between 100 and 800, which weakens every fi
 | The log and label tests; a foreign caller is unreachable instead of denied; an expired client completes a handshake | As strict for the new behaviour. The access test denies that client's requests. |
 | Deleted tests of earlier releases, the proxy's delay and the client's directory pull | Their code is gone. The other deleted tests were moved or replaced. |
 | 6 more minutes for the checker on home links | Accepted. It bounds no promise, and every 60 s limit stands. |
+
+## Review of the checker's changes in f73b401
+
+| Change | Verdict of a reader who did not write it |
+|---|---|
+| A refusal as `corrupt` or `missing` passes if damage explains it | **Weaker, narrowed.** While any peer's reads failed, it passed for every object on every peer. It now needs a sign that this peer had the object. A copy that stayed on the damaged disk still excuses its object for the rest of the run, as a destroyed one always did. |
+| A full disk skips the address limit | **Weaker, fixed.** It also skipped the limit of the identity file, which needs no write. |
+| The hang timeout starts again for each new phase | As strict. The earlier phases share the same timeout as before. |

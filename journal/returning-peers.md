@@ -39,6 +39,30 @@ A peer repeats its check of 16 calls at most every 5 s, whatever the size of the
 per peer and second on the smaller side, and 0.64 on the larger. After three failed checks a peer now asks two unresponsive peers at a time: 0.7 on the smaller side, with 100 peers (`TestStandingChecksStayRareInASplit`).
 A connected peer keeps the full check, because noticing its isolation late can cause a wrong answer.
 
+## Leases
+
+Those rules left three windows, which `test/simulator/lease_test.go` opens by recovering a group right after its witnesses are cut off. Each gave a stale read within two seeds:
+witnesses that still counted as connected, a comparison from before the recovery, and a client that skipped the comparison because its last one had reached too few peers.
+
+| Option | Result |
+|---|---|
+| A comparison after every request, and a check after every comparison | Not built. It needs no clock, but up to 85 calls and two more round trips for a read. |
+| Renew a lease only when a client asks | Not built. A one-off command in a quiet archive would wait for 16 handshakes. |
+| Each peer reports the remainder of the leases that it granted | Not built. It would save the wait after a loss hours ago, for more state on every peer. |
+| **A lease of 30 s, and a recovery that waits 32 s between its last fence and the opening** | Chosen. Any valid lease or comparison is then later than the fences, and one informed answer exposes the old generation. |
+
+Renewal costs 16 calls per 22 s on each dialable peer, also when idle, and keeps those connections open. Failed gossip no longer starts a check, so a split costs no more: 0.75 calls per peer and second
+on the smaller side and 0.72 on the larger. A client that reaches fewer than three connected peers now waits for a comparison after each request, at least 1.5 s if a contact is silent.
+Safety depends on clock rates, but only while revoked peers run during a recovery.
+
+Two tests then failed in which a holder avoided a healthy witness. A call of the first check, lost at the start, timed out 10 s later and made that witness suspect. These timeouts no longer do.
+A first version drew the renewal age at random. That shifted one seed into two split votes in a row, and one into a group that stayed at four voters after two alerts, whose cause is not known.
+
+## Absences after a recovery
+
+`--accept-loss` was needed only without a survivor, and not for revoked witnesses. But no survivor can know that it has the last store, and a witness can be recruited while it has copies.
+The simulator answered "not found" for an acknowledged store beside an outdated survivor. Now every peer that was revoked unasked counts. The price is that nearly every recovery needs the option.
+
 ## Addresses
 
 A lookup by peer ID would let a client pull the directory one entry at a time, so addresses travel only with the replies that name their peers.
