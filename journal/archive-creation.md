@@ -32,3 +32,12 @@ and pushed at each later exchange, so merging first would publish an order whose
 
 `revoke` drains even a peer that holds nothing, and looks again. Otherwise a transfer could land between the check and the
 revocation, and its objects would be lost.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Loss of keys and peers.** `init --dir ""`, as from an unset variable, checked one path for emptiness and cleaned up another: it deleted `ca.key`, `client.toml` and `peers/` in the working directory. `DIR/absent/..` did the same to DIR, and two concurrent calls deleted each other's files.
+  Fix: Refuse the empty path, check the directory that the files use, and reserve it with an exclusive `mkdir`. (`TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly`, `TestConcurrentCreateArchiveCallsLeaveOneArchive`)
+  Rejected: only refuse the empty path. That leaves the cause, a cleanup of files that the call did not create.
+- `init`, `keys restore`, `join` and `invite` did not synchronize the parent of a directory that they created. `strace` shows that they now do.

@@ -82,3 +82,11 @@ Asking the witnesses which holders are alive would need no handshakes, but they 
 
 At a 60 s epoch, CPU triples, probably because each object that moved during its group's listing costs one `GetRecord`.
 A query for many records would remove that. Until then, use `--shard` for short epochs.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **False violation.** The audit reported a copy with a read error as missing.
+  Fix: The holder answers with an error, so the audit asks again and is then incomplete. (`TestAuditDoesNotReportCopyAsMissingDuringReadError`)
+- Left at that time: While one copy has a read error, the audit counts all copies of its holder as stranded, until a handoff or read records that copy as corrupt.

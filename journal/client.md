@@ -67,3 +67,14 @@ group's files with one listing of that group. It keeps no state file, which coul
 `export` is the slowest, because each document is its own majority-confirmed read. Filling the holder cache from the
 listing removed a lookup that took 6% of its CPU. 256 workers instead of 64 made no difference above the noise
 (10.1 to 12.9 s against 7.9 to 17.3 s for 40,000 files). A large gain needs a batched read in the protocol.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- A reachable holder was reported as `holder_unreachable` in a split. The holder waits 3 s for its group, and a read's last attempt has 2 s. The client took the silence for a dead peer, although its pings were answered.
+  Fix: A stall with answered pings is `no_majority`. A holder whose disk hangs now gets that code too; the message says only what is known.
+- Stores with one key could cancel each other until they timed out. A test failed once with "transfer is not pending". A store backed off between its prepare and its stream, and each prepare cancels the other's. Two clients did not repeat it in 12 runs; six clients with a 2 MiB document failed in 4 of 16.
+  Fix: After a cancellation the store backs off before it prepares. The six clients then passed 16 of 16, in at most 6.4 s.
+- Found correct: The keyed stores, batched reads and shortened commits that were added during the review.
+- Found correct by reading only: A write token resolves an attempt in doubt before it sends another. An abandoned write does not fail the rest of its batch.

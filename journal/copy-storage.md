@@ -66,3 +66,15 @@ Reused extents through the page cache: 1.5 to 2.5 times the rate of a file per b
 - The same trace shows one 4 KiB inode write for nearly every `fdatasync`, which `write_bytes` omits: this file system writes a changed timestamp. A batch costs about nine disk requests, and that limits small batches.
 - **The first allocator destroyed data.** A batch is padded with zeros to a whole page, but the allocator checked only that the unpadded length fitted a freed extent, so the
   padding overwrote the next copy. The randomized accounting test and the fragmented benchmark both found it; `TestPaddingNeverOverwritesTheNextCopy` covers it.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Data loss.** After a failed wipe the store still listed the copy as intact, although its key was overwritten. A recovery could adopt it, which makes the other copies obsolete.
+  Fix: List it as missing. (`TestCopyIsListedAsMissingAfterItsWipeFailed`)
+- `TestClientSlowReaderNeverMixesVersions` failed once in 11 runs. A wipe zeroed the key, ran fsync, and only then ended the reads. Meanwhile a scan showed no copy while the holder still streamed it. With 3 s added before the fsync, the test failed 3 times of 3. The bytes were a correct, complete version.
+  Fix: Reads end before the key is overwritten. With the same delay the unchanged test passed 3 times of 3.
+- Left at that time: Labels are validated in both `holder` and `blobstore`, because the simulator replaces the latter.
+- Found correct: fsync: a failure fails every writer that shared it, a retry rewrites the same sectors, and caches are dropped on opening.
+- Found correct: Durability: `blobstore` and `logstore` changed only names. Responses still wait for their fsync, and the delayed fsync of followers was removed again.

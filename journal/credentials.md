@@ -33,3 +33,16 @@ ever invited on every disk. So clients, who are few and otherwise invisible, are
 
 A different record of its own ID does not prove a duplicate: a restored or emptied disk sees one too, and must be able to return. Only an
 answer from another process does. The check runs before the first announcement where it can, because afterwards the archive asks the wrong machine for documents.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Data loss.** `revoke` took a holder for a client if the one directory that it had pulled lacked that peer, and skipped the check for objects.
+  Fix: For an unknown ID, ask the groups. (`TestRevokeRefusesHolderThatItsDirectoryLacks`)
+  Rejected: refuse an unknown ID while any group lacks a majority. That would block the revocation of a seized client during an outage.
+  The chosen fix delays it by the reply timeout in that case, unless `--force` is given.
+- **Leak of keys.** `renew` replaced a symbolic link to a profile by a copy with its keys, and left the target with the old certificate.
+  Fix: Follow the link. (`TestRenewPathKeepsKeysAtTheTargetOfASymbolicLink`)
+- Left at that time: `revoke` still cannot see a joiner whose objects are all in groups without a majority.
+- Left at that time: A running gateway or dashboard does not load a renewed certificate. The operator guide says to restart it.

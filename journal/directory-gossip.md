@@ -55,3 +55,9 @@ rate of one round in six, 12 peers took 5.6 s. With 80% of 200 peers crashed and
 Entries are never removed, because a removal would need tombstones and those are the entries. Departed peers therefore stay, at
 about 130 bytes each, up to 262,144 records, and so do superseded orders. A peer that vanished without leaving still counts as
 eligible. If every peer changes its address at once, none can find another.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Left at that time: `settings set` replaces both settings. A second machine that has not yet heard of a change can undo it; one machine is protected by its cache.

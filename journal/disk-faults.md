@@ -81,3 +81,10 @@ label pages without a live slot. The state is recorded as the length of a hole. 
 
 - A label that was misread as free was read again only at the 3-minute sweep, which broke P5 and left spare copies. The holder now rereads with a backoff of up to 20 s.
 - A peer with unreadable labels answered a recovery as if its list were complete, so the group could open without the newest version. Such a peer now counts as not asked.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Stalled handoff.** One transient read error marked a copy as damaged until the peer restarted.
+  Fix: The sweep reads damaged copies again. (`TestCopyMovesAgainAfterTransientReadError`)

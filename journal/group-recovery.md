@@ -46,7 +46,7 @@ Stored logs replay unchanged, because only a new founding snapshot sets the flag
 Plain increasing ballots had a side effect: each interrupted run skips a number, and a skipped number discards the survivor's knowledge.
 With the survivor's replica ID as the claimant, a repeated run repeats the claim.
 
-**Deletes in the survivor's uncommitted tail.** Applying the whole tail loses data (see `core-review.md`). A delete alone is safe in both histories: it committed,
+**Deletes in the survivor's uncommitted tail.** Applying the whole tail loses data (see the review below). A delete alone is safe in both histories: it committed,
 or its client saw an unknown outcome, which may apply late. It removes only the version in the committed state, because later positions may have been reused.
 
 **Refused stores.** Left. The receiver's label is the same before and after the commit. A durable mark would put one more fsync into every store,
@@ -74,3 +74,53 @@ may adopt any copy of the recorded version, which has the same contents.
 
 After the last change, `scripts/simulate.sh 12000 920001 6 TestRecoverySeeds` passed, with 17,885 lost majorities, 1,238 simultaneous founding requests and
 1,716 refused claims. With claims disabled, the real-process test of six concurrent runs found two founders of one generation in 1 of 4 runs.
+
+## Review
+
+By models that wrote none of the code, before wire version 2. "The earlier release" is afdf094.
+
+- **Data loss.** Recovery applied the survivor's uncommitted entries. A deposed leader's tail reuses indexes at which the majority committed a handoff, so the only copy fell below the recovery base and was obsolete.
+  Fix: Apply only through the commit index. (`TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries`)
+  Rejected: keep applying the tail, but compute the base from the committed state. An uncommitted `Commit` that the majority
+  replaced by `Abort` still makes the sender's copy obsolete. The chosen fix has a cost: a delete in the survivor's last
+  half second may be undone if the holder has not yet wiped.
+- **Data loss.** A tombstone outlived its generation. An object that was deleted during one recovery, and stored again in entries that the next survivor lacked, was obsolete.
+  Fix: A tombstone holds the lowest version that a later store can have. (`TestSecondRecoveryKeepsObjectStoredAfterItsDelete`)
+  Rejected: clear the tombstones at each generation. That revives deleted objects.
+- **Two logs in one generation.** If the first founder of a recovery was cut off before its route spread, a second run reused its generation. The first founder returned and recruited its own voters.
+  Fix: A peer refuses a seat from a leader that a newer route omits. A sole voter keeps polling, and so deletes itself. (`TestFounderOfAbandonedRecoveryDoesNotFormSecondGroup`)
+  Rejected: a random generation number. The two groups would be ordered by chance, and the abandoned one could win.
+  Two founders within one gossip delay could still diverge, until the claims of `group-recovery.md`.
+- **Lost documents.** After a read error in its listing, a recovery recorded intact copies as unrecovered and finished. No command could adopt them afterwards.
+  Fix: A read error is not absence: the copy is adopted, after any readable one. (`TestRecoverGroupAdoptsCopyThatIsListedDuringReadError`)
+  Rejected: failing the listing. One bad sector would then keep the group closed for good.
+- Left at that time: A recovery that cannot read an adopted object's header, even through a transient error, finishes without its name. The document is readable, but the group's listings stay incomplete.
+- Found correct: Recovery: one claim per generation can have a majority, and equal claims name one founder. A peer is recorded as asked only after its copies were offered. Stored logs replay as before.
+
+## What the promise checker found: `rm` of an absent name succeeded during a recovery
+
+A rebuilt group opens once every peer was asked, and finishes after it has restored the names, here 4 s later. In between, a delete
+of a name without a record succeeded. That is needed after `--accept-stale`, where the tombstone supersedes a copy on an absent peer,
+but the ledger could not tell the two cases apart. No data was affected.
+
+| Option | Judgement |
+|---|---|
+| Refuse such a delete in every recovering group | A user could not delete a document that is on an absent peer, and stored logs would replay differently. |
+| Answer "not found" from the opening on | It also changes which copies are adopted and wiped, for 4 s of availability. |
+| **`RecordProgress.IsComplete`; the delete is then refused, as a read of that name is** | Chosen. `TestDeleteWithoutRecordSucceedsOnlyWhileAPeerIsUnasked` fails without it. |
+
+## Review of the changes after the second promise check
+
+A model that wrote none of them read the following commits against the promises and the release afdf094. It ran their ledger,
+file and simulator regression tests, but no real peers and no mixed releases.
+
+| Commit | Verdict |
+|---|---|
+| 7583007 | Accepted. It accepts one more answer, a marked row of a failed listing, which docs/promises.md now describes. A `get`, a `stat`, an unmarked row and a complete listing are judged as before. The table of `ls` still shows such a row without its mark. |
+| 4ba8a3a, 3ef9a5d | As strict: they add load and a check. An event stream that ends early is still a violation. |
+| f6eb1e8, 4eab655, 27533b0, cb6dcd6, ae6dc55 | No fault found. The earlier release only compares `SnapshotChunk.Index` for equality, and sends no offer of a store. |
+| f025354 | At least as strict as the release. |
+| 5e70776 | **One narrow loss.** A run adopts a copy with a read error as intact. If the error is permanent, and an absent peer has an intact copy of that version, the ledger judges that copy obsolete, and a later run cannot adopt it. With `LacksBytes`, as before, it could. Reproduced on the ledger. It falls under the documented limit that of two copies the corrupt one can be kept. |
+| 56066e6 | No loss found. By reading only: `CreateDirectory` fails after it has created the directory if the parent cannot be opened, which Windows does for writing. A repetition succeeds. |
+
+Both were fixed in 55765f9: a run postpones a copy with a read error while a peer is silent (`TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent`), and an unreadable parent is skipped.

@@ -40,3 +40,13 @@ The first version sized its buffer in a second pass over the records, which made
 
 A checkpoint still encodes all of a peer's ledgers in one event, and a learner decodes in one. Checkpoints are rare and spread over a group's members, and a learner does not lead.
 A group with a million records would block for about half a second on an idle core (extrapolated).
+
+## Review
+
+By models that wrote none of the code, before wire version 2. "The earlier release" is afdf094.
+
+- **Divergent replica.** A lookup during the encoding moves a record forward, so two snapshots of one index can differ. A delayed last chunk of the first completed the second, to a ledger that lacked a record. As a leader, that replica would call the only copy obsolete.
+  Fix: Chunks name their encoding by a random ID. It uses the field `Index`, so that a receiver of the earlier release checks it too. (`TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex`)
+- Left at that time: A follower takes its own pause for a late leader. If the leader then freezes within 30 s, that follower waits up to 15 s longer.
+- Left at that time: A partly received snapshot stays in memory until the next one.
+- Found correct: Encoder: every change of a record follows `findObject` or `beginEpoch`, recovery commands included. The cursor's shortcut changes no record, and `BeginGeneration` ends the leadership first.

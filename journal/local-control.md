@@ -35,3 +35,10 @@ The cost is that a running or killed peer leaves `control.sock`, which copy tool
 moment left a record "leaving" in every other directory for good, so audits stayed incomplete. It now waits until the
 peer has exited, which follows 2 s of gossip. That is a delay and not an acknowledgement: a peer that is cut off in those
 2 s still leaves such a record, until the administrator revokes it.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Left at that time: **`control.sock`.** `cp -r`, `cp -a`, `mv` across file systems and `tar` all succeed on a killed peer's directory. Library copies that
+  accept only regular files do not. Each other location can make `danger` miss a running peer (see local-control.md), which is worse.

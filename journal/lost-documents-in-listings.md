@@ -41,3 +41,27 @@ S3 has no field for damage, so the choice follows from what sync tools do. Only 
 
 With 7 of 40 documents lost, `rclone copy --update` and `--ignore-existing` exited with 0 and repaired none; `--no-traverse` repaired all.
 A HEAD that returned the placeholder with 200 should satisfy `--update`, but every script that tests existence with HEAD would then pass.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- `import` skipped documents on a revoked holder. After `revoke --force`, 36 of 301 documents were unreadable, and `import` of the originals printed "300 unchanged" and exited with 0. A user could then have deleted the originals.
+  Fix: A document on a peer that is revoked or has left is stored again. One on a merely unreachable peer still needs `--force`: replacing it would leave a spare copy on a disk that cannot wipe it.
+
+## What the promise checker found: lost copies were not listed
+
+A holder restarted on an old disk while two other peers were paused. A minute later `ls --stranded` still omitted 10 of its
+lost objects. Reads of them were refused correctly.
+
+A holder cannot know what it lost, so each leader lists its objects to it after a restart. That was one unacknowledged message,
+from whoever led when the gossip arrived. The fallback was the scan for overdue objects, which takes an epoch and does not run
+while rotation is paused. The record does not show whether the message or the leader was lost. The simulator reproduces both
+(`TestLostCopyIsListedAlthoughItsReminderIsLost`, which fails without the fix).
+
+| Option | Judgement, not measured |
+|---|---|
+| Every new leader reminds every holder | About 12,000 calls per election at full size. |
+| The restarted holder asks every group | 1,024 calls and ledger scans per restart. |
+| Scan during a pause too | Every object is soon overdue, so every group calls every holder every 15 s. |
+| **Repeat until acknowledged; a new leader covers the restarts of the last 3 minutes** | Chosen. Without faults it adds one reply, and a repetition if the holder is receiving a transfer. |

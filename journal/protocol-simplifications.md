@@ -1,8 +1,8 @@
-# Where the protocol differs from the design study
+# Mechanisms that were planned and left out
 
 Each change removes a mechanism. The simulator and the Promela model check the result.
 
-| Study | Built | Why |
+| Planned | Built | Why |
 |---|---|---|
 | Transfer ID is (generation, term, index) | (generation, index) in 64 bits | Only committed entries get an ID, and a committed index is unique in a generation. One integer comparison then answers "has this state reached the transfer?". |
 | Version is the index of the store's commit | The store's transfer ID; an older store cannot commit over a newer one | The label is written before the commit, so it could not contain the commit's index. Recovery needs versions from labels alone. Cost: of two racing stores, the one prepared first may have to be sent again. |

@@ -71,3 +71,9 @@ The client allowed 16 pending reads per holder and group. At 300 ms a read, that
 from holder to holder, and the p99 was 10.6, 5.5 and 9.3 s, with up to 3% refused, while the grant beside it had 1.9, 0.8 and 1.0 s (load average above 400).
 The limit now grows with the fastest reply that the client has seen, which overload cannot raise. The table above is after that change.
 Letting concurrent reads of one object share a request would also work, but was not built: it would hide the peers' read cost from the benchmark.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Found correct: `ReadIndex`: a withheld heartbeat is only a delayed one, and each follower gets one at least every 100 ms of reads.

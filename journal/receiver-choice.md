@@ -23,7 +23,7 @@ guest with a load average of 200 to 700 from other work. Each peer hands off a b
 | Fullest peer over the mean | 2.55, 2.56, 2.62 | 3.92, 3.91, 3.54 |
 | Candidates for the next holder | about 590 | at most 8 |
 
-The number of candidates is from the design, not measured. The mean load is only 200 objects a peer, so the fullest peer is high in both.
+The number of candidates was chosen, not measured. The mean load is only 200 objects a peer, so the fullest peer is high in both.
 
 ## Choice
 

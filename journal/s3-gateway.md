@@ -33,7 +33,7 @@ The price is a list of corrections, found by reading the library's source. Each 
 | ListParts includes its marker and slices past the end | Answered by the gateway |
 | Omits `KeyCount` when it is 0; allows every CORS origin | Corrected in the response |
 
-[interface-review.md](interface-review.md) adds nine more. If this list grows, write the remaining handlers directly and keep only the library's signature and message packages.
+The review below adds nine more. If this list grows, write the remaining handlers directly and keep only the library's signature and message packages.
 
 ## Retries
 
@@ -82,3 +82,44 @@ In the peers' profile, context switches are 26 to 32%, and the Go runtime's moni
 The first change also covers the first write of a data stream, which was added after its measurement. The second was a prototype with two fixed
 followers. Dropping Raft messages is safe, but a read would wait up to a 500 ms heartbeat when one of the two fails. It needs a
 choice of the fastest followers and a short fallback timer. For PUT, the next thing to try is fewer messages and wake-ups per Raft round.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Data loss.** A copy whose source is in the query, where the JavaScript SDK's presigner puts it, stored an empty object over the destination and answered 200. Object locks and tags there were ignored.
+  Fix: `x-amz-*` parameters count as headers. (`TestGatewayIgnoresNoPartOfARequest`)
+  Rejected: also take a checksum from the query. SDKs presign that of an empty body, so their uploads would fail.
+- **Data loss.** DeleteObjects with a `VersionId` deleted the current version.
+  Fix: 501. (`TestGatewayIgnoresNoPartOfARequest`)
+- `If-Range` was ignored, so a resumed download could join two versions.
+  Fix: The whole object, unless the ETag matches. (`TestGatewayIgnoresNoPartOfARequest`)
+  Rejected: also accept a date in `If-Range`. Two versions can share a second.
+- A completion ignored `x-amz-mp-object-size`, and a `FULL_OBJECT` checksum whose type only the creation stated.
+  Fix: Verify both. (`TestGatewayIgnoresNoPartOfARequest`)
+- Read conditions ignored an ETag's part count, and never matched a `CustomETag` that is not hexadecimal.
+  Fix: Compare the whole text. (`TestGatewayComparesWholeETags`)
+- Of two overlapping attempts of one completion, the second got 404 although the object was stored.
+  Fix: One attempt at a time per upload. (`TestGatewayAnswersOverlappingAttemptsOfACompletionAlike`)
+- Only the first value of a repeated header was stored.
+  Fix: Join the values. (`TestGatewayIgnoresNoPartOfARequest`)
+- The copy source `bucket%2Fkey`, which many Go programs send, got 400.
+  Fix: Decode before the split. (`TestGatewayIgnoresNoPartOfARequest`)
+- A listing of an absent bucket with `max-keys=0` got 200.
+  Fix: Confirm the bucket. (`TestGatewayIgnoresNoPartOfARequest`)
+- A refused request whose body stalled kept its connection, without authentication. It was still open after 150 s.
+  Fix: A read timeout of 1 minute. (`TestServeClosesConnectionWhoseUnreadBodyStalls`)
+- Nine of these faults are in the layer around gofakes3, which mostly accepts a field and drops it. The allowlist of routes
+  guards paths and parameters, but not bodies or header values. The gateway now corrects nearly every handler of the library.
+- `aws s3 cp` between keys above 8 MiB failed on GetObjectTagging, with version 2 of the aws CLI. The call now returns an empty
+  set, which is true because writes with tags are refused. The test no longer passes `--copy-props`, so it also runs with version 1.
+- Left at that time: A range beyond the end together with a failed `If-Match` gets 416, where RFC 9110 requires 412.
+- Left at that time: **ListMultipartUploads** stays 501. `cp`, `mv`, `sync` and `rclone purge` do not need it, and uploads expire. `rclone purge` logs an error about versioning, and succeeds.
+- Left at that time: **S3 writes on a slow uplink.** The reply comes after the store, and the AWS tools wait 60 s. Finishing the write after the client has gone would let a
+  retry collect the result, but would also apply writes long after their caller gave up. The page tells users to raise the timeout. This was not measured.
+- Found correct on a local archive: 500 random listings, v1 and v2, of 208 keys with slashes, `+`, `%`, spaces and non-ASCII characters, with five delimiters, markers and pages of 1, 3 and 50, equal a model.
+  Each of those keys also copies correctly.
+- Found correct on a local archive: Ranges and suffixes on both sides of each 64 KiB chunk boundary; HEAD with a range; a key of 1,024 slashes; empty parts; `If-None-Match` on a copy and a completion.
+- Found correct on a local archive: CR and LF in metadata and in `response-*` overrides add no header.
+- Found correct by reading only: SigV4 compares in constant time, covers the query and all `x-amz-*` headers, and checks skew and expiry. Nothing is stored before the body's last check.
+- Found correct by reading only: The token table, bucket cache, listing snapshots, staging area and spool are bounded.

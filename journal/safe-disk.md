@@ -33,3 +33,14 @@ the absence of a reminder says nothing, since a group that records nothing on th
 | Keep a count of copies beside the store | An fsync for each handoff, and a restored disk restores the count. |
 
 The answer would change no advice: with lost copies the command also says to switch off. The cost is that `audit` calls those copies stranded, not missing, until the peer runs again.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Left at that time: An emptied peer cannot rejoin if its address has changed and all of its 40 contacts are gone.
+- Left at that time: **`danger --wait` on an emptied disk.** It said SAFE with the peer stopped and 0.5 s after its start, and listed the missing
+  copies 5 s later, once the witnesses had reminded it. To know at once, the peer would have to ask every group, and one group without
+  a majority would then keep a volunteer in danger at a machine that holds nothing. Both answers mean "switch off", and `audit` listed all 13 losses.
+- Found correct: An emptied peer's file keeps all orders, routes and claims. The replaced file is overwritten only after the rename is durable.
+- Found correct by reading only: `ReplaceFile` syncs the file, renames it and syncs the directory.

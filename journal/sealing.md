@@ -51,3 +51,10 @@ tree and the length of each segment.
 `import` must skip unchanged files and never a changed one. Size and modification time miss edits, and MD5 has published
 collisions. A full SHA-256 would add 32 bytes to each record. The attributes hold 8 bytes of HMAC-SHA256 instead:
 without the key, two contents collide with probability 2^-64. It costs about 4 µs per 4 KiB.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Found correct by reading only: Each version and each staged part has a fresh key, so no GCM nonce repeats. AES-SIV keys are separate by purpose, and the wrapped key binds the object ID and the header.
+  The authenticated size detects truncation, and a resumed read refuses another version. The sources of Tink, sio and age were not read.

@@ -113,3 +113,9 @@ load and recovers it, with holders away and with interrupted and repeated runs. 
 37,513 seeds ran before the sixth fix, with no safety violation. Four did not converge: one was that fault, and three were a wrong guard in the scenario.
 
 `TestPopulation` passed with 12,000 peers under two more seeds at commit `6ca2201`, in 14 minutes each.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Four of the seven faults that the first reading of the core found need a recovery, which the random runs did not start at that time. They are in `group-recovery.md` and `copy-storage.md`.

@@ -58,3 +58,9 @@ If no candidate answers, the leader proposes the store anyway, because that entr
 search's own 5 s, which is as long as a follower waits for a forwarded request; a simulated store then never succeeded. The limit is 3.5 s.
 
 A peer of an earlier release treats the leader's offer as a reservation, which it keeps for 10 s, and reports no load.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Left at that time: Any peer can send the `Offer` of a store, and any writer can name a leader in its stream header. Both only steer preferences.

@@ -34,3 +34,26 @@ referred to two clients with a 6 MB cache each. The cluster now drops them, and 
 
 On 2 cores, one case of `TestInterruptedHandoff` read an empty receiver ID. The breakpoint rewrote that file in place at each `Prepare`, and the test read it between the truncation and the write.
 The file is now replaced by a rename. No limit, timing or assertion changed.
+
+## Tests that were changed after they were written
+
+A model that wrote none of them judged each change.
+
+| Commit | Change | Finding |
+|---|---|---|
+| fd0ea5e | The shards' copy count is taken in a round without handoffs. | As strict. The count is still exact, a round repeats only on evidence of a handoff, and record counts and exit codes are checked in every round. |
+| 44502e9 | Three assertions expect "unreachable" for a revoked peer. | They follow an intended change, but any connection failure has that code. They now also require the cause. |
+| 9da35cf | The hot key gets twice the writers, but 5 reads instead of 10. | The reads are 10 again, and pass. |
+| 9da35cf, 565961f | The oracle checks more wipes and counts unfinished writes as unknown; convergence needs the newest route. It skips unrecovered records, and unfinished reads. | Stricter or necessary. No seed or limit changed. |
+| 208725a | The dashboard test waits for "disk empty". | The page shows it exactly when progress is 1, the old condition. |
+| 7fadffa | The history workload has a client timeout of 1 s. | The checker is unchanged, and now also sees unknown outcomes. |
+| 3ee8f70 | A duplicate helper was removed. | The same checks. |
+| b56f84e | `bench` repeats a refused read-back. | **More lenient**: a first refusal no longer failed the run. It does again, and the repetition only verifies contents. Its test reached the repetition in 5 of 8 runs, and now did in 4 of 4. |
+| 3f2d133, 8eec731 | The abandoned founder gets a claim, and recruits for 20 s before it polls. | Stricter. The assertions are the same; only the new check of founders is reset. |
+| e2894e4, 8edda6d | A pause waits until every thread has stopped. | As strict. The fault is the same, and no limit changed. |
+| 3f2d133 | The recovery scenario lost two guards. It requires a lost majority only with `--accept-stale`. | Stricter. The remaining guard is the documented condition of P4. |
+| 5b0ad5d | Convergence accepts an unrecovered record. | Necessary. It applies only if the copy was destroyed or deleted, and a new check requires every other copy to be adopted. |
+| c9c7f2e | An order's confirmation has 30 s. | A timeout of the product, which now includes an fsync. Three confirmations are still required, and no test's limit changed. |
+| 069aa5e | `Offer` may use two paths. | As strict. Other roles are still denied on both. |
+| 4960b11, 7583007 | The promise checker compares epochs separately after a group's loss, and takes an unconfirmed row of a failed listing as a refusal. | As strict before the loss, which has its own final state. |
+| Several | Shared assertions, shared sleeps, one copy of each recorded value, removed breakpoints that no test armed. | The same checks. |

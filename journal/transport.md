@@ -77,3 +77,13 @@ above 128 KiB cannot keep them all, so it sends a probe with the first 128 KiB a
 A certificate is valid from 1969, so only a forward clock step past its expiry stops a peer. Issuing one took 0.24 ms
 (`BenchmarkIssue`), which is 3 s for 12,000 on one core. The key exchange is Go's default, X25519MLKEM768. Session resumption is off:
 connections are pooled, and with 12,000 peers a second handshake with the same peer is rare.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- Left at that time: Decoding can allocate about 200 times a message's size (computed: an empty `Record` is one byte).
+- Found correct: TLS: `VerifyConnection` replaces chain and host name checks on both sides, and there is no resumption to bypass it.
+- Found correct: About 5,500 requests with empty and extreme fields, to witnesses and a holder, crashed no peer.
+- Found correct: Access: each new message has a rule, tested for each role and path, and for revoked and foreign certificates.
+- Found correct by reading only: TLS verifies issuer, expiry, ID and role, without session resumption. A renewal keeps the subject and key.

@@ -16,3 +16,12 @@ Files therefore keep their own fsync while the system has over 128 MiB to write,
 
 **Modification times** go in the metadata key `mtime`, in rclone's format. `ModifiedAt` would have needed no extra bytes, but it
 is S3's `Last-Modified`: an overwrite with an older file would then get "not modified" from `If-Modified-Since`.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Leak of names.** `import` wrote its list of paths to an unlinked file in `TMPDIR` in plaintext.
+  Fix: AES-GCM under a key in memory. (`TestPartitionedPathsWriteNoNameToTheTemporaryFile`)
+- On a file system that ignores letter case, `export` wrote two names to one file and exited with 0. It now refuses the second. No such file system was available, so only the comparison is tested.
+- Left at that time: `export` does not call fsync. A second run repairs what a power loss damaged.

@@ -47,3 +47,10 @@ Our own file. It takes half of pebble's CPU per append, and pebble's idle sample
 The first version detected a deleted file with `fstat` after each append. Once a timestamp has been queried, Linux gives the next write a
 fine-grained one, which dirties the inode, and this file system writes a dirty inode even for `fdatasync`. Buffered overwrites fell from 12,090–12,468/s to
 4,961–9,363/s (two runs each); direct ones did not change measurably. `statx` with only `STATX_NLINK` does not query timestamps.
+
+## Review
+
+By models that wrote none of the code, before wire version 2.
+
+- **Loss of whole groups.** A peer deleted a witness log that passed its checksums but did not replay. A downgrade or a replay bug hits every replica alike.
+  Fix: Refuse to start. (`TestPeerKeepsAnIntactWitnessLogThatItCannotInterpret`)

@@ -1,8 +1,7 @@
-# Independent review of the design
+# Structure, repetition and names
 
-The review was made by a model that wrote none of the code. It read the production packages, the simulator, the promise checker and
-the docs except `performance.md`. It searched the `_test.go` files with scripts, and did not read them all, nor the dashboard's
-JavaScript or `benchmarks/`. It looked for structure, repetition, dead code and names, not for faults in the protocol.
+A model that wrote none of the code read the production packages, the simulator, the promise checker and the docs, and searched the tests with scripts.
+It did not read the dashboard's JavaScript or `benchmarks/`. The names are those of that time.
 
 ## Following one handoff from the README
 
@@ -48,6 +47,17 @@ These were left:
 - **Three linearizability models**, in the simulator, `test/history` and `promisecheck`. Their operations differ, and the promise checker is meant to be independent.
 - **The simulator's client** repeats the protocol of `client`, which blocks and cannot run in a reactor. The real client's retries are
   therefore tested only on real processes. This is the largest remaining repetition.
+
+An earlier pass over the commands had merged these:
+
+| Logic | Copies | Now in |
+|---|---|---|
+| Removing a byte order mark | 5 | `textfile` |
+| An unlinked temporary file | 3 | `fsutil.TemporaryFile` |
+| A bounded parallel loop; a sleep that ends with a context | 3; 2 | `concurrency` |
+| The test for an empty disk | 2 | One function |
+
+The only dead code was two parts of the peer launcher. A scan for repeated lines found mostly import blocks and generated code.
 
 ## Libraries
 

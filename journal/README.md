@@ -1,0 +1,98 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their figures, what failed, and the choice.
+An entry describes the code and the names of its time, and a later one can supersede it. [docs/](../docs) describes the present.
+
+Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the simulator](simulator.md).
+
+## Custody protocol
+
+- [Raft groups, not a leaderless register](raft-groups.md)
+- [Epoch keys, rejected](epoch-keys.md)
+- [Mechanisms that were planned and left out](protocol-simplifications.md)
+- [Rescue of the last intact copy](rescue.md)
+- [Peers that return, and what a client knows](returning-peers.md)
+- [Group recovery without wrong answers](group-recovery.md)
+- [Recovery of many groups](mass-recovery.md)
+- [Running two releases together](mixed-releases.md)
+
+## Witnesses
+
+- [Raft hosting, election clocks and latency](core-structure.md)
+- [Witness log: one append-only file](witness-log.md)
+- [A compact ledger](compact-ledger.md)
+- [Idle groups](idle-groups.md)
+- [Replacing a witness on a slow link](witness-replacement.md)
+- [False elections: the leader's snapshot](leader-stalls.md)
+- [A leader on a bad link](leader-link.md)
+
+## Handoffs and placement
+
+- [Receiver choice: random, with a dial when needed](receiver-choice.md)
+- [Store placement: the leader asks before it chooses](store-placement.md)
+- [Making a store cheaper](store-fsyncs.md)
+- [Batch cap](batch-cap.md)
+- [Stopping a peer](stopping-a-peer.md)
+- [Handoff speed](handoff-speed.md)
+- [Overload at many peers](overload-collapse.md)
+
+## Reads and clients
+
+- [Read path: the holder confirms, and the client's cache expires](read-path.md)
+- [Reads in four round trips, without the leader](quorum-reads.md)
+- [Tail latency: what each change gained](tail-latency.md)
+- [Client](client.md)
+- [Client operations as state machines](client-operations.md)
+- [Lost documents in listings](lost-documents-in-listings.md)
+
+## Disks
+
+- [Copy storage: reused extents against a file per batch](copy-storage.md)
+- [Disks that fail, misread and fill up](disk-faults.md)
+- [What an acknowledgement and "safe" mean for the directory file](safe-disk.md)
+
+## Network and membership
+
+- [Transport: MessagePack frames over TLS, with calls in the deterministic core](transport.md)
+- [Framing of objects on data connections](stream-framing.md)
+- [Connections and the cost of a transfer at 12,000 peers](connections.md)
+- [Outbound-only peers](outbound-only-peers.md)
+- [Directory and gossip](directory-gossip.md)
+- [Expiry and the size of the directory](directory-size.md)
+- [How liveness spreads](liveness.md)
+- [A peer checks itself](self-checks.md)
+
+## Security
+
+- [Sealing](sealing.md)
+- [The handshake](handshake.md)
+- [Finding and revoking credentials](credentials.md)
+
+## Interfaces
+
+- [Commands, their input and the guides](commands.md)
+- [Conflicts, durability and times in import and export](tree-copies.md)
+- [S3 gateway](s3-gateway.md)
+- [S3 at 4 KiB: what limits PUT and GET](s3-small-objects.md)
+- [Speed of S3, the commands and the Go package](interface-speed.md)
+- [Dashboard](dashboard.md)
+- [Auditing a rotating archive](audit.md)
+- [Creating 12,000 founding peers](archive-creation.md)
+- [How `custody danger` reaches the peer](local-control.md)
+
+## Code and tests
+
+- [Structure, repetition and names](code-structure.md)
+- [Simulator](simulator.md)
+- [Fault harness](fault-harness.md)
+- [The emulated home network](home-network.md)
+- [Independent check of the promises](promise-check.md)
+- [Intermittent test failures](test-stability.md)
+
+## Measurement
+
+- [Baseline for speed work](baseline.md)
+- [Load generator](load-generator.md)
+- [Go runtime settings of a peer](peer-runtime.md)
+- [Two runs on 100 machines](hundred-machines.md)
+- [The run on 1,000 machines](thousand-machines.md)
