@@ -230,7 +230,7 @@ func checkAddresses(history *record) []string {
 		if entry.Command == "leave" {
 			maxContactCount, maxAddressCount = 0, 0
 		}
-		violations.addIf(entry.ExitCode == 0 && !entry.IsDiskFull && (entry.ContactCount > maxContactCount || entry.AddressCount > maxAddressCount),
+		violations.addIf(entry.ExitCode == 0 && (entry.ContactCount > maxContactCount || !entry.IsDiskFull && entry.AddressCount > maxAddressCount),
 			"%s after %s, peer %s has %d addresses in its identity file and %d in others, expected at most %d and %d",
 			entry.formatBounds(), entry.Command, entry.Peer, entry.ContactCount, entry.AddressCount, maxContactCount, maxAddressCount)
 	}

@@ -134,6 +134,7 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Probes[0].IsOnDisk = false },
 			func(r *record) { r.Operations[5].Code = "missing" },
 			func(r *record) { r.Operations[5].Code = "corrupt" },
+			func(r *record) { r.Operations[5].Code, r.Damages[2].interval = "corrupt", r.Operations[5].interval },
 		},
 		"P2 one holder per epoch": {
 			func(r *record) { r.Events = append(r.Events, epochEvent{client.ObjectID{1}, 2, 4, r.Origin}) },

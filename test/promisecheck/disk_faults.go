@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"custody/internal/bench/testbed"
@@ -156,7 +157,7 @@ func (f *fault) startOnDamagedDisk(ctx context.Context, spec damageSpec) (entry 
 		return entry, nil, nil, err
 	}
 	readable, err := f.listCopies(ctx, peer)
-	entry.UnreadableCopies = subtractCopies(intact, readable)
+	entry.InitialCopies, entry.UnreadableCopies = intact, subtractCopies(intact, readable)
 	if startErr := peer.Start(ctx); startErr != nil {
 		entry.StartError = startErr.Error()
 	}
@@ -222,9 +223,13 @@ func checkUnansweredWipes(history *record) []string {
 // isExplainedByDamage reports whether a damaged disk may have caused a refusal with the code corrupt or missing.
 func isExplainedByDamage(history *record, call operation) bool {
 	hasObject := func(found diskCopy) bool { return found.Object == call.Object }
+	hasHeldObject := func(entry diskDamage) bool {
+		return slices.ContainsFunc(entry.InitialCopies, hasObject) || strings.Contains(call.Error, entry.Peer.String()) ||
+			slices.ContainsFunc(history.Events, func(event epochEvent) bool { return event.Object == call.Object && event.Holder == entry.Peer })
+	}
 	return slices.ContainsFunc(history.Damages, func(entry diskDamage) bool {
 		failsReads := (entry.Kind == damageReadError || entry.Kind == damageBadRead) && (entry.File == labelsFile || entry.File == objectsFile)
 		return call.End >= entry.Start && (slices.ContainsFunc(entry.UnreadableCopies, hasObject) ||
-			failsReads && (call.Start <= entry.End || slices.ContainsFunc(entry.ExposedCopies, hasObject)))
+			failsReads && (call.Start <= entry.End && hasHeldObject(entry) || slices.ContainsFunc(entry.ExposedCopies, hasObject)))
 	})
 }

@@ -171,6 +171,7 @@ type diskDamage struct {
 	damageSpec
 	Peer             client.PeerID
 	StartError       string     `json:",omitempty"`
+	InitialCopies    []diskCopy // Those that the disk had before the damage.
 	UnreadableCopies []diskCopy // Those that "custody inspect" listed before the damage, and not after it.
 	ExposedCopies    []diskCopy // Those that the disk had when a fault of system calls ended.
 	// IsolatedCopyCount is the number of copies on a peer that was cut off throughout. WipedCopies are those that it then lacked.
