@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -39,6 +40,8 @@ type scan struct {
 	directories sync.Map     // The sealed names, as strings, of the directories that were yielded.
 	checker     *CopyChecker // Nil if no holder is asked.
 
+	namelessCount atomic.Int64
+
 	mutex        sync.Mutex
 	failure      error // The first failure.
 	failureCount int
@@ -71,6 +74,9 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 					return
 				}
 			}
+		}
+		if count, report := s.namelessCount.Load(), s.client.options.ReportWarning; count > 0 && report != nil {
+			report(fmt.Sprintf("the listing of %q may lack up to %d documents whose names a recovery could not read: 'custody ls' without a prefix reports them", s.options.Prefix, count))
 		}
 		switch {
 		case s.failureCount > 0 && s.options.ContinueOnError:
@@ -129,9 +135,12 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 		if err != nil {
 			return err
 		}
-		if page.Incomplete {
+		switch {
+		case page.Incomplete:
 			incomplete = newRecoveringError(group)
-		} else if incomplete == nil {
+		case len(query.Prefix) > 0 || query.Shallow:
+			s.countNamelessRecords(page.Records)
+		case incomplete == nil:
 			incomplete = checkNames(group, page.Records)
 		}
 		if !page.HasMore {
@@ -199,6 +208,14 @@ func newInterruptedError(group GroupID, cause error) error {
 }
 
 // checkNames reports the first record that has no name. Only a listing of the whole archive has such records.
+func (s *scan) countNamelessRecords(records []protocol.Record) {
+	for index := range records {
+		if len(records[index].Name) == 0 {
+			s.namelessCount.Add(1)
+		}
+	}
+}
+
 func checkNames(group GroupID, records []protocol.Record) error {
 	for index := range records {
 		if id := records[index].Label.Object; len(records[index].Name) == 0 {

@@ -173,6 +173,9 @@ func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
 			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
 		}
 	}
+	for _, arguments := range [][]string{{"ls", "papers/"}, {"export", "papers", t.TempDir()}} {
+		expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(0).Stderr, "may lack up to 1 documents")
+	}
 	cluster.RunCommand("ls", "other/").ExpectExitCode(0)
 	cluster.RunCommand("export", "other", t.TempDir()).ExpectExitCode(0)
 	if response := startGateway(t, cluster.GetClientProfilePath()).sendRequest("GET", "/other?list-type=2", ""); response.status != 200 {

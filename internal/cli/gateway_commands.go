@@ -47,12 +47,15 @@ func (a *application) openServerConnection(ctx context.Context, profilePath stri
 	if err != nil {
 		return nil, err
 	}
-	archive, err := client.NewFromSession(opened.GetSession(), loaded.SealingKey, client.Options{Timeout: a.timeout})
+	logger := slog.New(slog.NewJSONHandler(a.stderr, nil))
+	archive, err := client.NewFromSession(opened.GetSession(), loaded.SealingKey, client.Options{
+		Timeout: a.timeout, ReportWarning: func(message string) { logger.Warn("the client reports a warning", "warning", message) },
+	})
 	if err != nil {
 		opened.Close()
 		return nil, err
 	}
-	return &serverConnection{profile: loaded, admin: opened, client: archive, logger: slog.New(slog.NewJSONHandler(a.stderr, nil))}, nil
+	return &serverConnection{profile: loaded, admin: opened, client: archive, logger: logger}, nil
 }
 
 func (c *serverConnection) closeSession() {

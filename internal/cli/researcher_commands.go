@@ -32,7 +32,9 @@ func (a *application) runWithClient(ctx context.Context, run func(*client.Client
 	if err != nil {
 		return err
 	}
-	archive, err := client.Open(ctx, path, client.Options{Timeout: a.getTimeout(client.DefaultTimeout)})
+	archive, err := client.Open(ctx, path, client.Options{
+		Timeout: a.getTimeout(client.DefaultTimeout), ReportWarning: func(message string) { a.printNotice("warning: %s", message) },
+	})
 	if err != nil {
 		return err
 	}

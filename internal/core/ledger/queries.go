@@ -122,6 +122,8 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		}
 		record := l.buildRecord(current)
 		if len(record.Name) == 0 && (len(query.Prefix) > 0 || query.Shallow) {
+			// Its name may have had any prefix.
+			page.Records, size = append(page.Records, record), size+record.Msgsize()
 			return true
 		}
 		if !bytes.HasPrefix(record.Name, query.Prefix) {
