@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-`test/promisecheck` was written from the requirements and the documents, as a black box. docs/promises.md lists what it checks.
+`test/promisecheck` was written from the documented promises, as a black box. docs/promises.md lists what it checks.
 All runs used a 4 s epoch, 5 witnesses and dropped packets, on a shared 32-core machine with a load average of 200 to 550.
 Operation counts therefore say nothing about speed. Runs with 24 peers or fewer had at most 8 cores.
 
@@ -24,22 +24,7 @@ Operation counts therefore say nothing about speed. Runs with 24 peers or fewer 
 
 The longest tenure without a fault of the holder or a widespread one was 20.7 s, against the bound of 64 s.
 
-## Finding: lost copies were not listed
-
-A holder restarted on an old disk while two other peers were paused. A minute later `ls --stranded` still omitted 10 of its
-lost objects. Reads of them were refused correctly.
-
-A holder cannot know what it lost, so each leader lists its objects to it after a restart. That was one unacknowledged message,
-from whoever led when the gossip arrived. The fallback was the scan for overdue objects, which takes an epoch and does not run
-while rotation is paused. The record does not show whether the message or the leader was lost. The simulator reproduces both
-(`TestLostCopyIsListedAlthoughItsReminderIsLost`, which fails without the fix).
-
-| Option | Judgement, not measured |
-|---|---|
-| Every new leader reminds every holder | About 12,000 calls per election at full size. |
-| The restarted holder asks every group | 1,024 calls and ledger scans per restart. |
-| Scan during a pause too | Every object is soon overdue, so every group calls every holder every 15 s. |
-| **Repeat until acknowledged; a new leader covers the restarts of the last 3 minutes** | Chosen. Without faults it adds one reply, and a repetition if the holder is receiving a transfer. |
+The product's fault, that lost copies were not listed, is in [lost-documents-in-listings.md](lost-documents-in-listings.md).
 
 ## The checker's own faults
 
@@ -82,7 +67,7 @@ After the last product change (the random source of directory pulls), seed 93982
 
 # Second check: recovery, orders, addresses and large snapshots
 
-Another reader listed the promises again, from the requirements and the documents, and compared them with the checker.
+Another reader listed the promises again, from the documents, and compared them with the checker.
 
 | Promise | Before | Now |
 |---|---|---|
@@ -117,17 +102,7 @@ The machine was shared.
 | 140507375 | 5b997b0 | 100 | 128 | 90 s | 180,682 | 70 | pass; 259 s at a load average of 270 |
 | 41740250 | 023e009 | 100 | 128 | 90 s | 211,531 | 77 | pass; 188 s at a load average of 130 |
 
-## Finding: `rm` of an absent name succeeded during a recovery
-
-A rebuilt group opens once every peer was asked, and finishes after it has restored the names, here 4 s later. In between, a delete
-of a name without a record succeeded. That is needed after `--accept-stale`, where the tombstone supersedes a copy on an absent peer,
-but the ledger could not tell the two cases apart. No data was affected.
-
-| Option | Judgement |
-|---|---|
-| Refuse such a delete in every recovering group | A user could not delete a document that is on an absent peer, and stored logs would replay differently. |
-| Answer "not found" from the opening on | It also changes which copies are adopted and wiped, for 4 s of availability. |
-| **`RecordProgress.IsComplete`; the delete is then refused, as a read of that name is** | Chosen. `TestDeleteWithoutRecordSucceedsOnlyWhileAPeerIsUnasked` fails without it. |
+The product's fault, that `rm` of an absent name succeeded during a recovery, and the review of these changes are in [group-recovery.md](group-recovery.md).
 
 ## The checker's own faults
 
@@ -152,22 +127,6 @@ Each was run with seed 7, 14 peers and 30 s of faults.
 | A recovery ignores silent witnesses | Missed by the random faults. A cut-off majority is now a fixed step, which catches it. |
 | A record that a command touches during a snapshot is encoded with a wrong version | Missed at first, since encoding takes milliseconds. With 64 more clients during the replacement: 67 names not linearizable. |
 | Such a record is not preserved at all | Missed, and not repeated with those clients. A receiver rejects a snapshot with a wrong record count, which probably hides it. |
-
-## Review of these changes
-
-A model that wrote none of them read the following commits against the requirements and the release afdf094. It ran their ledger,
-file and simulator regression tests, but no real peers and no mixed releases.
-
-| Commit | Verdict |
-|---|---|
-| 7583007 | Accepted. It accepts one more answer, a marked row of a failed listing, which docs/promises.md now describes. A `get`, a `stat`, an unmarked row and a complete listing are judged as before. The table of `ls` still shows such a row without its mark. |
-| 4ba8a3a, 3ef9a5d | As strict: they add load and a check. An event stream that ends early is still a violation. |
-| f6eb1e8, 4eab655, 27533b0, cb6dcd6, ae6dc55 | No fault found. The earlier release only compares `SnapshotChunk.Index` for equality, and sends no offer of a store. |
-| f025354 | At least as strict as the release. |
-| 5e70776 | **One narrow loss.** A run adopts a copy with a read error as intact. If the error is permanent, and an absent peer has an intact copy of that version, the ledger judges that copy obsolete, and a later run cannot adopt it. With `LacksBytes`, as before, it could. Reproduced on the ledger. It falls under the documented limit that of two copies the corrupt one can be kept. |
-| 56066e6 | No loss found. By reading only: `CreateDirectory` fails after it has created the directory if the parent cannot be opened, which Windows does for writing. A repetition succeeds. |
-
-Both were fixed in 55765f9: a run postpones a copy with a read error while a peer is silent (`TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent`), and an unreadable parent is skipped.
 
 ## After the last fix
 
