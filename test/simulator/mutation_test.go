@@ -22,7 +22,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "JustBeforeARecovery",
+		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "ComparesViewsAgain",
 		original: "response.IsIsolated = true", replacement: "response.IsIsolated = false",
 	},
 	{
@@ -50,12 +50,20 @@ var mutations = []mutation{
 		original: "case !m.isAdmitted:", replacement: "case false:",
 	},
 	{
+		name: "rebuilt group opens before the leases expire", file: "core/recovery/adoption.go", tests: "TrustsNoComparison",
+		original: "RunAfter(timing.LeaseExpiryDelay", replacement: "RunAfter(0*timing.LeaseExpiryDelay",
+	},
+	{
+		name: "lease never expires", file: "core/standing/monitor.go", tests: "CountsAsConnected",
+		original: "< timing.StandingLease", replacement: "< time.Hour",
+	},
+	{
 		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "RevocationSeeds",
 		original: "requiredViewCount = 3", replacement: "requiredViewCount = 0",
 	},
 	{
 		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "RevocationSeeds",
-		original: "view.IsConnected = m.isConnected", replacement: "view.IsConnected = true",
+		original: "view.IsConnected = m.isConnected()", replacement: "view.IsConnected = true",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",
