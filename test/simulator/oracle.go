@@ -62,6 +62,8 @@ type objectState struct {
 	observedAt protocol.Position
 	heldSince  time.Duration // The last change of holder.
 	newest     newestCopy
+	// provisional is the last copy of a version above newest that the group vouched for while it awaited a witness.
+	provisional protocol.CopyRef
 }
 
 func (s *objectState) getCopyKey() copyKey { return getCopyKey(s.record.Label.GetRef()) }
@@ -164,6 +166,13 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	// A group that awaits a witness serves nothing, and may yet learn that a store which it has adopted never committed.
 	if record.Label.Version <= object.newest.ref.Version || !o.getGroupState(record.Label.Object).ledger.IsAwaitingWitness() {
 		object.newest.observeRecord(record)
+		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
+		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {
+			object.newest = newestCopy{ref: object.provisional}
+		}
+		object.provisional = protocol.CopyRef{}
+	} else if record.Damage != protocol.CodeUnrecovered {
+		object.provisional = record.Label.GetRef()
 	}
 	o.checkSparesAreKept(record)
 	return object

@@ -161,6 +161,45 @@ func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) 
 	}
 }
 
+// No survivor knows whether the adopted store was acknowledged, so its predecessor may be neither served nor wiped.
+func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, shape{peerCount: 21, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 5 * time.Second}, func(c *cluster) {
+		object, group := c.oracle.objects[c.objects[0]], c.oracle.groups[0]
+		predecessor, formerHolder, sleeper := object.record.Label.GetRef(), c.getHolder(c.objects[0]), c.listWitnesses()[0]
+		formerHolder.crashPeer(false)
+		receiver := c.abortDeliveredStore()
+		sleeper.crashPeer(false)
+		for _, h := range c.listWitnesses()[1:] {
+			h.destroyHost()
+		}
+		receiver.startPeer()
+		s := &recoveryScenario{injector: &injector{cluster: c}}
+		s.runUntilAdopted([]*host{sleeper, formerHolder})
+		c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return group.route.CountVoters() == c.witnessCount })
+		c.assertTrue(group.ledger.IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
+			"the record has %+v, expected the aborted store while a witness is awaited", object.record.Label.GetRef())
+
+		receiver.disk.corruptCopy(object.getCopyKey())
+		receiver.crashPeer(false)
+		delete(receiver.disk.copies, object.getCopyKey())
+		receiver.startPeer()
+		c.RunFor(5 * time.Second)
+		for _, h := range c.listHosts(func(h *host) bool { return c.isWitness(h, 0) && h != receiver })[:3] {
+			h.destroyHost()
+		}
+		sleeper.destroyHost()
+		formerHolder.startPeer()
+		c.RunFor(10 * time.Second)
+		c.requirePlan().requireFinish()
+
+		c.RunFor(4 * time.Minute) // Every holder has asked about its copies.
+		c.assertResult(c.readFirstObject(), resultRefused)
+		status, code := getCopyStatus(group.ledger, predecessor), formerHolder.disk.checkCopy(predecessor)
+		c.assertTrue(status == protocol.CopyStatusOrphaned && code == protocol.CodeOK, "copy %+v has status %v and is %s, expected an intact orphan", predecessor, status, code)
+	})
+}
+
 // abortDeliveredStore returns a stopped peer with the copy of a store that its group has aborted.
 func (c *cluster) abortDeliveredStore() (receiver *host) {
 	writer := c.startClient(protocol.RoleWriter)
