@@ -42,3 +42,12 @@ The run of 54.9 s had one election, and so sent the snapshot twice. Eight furthe
 A snapshot does not resume under another leader or after a broken connection.
 
 Followers could each send a part of the snapshot, which would divide the time by up to four. That needs all of them to encode one index, and was not built.
+
+## A learner that answers but never catches up
+
+Heartbeat responses kept such a learner alive, and a group has one learner at a time, so repair stopped. Two scripts show it:
+every snapshot loses its last chunk, or no append is acknowledged.
+
+A fixed deadline was rejected without a trial, because a large snapshot on a slow link would never finish. Counting every acknowledged chunk
+as progress fails the first script, whose snapshot restarts for ever. The leader therefore removes a learner after 30 s without a new
+highest snapshot offset or a new lowest lag, and ranks that peer last until a learner is promoted.

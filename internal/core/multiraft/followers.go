@@ -32,6 +32,8 @@ type followerState struct {
 
 	heartbeatCommit uint64 // The commit index in Raft's last heartbeat for the member.
 	watermarkDigest uint64 // Of the member's last packet.
+
+	maxSnapshotOffset int // The end of the furthest chunk that the member has acknowledged, in any snapshot.
 }
 
 // getFollower treats a member as alive when the leader first considers it.
@@ -101,6 +103,16 @@ func (l *Leader) IsGone(member protocol.Member) bool { return l.getFollower(memb
 // GetMatchIndex returns the last index that a member has acknowledged.
 func (l *Leader) GetMatchIndex(member protocol.Member) uint64 {
 	return l.getProgress(member.Replica).Match
+}
+
+// GetLag returns the number of committed entries that a member has not acknowledged.
+func (l *Leader) GetLag(member protocol.Member) uint64 {
+	return l.replica.commit - min(l.replica.commit, l.GetMatchIndex(member))
+}
+
+// GetMaxSnapshotOffset returns how many bytes of its furthest unfinished snapshot a member has acknowledged.
+func (l *Leader) GetMaxSnapshotOffset(member protocol.Member) int {
+	return l.getFollower(member.Replica).maxSnapshotOffset
 }
 
 // IsCaughtUp reports whether a member has the applied configuration and lags by at most maxLearnerLag entries.

@@ -79,13 +79,13 @@ func (s *snapshotSender) sendChunk() {
 	s.message, s.unsent, s.sentSize = nil, s.unsent[size:], s.sentSize+size
 	chunk.IsLast = s.isSent()
 	s.inFlightCount++
-	sentAt := l.reactor.GetNow()
+	sentAt, endOffset := l.reactor.GetNow(), s.sentSize
 	reactor.Call(l.reactor, s.target.Peer, chunk, snapshotChunkTimeout, func(_ *protocol.Done, err error) {
-		s.handleReply(l.reactor.GetNow()-sentAt, err)
+		s.handleReply(endOffset, l.reactor.GetNow()-sentAt, err)
 	})
 }
 
-func (s *snapshotSender) handleReply(roundTrip time.Duration, err error) {
+func (s *snapshotSender) handleReply(endOffset int, roundTrip time.Duration, err error) {
 	s.inFlightCount--
 	switch _, isMember := s.leadership.GetRoute().FindReplica(s.target.Replica); {
 	case s.hasEnded:
@@ -94,7 +94,8 @@ func (s *snapshotSender) handleReply(roundTrip time.Duration, err error) {
 	case s.isSent() && s.inFlightCount == 0:
 		s.endTransfer(raft.SnapshotFinish)
 	default:
-		s.leadership.getFollower(s.target.Replica).lastMessageTime = s.leadership.reactor.GetNow()
+		follower := s.leadership.getFollower(s.target.Replica)
+		follower.lastMessageTime, follower.maxSnapshotOffset = s.leadership.reactor.GetNow(), max(follower.maxSnapshotOffset, endOffset)
 		s.adjustWindow(roundTrip)
 		s.fillWindow()
 	}

@@ -17,10 +17,15 @@ const (
 	minNonWitnessCount = 2
 	// sharedDomainPenalty outweighs any difference in replica counts.
 	sharedDomainPenalty = 1 << 20
+	// stalledPenalty outweighs a shared domain.
+	stalledPenalty = 2 * sharedDomainPenalty
 )
 
-// getReplicaPenalty ranks a peer as the successor of replaced: a distinct failure domain first, then few replicas.
+// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner first, then a distinct failure domain, then few replicas.
 func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
+	if slices.Contains(r.stalledPeers, peer) {
+		return stalledPenalty + replicaCount
+	}
 	candidate, _ := r.table.GetPeer(peer)
 	for _, member := range r.leader.GetRoute().Members {
 		if record, _ := r.table.GetPeer(member.Peer); member != replaced && record.Domain == candidate.Domain {

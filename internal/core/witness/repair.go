@@ -16,8 +16,6 @@ import (
 // A witness in danger whose successor is slow to arrive is removed first, if the group can spare it.
 
 const (
-	// learnerTimeout is how long a learner may be unresponsive before another candidate takes its place.
-	learnerTimeout = 10 * time.Second
 	// changeTimeout is the wait for a proposed change, which Raft may drop silently.
 	changeTimeout         = 3 * time.Second
 	leaderTransferBackoff = 6 * time.Second
@@ -46,6 +44,9 @@ type repairer struct {
 	endangeredSince reactor.Instant
 	// overloaded is the healthy voter whose replica is being moved to a peer with fewer.
 	overloaded protocol.ReplicaID
+	learner    learnerProgress
+	// stalledPeers have the most recent learners that did not catch up. A promotion clears it.
+	stalledPeers []protocol.PeerID
 }
 
 func newRepairer(shared leaderContext, host *multiraft.Host, countReplacement func()) *repairer {
@@ -161,16 +162,6 @@ func (r *repairer) findSpareVoterInDanger() (endangered protocol.Member, found b
 	}
 	hasWaited, majority := r.reactor.GetNow()-r.endangeredSince >= earlyRemovalDelay, remainingCount/2+1
 	return endangered, found && hasWaited && responsiveCount > majority && stayingCount > protocol.MinVoterCount/2
-}
-
-func (r *repairer) advanceLearner(learner protocol.Member) {
-	switch {
-	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > learnerTimeout:
-		r.proposeRemoval(learner)
-	case r.leader.IsResponsive(learner) && r.leader.IsCaughtUp(learner):
-		learner.IsLearner = false
-		r.proposeMember(learner)
-	}
 }
 
 // removeVoter removes a voter if the rest still have a responsive majority, and otherwise an unresponsive voter instead.
