@@ -5,14 +5,16 @@
 # Usage: scripts/bench-home-links.sh CUSTODY [BENCH_FLAG...]
 #
 #   SCENARIOS         names from the list below (default: all)
-#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch
-#   EPOCH_COUNT       measured epochs of the scenarios without a storm (default 2)
+#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch, and 2.25 on mixed links
+#   EPOCH_COUNT       measured epochs of the scenarios on home links without a storm (default 2)
 #   OUTPUT_DIRECTORY  receives each report and progress log (default: a new temporary one)
 set -euo pipefail
 custody=${1:?the custody executable is missing}
 shift
 epoch=${EPOCH_SECONDS:-60}
 duration=$((epoch * ${EPOCH_COUNT:-2}))
+# The load precedes the links, so a home of 5 Mbit/s starts with a share that it needs two epochs to send.
+mixed_warmup=$((epoch * 9 / 4))
 output_directory=${OUTPUT_DIRECTORY:-$(mktemp -d)}
 mkdir -p "$output_directory"
 
@@ -21,16 +23,16 @@ declare -A scenario_flags=(
   [full]="--links home --duration ${duration}s --objects $((epoch * 250))"
   [household]="--links home --duration ${duration}s --household-upload 0.25 --household-download 0.125"
   [hot]="--links home --duration ${duration}s --hot-reads 180"
-  [mixed]="--links mixed --duration ${duration}s"
+  [mixed]="--links mixed --warmup ${mixed_warmup}s --duration ${epoch}s"
   [storm]="--links home --scenario storm"
   [hot-storm]="--links home --scenario storm --hot-reads 180"
-  [mixed-storm]="--links mixed --scenario storm"
+  [mixed-storm]="--links mixed --warmup ${mixed_warmup}s --scenario storm"
 )
 read -ra scenarios <<<"${SCENARIOS:-home full household hot mixed storm hot-storm mixed-storm}"
 
 for name in "${scenarios[@]}"; do
   read -ra flags <<<"${scenario_flags[$name]}"
-  timeout --signal INT --kill-after 10 $((epoch + duration + 60)) \
+  timeout --signal INT --kill-after 10 $((mixed_warmup + duration + 30)) \
     "$custody" bench --json --seed 1 --epoch "${epoch}s" --interval 2s "${flags[@]}" "$@" \
     >"$output_directory/$name.json" 2>"$output_directory/$name.log" &
 done

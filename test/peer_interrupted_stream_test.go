@@ -10,15 +10,15 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 
-// startSlowDeparture makes a peer hand off all its copies at 50 KB/s.
-func startSlowDeparture(cluster *testcluster.Cluster, sender *testcluster.Peer) {
+// restartWithSlowUpload restarts a peer with an upload limit of 50 KB/s.
+func restartWithSlowUpload(cluster *testcluster.Cluster, sender *testcluster.Peer) {
 	sender.Kill()
 	sender.Arguments = append(sender.Arguments, "--max-upload", "400kbit/s")
 	cluster.StartPeer(sender)
-	_ = sender.SendSignal(os.Interrupt) // The caller waits for its effect.
 }
 
 // waitForStreamedBytes returns once the sender has sent at least byteCount bytes.
@@ -40,7 +40,8 @@ func TestReceiverInDangerDoesNotWaitForItsStream(t *testing.T) {
 	cluster.PutDocuments(documents)
 	sender, witnesses := cluster.GetHolder(documents.ListNames()[0]), cluster.GetWitnesses(0)
 	receiver := slices.DeleteFunc(cluster.GetPeers(), func(peer *testcluster.Peer) bool { return peer == sender || slices.Contains(witnesses, peer) })[0]
-	startSlowDeparture(cluster, sender)
+	restartWithSlowUpload(cluster, sender)
+	cluster.ResumeRotation()
 	waitForStreamedBytes(cluster, sender, 300_000)
 
 	expectOutputText(t, cluster.RunCommand("danger", "--data-dir", receiver.DataDirectory, "--wait").ExpectExitCode(0).Stdout, "SAFE")
@@ -63,7 +64,8 @@ func TestBrokenStreamCommitsTheDocumentsThatArrived(t *testing.T) {
 				return nil
 			}
 		}
-		startSlowDeparture(cluster, sender)
+		restartWithSlowUpload(cluster, sender)
+		testassert.RequireNoError(t, sender.SendSignal(os.Interrupt))
 		waitForStreamedBytes(cluster, sender, 150_000)
 		sender.Kill()
 		return errors.New("no peer has logged it")

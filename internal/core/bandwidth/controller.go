@@ -12,6 +12,8 @@ import (
 const (
 	// maxQueueDelay is the longest queue that does not count as congestion.
 	maxQueueDelay = 30 * time.Millisecond
+	// Another program's queue varies by less than longQueueDelay.
+	longQueueDelay = 130 * time.Millisecond
 	// A congested link gets a pace that would empty its queue in drainDuration, and at least minDrainGain times what it delivers.
 	drainDuration = time.Second
 	minDrainGain  = 0.85
@@ -34,6 +36,9 @@ const (
 	// windowDuration is the shortest time over which a rate is measured.
 	windowDuration   = 1500 * time.Millisecond
 	measurementCount = 9
+	// An estimate of settledCount measurements needs no further one for estimateLifetime.
+	settledCount     = 6
+	estimateLifetime = 30 * time.Second
 	// saturatingStreamCount streams to different receivers are limited by the link rather than by the receivers.
 	saturatingStreamCount = 3
 	// Rates in bytes per second. Above maxPace a router's queue is too short to matter.
@@ -69,8 +74,13 @@ type controller struct {
 	isMeasured bool
 	delayLimit float64 // It is unlimited until a queue is seen, so a fast link is used at once.
 
-	measurements       []float64 // Oldest first.
-	peak               float64   // Of uplink, which falls when the pace yields to another program.
+	measurements []float64 // Oldest first.
+	peak         float64   // Of uplink, which falls when the pace yields to another program.
+	longQueueAt  reactor.Instant
+	// hasDrainedQueue shows that the reflectors' base delays were measured without another program's queue.
+	hasDrainedQueue    bool
+	isLate             bool // Set by the owner.
+	saturatedAt        reactor.Instant
 	unpacedWindowCount int
 	uncongestedAt      reactor.Instant // Or the time at which TCP last set the rate.
 	// jitter is the mean change of the downlink's delay. Wi-Fi and busy processors delay both directions, and a queue only one.
@@ -95,8 +105,11 @@ func (c *controller) addSample(s sample) {
 	c.jitter += ((s.downlink - previous.downlink).Abs() - c.jitter) / 8
 	s.uplink = max(s.uplink-2*c.jitter, 0)
 	c.recent = [2]sample{s, previous}
-	if !s.isCongested() {
+	if s.uplink >= longQueueDelay {
+		c.longQueueAt = s.time
+	} else if !s.isCongested() {
 		c.uncongestedAt = s.time
+		c.hasDrainedQueue = c.hasDrainedQueue || c.longQueueAt != 0 && s.time-c.longQueueAt < maxDrainDuration
 	}
 	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
 	if !isContinuous {
@@ -143,18 +156,19 @@ func (c *controller) extendWindow(s sample) {
 	rate := s.getDeliveryRate(w.first)
 	var isSaturated bool
 	if isAtPace(s.Sent-w.first.Sent, s.paceBytes-w.first.paceBytes) {
-		// A queue that comes and goes shows a pace near the link's rate. With a lasting one, the pace is yielding to other traffic.
-		isSaturated = w.congestedCount > 0 && w.congestedCount < w.sampleCount
+		// A pace far below the estimate is yielding to other traffic or to noise, which says nothing about the link.
+		isSaturated = w.congestedCount > 0 && (rate >= fullShare*c.uplink || !c.isMeasured && w.congestedCount < w.sampleCount)
 		if !c.isPeakProven() || s.time-c.uncongestedAt > maxDrainDuration {
 			c.unpacedWindowCount = 0
 		}
 	} else {
-		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount
+		isSaturated = w.congestedCount == w.sampleCount || w.minStreamCount >= saturatingStreamCount && (c.delayLimit == unlimited || !c.isMeasured)
 		if w.congestedCount > 0 && w.minStreamCount >= provingStreamCount && fullShare*rate < c.peak {
 			c.unpacedWindowCount, c.uncongestedAt = c.unpacedWindowCount+1, s.time
 		}
 	}
 	if isSaturated {
+		c.saturatedAt = s.time
 		c.addMeasurement(rate)
 	} else {
 		c.addLowerBound(rate)
@@ -190,15 +204,20 @@ func isAtPace(sentBytes uint64, paceBytes float64) bool {
 }
 
 // getPace returns the highest pace without a queue, or the floor that the deadlines set.
-func (c *controller) getPace() float64 {
+// A settled estimate limits the former to steadyRate, because each search for the limit causes a short queue.
+func (c *controller) getPace(steadyRate float64) float64 {
 	if !c.isMeasured {
 		return max(c.delayLimit, c.requiredRate)
 	}
 	maxFloor := maxFloorGain * c.peak
-	if c.isPeakProven() && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
+	if (c.isPeakProven() || c.hasDrainedQueue && !c.isLate) && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
 		maxFloor = fullShare * c.peak // A higher pace would only fill the queue.
 	}
-	return max(min(c.delayLimit, maxFloorGain*c.peak), min(c.requiredRate, maxFloor))
+	limit := min(c.delayLimit, maxFloorGain*c.peak)
+	if len(c.measurements) >= settledCount && c.delayLimit != unlimited && c.recent[0].time-c.saturatedAt < estimateLifetime {
+		limit = min(limit, steadyRate)
+	}
+	return max(limit, min(c.requiredRate, maxFloor))
 }
 
 func (c *controller) isPeakProven() bool { return c.unpacedWindowCount >= provingWindowCount }

@@ -12,6 +12,7 @@
 package bandwidth
 
 import (
+	"math"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -24,7 +25,8 @@ const (
 	// receivingTickInterval replaces it while the peer only receives.
 	receivingTickInterval = 500 * time.Millisecond
 	// assumedUplink is the basis of plans until the link has shown more, or is measured.
-	assumedUplink = 4e6 / 8
+	assumedUplink      = 4e6 / 8
+	lowerBoundHalfLife = 2 * time.Second
 	// The least shares of the uplink that remain for reads.
 	minReadShare        = 0.10
 	evacuationReadShare = 0.05
@@ -72,6 +74,7 @@ type Link struct {
 	latest        sample // Without its delays.
 	busyPeriod    int
 	transfers     []*Transfer
+	decayedAt     reactor.Instant
 	lastStartAt   reactor.Instant
 	incomingCount int
 	// preparationDuration is the mean time from the start of a handoff to that of its stream.
@@ -101,8 +104,13 @@ func (l *Link) GetUplink() int64 {
 	return int64(l.getExpectedRate())
 }
 
-// GetUploadRate returns the measured goodput of the uplink, or else the highest rate seen, or 0.
-func (l *Link) GetUploadRate() int64 { return int64(l.controller.uplink) }
+// GetUploadRate returns the measured goodput of the uplink, or else a recent lower bound, or 0.
+func (l *Link) GetUploadRate() int64 {
+	if !l.controller.isMeasured && l.controller.uplink <= assumedUplink {
+		return 0
+	}
+	return int64(l.controller.uplink)
+}
 
 // GetDownlink returns the recent peak of the receive rate, which is a lower bound of the downlink's goodput, or 0.
 func (l *Link) GetDownlink() int64 { return int64(l.downlink) }
@@ -132,6 +140,15 @@ func (l *Link) SetIncomingCount(count int) {
 	}
 }
 
+// decayLowerBound keeps plans from relying on a rate that short streams reached long ago, perhaps on another link.
+func (l *Link) decayLowerBound() {
+	now := l.reactor.GetNow()
+	if !l.controller.isMeasured {
+		l.controller.uplink *= math.Exp2(-float64(now-l.decayedAt) / float64(lowerBoundHalfLife))
+	}
+	l.decayedAt = now
+}
+
 // getExpectedRate returns the rate that handoffs can count on.
 func (l *Link) getExpectedRate() float64 {
 	rate := l.controller.uplink
@@ -151,6 +168,9 @@ func (l *Link) takeSample() {
 		l.config.OnChange()
 	case l.incomingCount > 0:
 		l.timer.Reset(receivingTickInterval)
+	case !l.controller.isMeasured && l.controller.uplink > assumedUplink:
+		l.timer.Reset(lowerBoundHalfLife)
+		l.config.OnChange()
 	}
 	previous := l.latest
 	s := sample{ByteCounts: l.config.Shaper.GetByteCounts(), time: l.reactor.GetNow(), busyPeriod: l.busyPeriod, streamCount: l.countStreams()}
@@ -181,7 +201,8 @@ func (l *Link) takeSample() {
 
 func (l *Link) updateRates() {
 	var rates Rates
-	pace := l.controller.getPace()
+	steadyRate := max(steadyGain*l.getPlanningRate(), l.controller.requiredRate)
+	pace := l.controller.getPace(steadyRate)
 	if l.urgency != UrgencyDanger && l.config.MaxUploadRate > 0 {
 		rates.Ceiling, pace = l.config.MaxUploadRate, min(pace, float64(l.config.MaxUploadRate))
 	}

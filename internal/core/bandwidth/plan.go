@@ -10,11 +10,15 @@ import (
 const (
 	// planningShare is the share of the uplink that start times count on. The rest covers reads, control and slow starts.
 	// A nearly full peer counts on up to maxPlanningShare, because each early handoff adds to the traffic.
-	planningShare    = 0.8
+	planningShare    = 0.75
 	maxPlanningShare = 0.93
+	// The steady pace is steadyGain times the rate of the plan.
+	steadyGain = 1.15
 	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
 	requiredRateGain = 1.1
-	toleratedDelay   = 5 * time.Second
+	toleratedDelay   = 3 * time.Second
+	// Beyond maxLateness the pace relies only on a peak that TCP has confirmed.
+	maxLateness = 8 * time.Second
 	// batchDuration is the link time of a full batch.
 	batchDuration = 2 * time.Second
 	// mergeDuration is about the link time that the messages and the slow start of one more handoff cost.
@@ -44,26 +48,42 @@ type Plan struct {
 
 // BeginPlan returns a plan of the running transfers. rotationRate is the mean rate that rotation needs over an epoch.
 func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
+	l.decayLowerBound()
 	isMoreUrgent := urgency > l.urgency
 	if l.urgency, l.rotationRate = urgency, rotationRate; isMoreUrgent {
 		l.controller.delayLimit = unlimited // An outdated limit must not slow an evacuation.
 	}
 	l.updateRates()
-	rate := min(max(planningShare*l.getExpectedRate(), requiredRateGain*rotationRate), maxPlanningShare*l.getExpectedRate())
-	p := Plan{link: l, now: l.reactor.GetNow(), rate: rate, requiredRate: rotationRate}
+	p := Plan{link: l, now: l.reactor.GetNow(), rate: l.getPlanningRate(), requiredRate: rotationRate}
+	l.controller.isLate = len(l.transfers) > 0 && p.now-l.transfers[0].deadline > maxLateness || urgency != UrgencyRotation
 	for _, t := range l.transfers {
-		p.AddBatch(t.getUnsentBytes(), t.deadline)
+		// Streams share the pace equally, so each of the others sends as much before this one ends.
+		var sharedBytes int64
+		for _, other := range l.transfers {
+			sharedBytes += min(t.getUnsentBytes(), other.getUnsentBytes())
+		}
+		p.requireBytes(sharedBytes, t.deadline)
+		p.queuedBytes += t.getUnsentBytes()
 	}
 	return p
+}
+
+func (l *Link) getPlanningRate() float64 {
+	uplink := l.getExpectedRate()
+	return min(max(planningShare*uplink, requiredRateGain*l.rotationRate), maxPlanningShare*uplink)
 }
 
 // AddBatch returns the time from which the link must be busy for this batch to leave by its deadline.
 func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.Instant) {
 	p.queuedBytes += size
-	p.requiredRate = max(p.requiredRate, requiredRateGain*float64(p.queuedBytes)/max(deadline+toleratedDelay-p.now, toleratedDelay).Seconds())
+	p.requireBytes(p.queuedBytes, deadline)
 	// A large object travels as one TCP flow, which may not fill the link, or need a second attempt.
 	reserveBytes := max(size-protocol.MaxBatchSize, 0) / 2
 	return deadline - min(p.link.getSetupDuration(), batchDuration) - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
+}
+
+func (p *Plan) requireBytes(byteCount int64, deadline reactor.Instant) {
+	p.requiredRate = max(p.requiredRate, requiredRateGain*float64(byteCount)/max(deadline+toleratedDelay-p.now, tickInterval).Seconds())
 }
 
 // ApplyRate makes the rate that the plan needs the floor of the pace.

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	reflectorCount = 3
-	// reflectorLifetime bounds how long a longer route passes for a queue.
+	reflectorCount  = 3
+	routeReplyCount = 8
+	// reflectorLifetime bounds how long a route that has grown in one direction passes for a queue.
 	reflectorLifetime = 5 * time.Minute
 	probeTimeout      = 3 * time.Second
 )
@@ -25,6 +26,9 @@ type reflector struct {
 	minRoundTrip time.Duration // Zero until the first reply.
 	// baseOffset is the arrival time on its clock minus the departure time on the local one, without a queue.
 	baseOffset time.Duration
+	// commonDelay is the least delay in either direction over the last replyCount replies.
+	commonDelay time.Duration
+	replyCount  int
 }
 
 // addReply splits the excess of a round trip between the two directions. Neither part
@@ -36,7 +40,18 @@ func (r *reflector) addReply(roundTrip, offset time.Duration) queueDelays {
 	excess := roundTrip - r.minRoundTrip
 	uplink := min(max(offset-r.baseOffset, 0), excess)
 	r.baseOffset = offset - uplink
+	r.followRoute(min(uplink, excess-uplink))
 	return queueDelays{uplink: uplink, downlink: excess - uplink}
+}
+
+// followRoute takes a lasting delay of both directions for a longer route, because a queue seldom has that effect.
+func (r *reflector) followRoute(commonDelay time.Duration) {
+	if r.replyCount == 0 || commonDelay < r.commonDelay {
+		r.commonDelay = commonDelay
+	}
+	if r.replyCount++; r.replyCount == routeReplyCount {
+		r.minRoundTrip, r.baseOffset, r.replyCount = r.minRoundTrip+2*r.commonDelay, r.baseOffset+r.commonDelay, 0
+	}
 }
 
 // prober measures the queues of the local link, as the delay that the paths to several peers have in common.

@@ -18,6 +18,7 @@ const (
 	maxStreamCount = 8
 	// setupLatencyCount reply times cover the placement hints before a handoff, and TCP's slow start after its preparation.
 	setupLatencyCount = 8
+	maxSetupDuration  = 3 * time.Second
 	// A stream's rate is judged after minJudgedDuration. Below 1/slowReceiverRatio of its share of the uplink, its receiver is slow.
 	minJudgedDuration    = 8 * time.Second
 	slowReceiverRatio    = 4
@@ -83,7 +84,7 @@ func (l *Link) MayStartTransfer() bool {
 
 // getSetupDuration returns the time from the decision to start a handoff until its stream runs at full rate.
 func (l *Link) getSetupDuration() time.Duration {
-	return l.preparationDuration + setupLatencyCount*l.reactor.GetLatency()
+	return min(l.preparationDuration+setupLatencyCount*l.reactor.GetLatency(), maxSetupDuration)
 }
 
 // isFull reports whether a further stream would get no further bytes through.
