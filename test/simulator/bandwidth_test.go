@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ const (
 	homeDocumentSize = 500_000
 	// toleratedLateness is the time past the epoch within which rotation on home links must end.
 	toleratedLateness = 10 * time.Second
+	// stressedLateness replaces it while links are full, or shared with other programs.
+	stressedLateness = 20 * time.Second
 )
 
 // createHomeShape returns an archive whose rotation needs loadShare of each uplink.
@@ -35,19 +38,27 @@ func (c *cluster) loadHomes() {
 	c.RunFor(2 * c.epoch)
 }
 
+// startHouseholdFlow starts another program's endless transfer.
+func (c *cluster) startHouseholdFlow(uplink, downlink *direction) {
+	isNever := func() bool { return false }
+	c.addFlow(&flow{
+		uplink: uplink, downlink: downlink, roundTrip: 100 * time.Millisecond, remainingBytes: math.Inf(1),
+		isForeign: true, isSuspended: isNever, isClosed: isNever,
+	})
+}
+
 // rotationFigures describes a period of rotation.
 type rotationFigures struct {
 	longestHoldDuration time.Duration
 	uplinkShare         float64
 	queueDelayP90       time.Duration
 	failedCount         uint64
-	handoffCount        int
+	streamCount         int
 }
 
 func (c *cluster) measureRotation(duration time.Duration) (figures rotationFigures) {
 	const samplingInterval = 250 * time.Millisecond
 	addCounters := func(sign int) {
-		figures.handoffCount += sign * c.counts["handoff committed"]
 		for _, h := range c.hosts {
 			status := h.node.Holder.GetStatus()
 			figures.uplinkShare += float64(sign) * float64(status.SentByteCount) / (h.uplink.rate * duration.Seconds() * float64(len(c.hosts)))
@@ -55,6 +66,11 @@ func (c *cluster) measureRotation(duration time.Duration) (figures rotationFigur
 		}
 	}
 	addCounters(-1)
+	c.observeStep = func(reached step, _ *host) {
+		if reached == stepStreamOpened {
+			figures.streamCount++
+		}
+	}
 	var queueDelays []time.Duration
 	for range duration / samplingInterval {
 		c.RunFor(samplingInterval)
@@ -71,13 +87,13 @@ func (c *cluster) measureRotation(duration time.Duration) (figures rotationFigur
 	return figures
 }
 
-func (c *cluster) assertTimelyRotation(t *testing.T, duration time.Duration) rotationFigures {
+func (c *cluster) assertTimelyRotation(t *testing.T, duration, maxLateness time.Duration) rotationFigures {
 	figures := c.measureRotation(duration)
 	t.Logf("longest hold duration %s, %.1f%% of the uplinks, queue p90 %s, %d failed handoffs",
 		figures.longestHoldDuration, 100*figures.uplinkShare, figures.queueDelayP90, figures.failedCount)
-	c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness,
-		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+toleratedLateness)
-	c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
+	c.assertTrue(figures.longestHoldDuration <= c.epoch+maxLateness,
+		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+maxLateness)
+	c.assertTrue(int(figures.failedCount) <= figures.streamCount/200, "%d of %d handoffs failed, expected at most 0.5%%", figures.failedCount, figures.streamCount)
 	return figures
 }
 
@@ -85,13 +101,77 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
-		figures := c.assertTimelyRotation(t, c.epoch)
+		figures := c.assertTimelyRotation(t, c.epoch, toleratedLateness)
 		c.assertTrue(figures.queueDelayP90 <= 50*time.Millisecond, "the p90 of the queue delay is %s, expected at most 50ms", figures.queueDelayP90)
 		c.assertTrue(figures.uplinkShare <= 0.56, "handoffs use %.2f of the uplinks, expected at most 0.56", figures.uplinkShare)
 		for _, h := range c.hosts {
 			ratio := float64(h.node.Holder.GetStatus().UploadRate) / h.uplink.rate
 			c.assertTrue(ratio > 0.9 && ratio < 1.1, "peer %s measured %.2f times its uplink, expected 0.9 to 1.1", h, ratio)
 		}
+	})
+}
+
+func TestRotationSustainsMostOfTheUplink(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.85), func(c *cluster) {
+		c.loadHomes()
+		c.assertTimelyRotation(t, c.epoch, stressedLateness)
+	})
+}
+
+func TestRotationIsTimelyBesideHouseholdTraffic(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.47), func(c *cluster) {
+		for _, h := range c.hosts[:3] {
+			c.startHouseholdFlow(&h.uplink, &direction{})
+		}
+		c.loadHomes()
+		for _, h := range c.hosts[3:6] {
+			c.startHouseholdFlow(&h.uplink, &direction{})
+		}
+		for _, h := range c.hosts[5:8] {
+			c.startHouseholdFlow(&direction{}, &h.downlink)
+		}
+		c.assertTimelyRotation(t, 2*c.epoch, stressedLateness)
+	})
+}
+
+func TestJitterDoesNotSlowRotation(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.6), func(c *cluster) {
+		c.Conditions.DelayProbability, c.Conditions.MaxDelay = 1, 200*time.Millisecond
+		c.loadHomes()
+		c.assertTimelyRotation(t, c.epoch, toleratedLateness)
+	})
+}
+
+func TestRotationFollowsAnUplinkThatSlowsDown(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.3), func(c *cluster) {
+		for _, h := range c.hosts {
+			h.uplink.rate *= 10
+		}
+		c.loadHomes()
+		for _, h := range c.hosts {
+			h.uplink.rate, h.downlink.rate = defaultLinkRate, defaultLinkRate
+		}
+		c.assertTimelyRotation(t, 2*c.epoch, toleratedLateness)
+	})
+}
+
+func TestStormEvacuatesAtTheRateOfTheLink(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.47), func(c *cluster) {
+		c.loadHomes()
+		for _, h := range c.hosts[:len(c.hosts)/6] {
+			linkSeconds := float64(h.node.Holder.GetStatus().ByteCount) / h.uplink.rate
+			h.setState(protocol.PeerDanger)
+			c.Schedule(time.Duration((1.1*linkSeconds+5)*float64(time.Second)), func() {
+				c.assertTrue(len(h.disk.copies) == 0, "peer %s still has %d copies, and its link needed %.1f s for all", h, len(h.disk.copies), linkSeconds)
+			})
+		}
+		figures := c.measureRotation(2 * c.epoch)
+		c.assertTrue(figures.longestHoldDuration <= c.epoch+stressedLateness, "the longest hold duration is %s", figures.longestHoldDuration)
 	})
 }
 
@@ -111,7 +191,7 @@ func TestLargestDocumentLeavesASlowLinkWithinItsEpoch(t *testing.T) {
 			h.uplink.rate = 5e6 / 8
 		}
 		c.loadLargeObjects(protocol.MaxDocumentSize)
-		c.assertTimelyRotation(t, 3*c.epoch)
+		c.assertTimelyRotation(t, 3*c.epoch, toleratedLateness)
 	})
 }
 

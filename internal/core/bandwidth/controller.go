@@ -12,8 +12,6 @@ import (
 const (
 	// maxQueueDelay is the longest queue that does not count as congestion.
 	maxQueueDelay = 30 * time.Millisecond
-	// Another program's queue varies by less than longQueueDelay.
-	longQueueDelay = 130 * time.Millisecond
 	// A congested link gets a pace that would empty its queue in drainDuration, and at least minDrainGain times what it delivers.
 	drainDuration = time.Second
 	minDrainGain  = 0.85
@@ -25,6 +23,8 @@ const (
 	recoveryGain = 1.25
 	// A pace of maxFloorGain times the uplink leaves the rate to TCP, and still keeps the kernel's send queues short.
 	maxFloorGain = 4
+	// Deadlines may always claim rotationGain times the mean rate of rotation.
+	rotationGain = 1.25
 	// After provingWindowCount consecutive windows in which TCP set the rate of provingStreamCount streams, and found no more,
 	// the peak is all that the link gives. That holds until a queue outlasts maxDrainDuration at a lower pace.
 	provingWindowCount = 3
@@ -74,12 +74,9 @@ type controller struct {
 	isMeasured bool
 	delayLimit float64 // It is unlimited until a queue is seen, so a fast link is used at once.
 
-	measurements []float64 // Oldest first.
-	peak         float64   // Of uplink, which falls when the pace yields to another program.
-	longQueueAt  reactor.Instant
-	// hasDrainedQueue shows that the reflectors' base delays were measured without another program's queue.
-	hasDrainedQueue    bool
-	isLate             bool // Set by the owner.
+	measurements       []float64 // Oldest first.
+	peak               float64   // Of uplink, which falls when the pace yields to another program.
+	isLate             bool      // Set by the owner.
 	saturatedAt        reactor.Instant
 	unpacedWindowCount int
 	uncongestedAt      reactor.Instant // Or the time at which TCP last set the rate.
@@ -105,11 +102,8 @@ func (c *controller) addSample(s sample) {
 	c.jitter += ((s.downlink - previous.downlink).Abs() - c.jitter) / 8
 	s.uplink = max(s.uplink-2*c.jitter, 0)
 	c.recent = [2]sample{s, previous}
-	if s.uplink >= longQueueDelay {
-		c.longQueueAt = s.time
-	} else if !s.isCongested() {
+	if !s.isCongested() {
 		c.uncongestedAt = s.time
-		c.hasDrainedQueue = c.hasDrainedQueue || c.longQueueAt != 0 && s.time-c.longQueueAt < maxDrainDuration
 	}
 	isContinuous := s.busyPeriod == previous.busyPeriod && s.streamCount > 0
 	if !isContinuous {
@@ -205,13 +199,16 @@ func isAtPace(sentBytes uint64, paceBytes float64) bool {
 
 // getPace returns the highest pace without a queue, or the floor that the deadlines set.
 // A settled estimate limits the former to steadyRate, because each search for the limit causes a short queue.
-func (c *controller) getPace(steadyRate float64) float64 {
+func (c *controller) getPace(steadyRate, rotationRate float64) float64 {
 	if !c.isMeasured {
 		return max(c.delayLimit, c.requiredRate)
 	}
 	maxFloor := maxFloorGain * c.peak
-	if (c.isPeakProven() || c.hasDrainedQueue && !c.isLate) && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
-		maxFloor = fullShare * c.peak // A higher pace would only fill the queue.
+	// A pace above the peak fills the queue, and gains only if another program has kept the peak low. That is tried when copies are late.
+	if c.isPeakProven() && c.measurements[len(c.measurements)-1] >= fullShare*c.peak {
+		maxFloor = fullShare * c.peak
+	} else if !c.isLate {
+		maxFloor = max(fullShare*c.peak, rotationGain*rotationRate)
 	}
 	limit := min(c.delayLimit, maxFloorGain*c.peak)
 	if len(c.measurements) >= settledCount && c.delayLimit != unlimited && c.recent[0].time-c.saturatedAt < estimateLifetime {

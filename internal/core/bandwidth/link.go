@@ -202,7 +202,7 @@ func (l *Link) takeSample() {
 func (l *Link) updateRates() {
 	var rates Rates
 	steadyRate := max(steadyGain*l.getPlanningRate(), l.controller.requiredRate)
-	pace := l.controller.getPace(steadyRate)
+	pace := l.controller.getPace(steadyRate, l.rotationRate)
 	if l.urgency != UrgencyDanger && l.config.MaxUploadRate > 0 {
 		rates.Ceiling, pace = l.config.MaxUploadRate, min(pace, float64(l.config.MaxUploadRate))
 	}

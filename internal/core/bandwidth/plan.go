@@ -17,10 +17,8 @@ const (
 	// The required rate is requiredRateGain times what sends each batch within toleratedDelay of its deadline.
 	requiredRateGain = 1.1
 	toleratedDelay   = 3 * time.Second
-	// Beyond maxLateness the pace relies only on a peak that TCP has confirmed.
-	maxLateness = 8 * time.Second
 	// batchDuration is the link time of a full batch.
-	batchDuration = 2 * time.Second
+	batchDuration = time.Second
 	// mergeDuration is about the link time that the messages and the slow start of one more handoff cost.
 	mergeDuration = 100 * time.Millisecond
 	// unmeasuredBatchSize is the least size limit while the link may be fast.
@@ -55,7 +53,7 @@ func (l *Link) BeginPlan(urgency Urgency, rotationRate float64) Plan {
 	}
 	l.updateRates()
 	p := Plan{link: l, now: l.reactor.GetNow(), rate: l.getPlanningRate(), requiredRate: rotationRate}
-	l.controller.isLate = len(l.transfers) > 0 && p.now-l.transfers[0].deadline > maxLateness || urgency != UrgencyRotation
+	l.controller.isLate = len(l.transfers) > 0 && p.now-l.transfers[0].deadline > 0 || urgency != UrgencyRotation
 	for _, t := range l.transfers {
 		// Streams share the pace equally, so each of the others sends as much before this one ends.
 		var sharedBytes int64
@@ -79,7 +77,7 @@ func (p *Plan) AddBatch(size int64, deadline reactor.Instant) (startAt reactor.I
 	p.requireBytes(p.queuedBytes, deadline)
 	// A large object travels as one TCP flow, which may not fill the link, or need a second attempt.
 	reserveBytes := max(size-protocol.MaxBatchSize, 0) / 2
-	return deadline - min(p.link.getSetupDuration(), batchDuration) - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
+	return deadline - p.link.getSetupDuration() - time.Duration(float64(p.queuedBytes+reserveBytes)/p.rate*float64(time.Second))
 }
 
 func (p *Plan) requireBytes(byteCount int64, deadline reactor.Instant) {

@@ -128,7 +128,7 @@ func (t *Transfer) BeginStream(stream Stream, receiver protocol.PeerID, failureC
 	if l.countStreams() == 0 {
 		l.busyPeriod++
 	}
-	l.preparationDuration += (min(l.reactor.GetNow()-t.startedAt, batchDuration) - l.preparationDuration) / 4
+	l.preparationDuration += (min(l.reactor.GetNow()-t.startedAt, maxSetupDuration) - l.preparationDuration) / 4
 	t.stream, t.receiver, t.stallTimeout = stream, receiver, stallTimeouts.GetDelay(failureCount)
 	t.startedAt, t.progressAt, t.startCounts = l.reactor.GetNow(), l.reactor.GetNow(), l.config.Shaper.GetByteCounts()
 }

@@ -31,7 +31,9 @@ type handoff struct {
 // startHandoff hands off the current copies of head, and those of other batches that fit.
 func (h *Holder) startHandoff(head *batch) {
 	now, hints := h.reactor.GetNow(), head.group.hints
-	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.deadline}
+	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation}
+	// The deadline of a first hold duration only spreads the load, so missing it justifies no haste.
+	outgoing.deadline = max(head.deadline, head.acquiredAt+h.scheduler.epoch*96/100)
 	if h.isEvacuating() {
 		outgoing.purpose, outgoing.deadline = protocol.PurposeEvacuation, now
 	} else if now-head.deadline > h.scheduler.epoch/2 {

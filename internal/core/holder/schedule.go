@@ -95,7 +95,12 @@ func (h *Holder) startDueHandoffs() {
 	}
 	plan.ApplyRate()
 	hintsBudget := h.getHintsBudget()
-	for _, b := range h.inventory.batches[:dueCount] {
+	due := h.inventory.batches[:dueCount]
+	if h.link.GetUplink() > 0 && h.hasFreeSlot() {
+		// A batch whose deadline was brought forward must not delay one whose epoch is ending.
+		due = slices.SortedStableFunc(slices.Values(due), func(left, right *batch) int { return cmp.Compare(left.acquiredAt, right.acquiredAt) })
+	}
+	for _, b := range due {
 		g := b.group
 		for b.currentCount > 0 && b.retryAt <= now && g.hints != nil && now-g.hintsReceivedAt < h.router.ScaleTimeout(g.id, hintsLifetime) && h.hasFreeSlot() {
 			h.startHandoff(b)
