@@ -17,10 +17,10 @@ import (
 // maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
 const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
 
-// A store reads every batch back up to readBackRate bytes per second, 11 times what rotation brings a home,
+// A store reads every batch back up to readBackRate bytes per second, which covers a home with 3 times the mean load,
 // and a sample beyond that. Reading everything halves the rate of a saturated disk: see journal/disk-faults.md.
 const (
-	readBackRate      = 100e6 / 8
+	readBackRate      = 30e6 / 8
 	readBackBurstSize = 64 << 20
 )
 
