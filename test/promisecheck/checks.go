@@ -301,8 +301,7 @@ func checkRotation(history *record) []string {
 
 // checkCoverage fails a run in which the other checks had nothing to judge.
 func checkCoverage(history *record) []string {
-	var violations violationList
-	faults := sortFaults(history)
+	violations, faults := checkReadCoverage(history), sortFaults(history)
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet, kindStat, kindList} {
 		isExercised := len(faults) > 0 && slices.ContainsFunc(history.Operations, func(call operation) bool {
 			return call.Kind == kind && call.Outcome == outcomeOK && call.Start > faults[0].Start

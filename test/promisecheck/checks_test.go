@@ -123,6 +123,10 @@ func newValidRecord() *record {
 		})
 	}
 	history.Operations = append(history.Operations, operation{interval: interval{140, 150}, Kind: kindGet, Group: 1, Outcome: outcomeRefused})
+	history.Operations[3].Cached, history.Operations[3].NoWait = &cachedDocument{Version: 2}, true
+	notModified := history.Operations[3]
+	notModified.Cached, notModified.NoWait, notModified.IsNotModified = &cachedDocument{1, "a"}, false, true
+	history.Operations = append(history.Operations, notModified)
 	history.Operations[1].Custody, history.Operations[2].Custody = new(intact), new(intact)
 	return history
 }
@@ -230,6 +234,9 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 		"peers have no plaintext":        {func(r *record) { r.PlaintextFiles = []string{"path"} }},
 		"no process fails":               {func(r *record) { r.ProcessFailures = []string{"panic"} }},
 		"the run exercised the archive": {
+			func(r *record) { r.Operations[3].Cached = nil },
+			func(r *record) { r.Operations[3].NoWait = false },
+			func(r *record) { r.Operations[7].IsNotModified = false },
 			func(r *record) { r.Operations[4].Outcome = outcomeRefused },
 			func(r *record) { r.Probes = nil },
 			func(r *record) { r.Orders = nil },

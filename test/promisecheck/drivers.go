@@ -64,8 +64,16 @@ func callLibrary(ctx context.Context, connection *client.Client, call *operation
 	case kindDelete:
 		return connection.Delete(ctx, call.Name, client.DeleteOptions{Precondition: precondition, Token: token})
 	case kindGet:
-		reader, err := connection.Get(ctx, call.Name, client.GetOptions{ViaPeer: call.ViaPeer})
-		if err != nil {
+		options := client.GetOptions{ViaPeer: call.ViaPeer, NoWait: call.NoWait}
+		if call.Cached != nil {
+			options.UnlessVersion = call.Cached.Version
+		}
+		reader, err := connection.Get(ctx, call.Name, options)
+		if call.Cached != nil && errors.Is(err, client.ErrNotModified) {
+			// The caller then uses its cached contents, so this is a read of them.
+			call.Version, call.Digest, call.IsNotModified = call.Cached.Version, call.Cached.Digest, true
+			return nil
+		} else if err != nil {
 			return err
 		}
 		defer reader.Close()
@@ -106,6 +114,7 @@ func newCommandDriver(runner commandRunner, outputPath string) driver {
 			arguments = append(arguments, "-", "--force") // The workload replaces documents by empty ones.
 		case kindGet:
 			arguments = append(arguments, outputPath)
+			call.Cached, call.NoWait = nil, false // The command has neither option.
 		}
 		if call.IfVersion != nil {
 			arguments = append(arguments, "--if-version", fmt.Sprint(uint64(*call.IfVersion)))

@@ -104,7 +104,7 @@ func (e *experiment) openClient(ctx context.Context) (*client.Client, error) {
 func (e *experiment) newWorker(random *rand.Rand, connection *client.Client, repeatsUnknownWrites bool) *worker {
 	return &worker{
 		experiment: e, random: random, connection: connection,
-		drive: newLibraryDriver(connection, repeatsUnknownWrites), versions: map[string]client.Version{},
+		drive: newLibraryDriver(connection, repeatsUnknownWrites), cache: map[string]cachedDocument{},
 	}
 }
 

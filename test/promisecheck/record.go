@@ -76,12 +76,16 @@ type operation struct {
 	Group     client.GroupID
 	IfVersion *client.Version `json:",omitempty"` // The precondition. Zero requires absence.
 	ViaPeer   client.PeerID   `json:",omitempty"`
+	Cached    *cachedDocument `json:",omitempty"` // Its version is the UnlessVersion of a get.
+	NoWait    bool            `json:",omitempty"`
 	Outcome   outcome
 	Code      string         `json:",omitempty"`
 	Error     string         `json:",omitempty"`
 	Digest    string         `json:",omitempty"` // MD5 of the contents that were sent, received or described.
 	Version   client.Version `json:",omitempty"`
 	Custody   *custodyRecord `json:",omitempty"` // Of a successful stat or ls.
+
+	IsNotModified bool `json:",omitempty"` // Version and Digest come from Cached.
 }
 
 func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }
@@ -90,6 +94,8 @@ func (o *operation) describeCall() string {
 	text := fmt.Sprintf("%s %s %s", o.formatBounds(), o.Kind, o.Name)
 	if o.IfVersion != nil {
 		text += fmt.Sprintf(" if version %d", *o.IfVersion)
+	} else if o.Cached != nil {
+		text += fmt.Sprintf(" unless version %d", o.Cached.Version)
 	}
 	return fmt.Sprintf("%s: %s, version %d, digest %.8q %s", text, o.Outcome, o.Version, o.Digest, o.Error)
 }

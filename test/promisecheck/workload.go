@@ -92,7 +92,7 @@ type worker struct {
 	random     *rand.Rand
 	connection *client.Client
 	drive      driver
-	versions   map[string]client.Version // The last version that this worker saw.
+	cache      map[string]cachedDocument
 
 	usesBulkNames bool
 }
@@ -109,7 +109,7 @@ func (w *worker) performOperation(ctx context.Context, call operation) operation
 	call.End = w.history.getNow()
 	appendTo(w.history, &w.history.Operations, call)
 	if call.Outcome == outcomeOK || call.Outcome == outcomeNotFound {
-		w.versions[call.Name] = call.Version
+		w.cache[call.Name] = cachedDocument{call.Version, call.Digest}
 	}
 	if call.Custody != nil && strings.HasPrefix(call.Name, hotPrefix) {
 		w.hotHolder.Store(w.archive.FindPeer(call.Custody.Holder))
@@ -146,11 +146,17 @@ func (w *worker) performRandomOperation(ctx context.Context) {
 	call := operation{Kind: pickElement(w.random, []operationKind{kindGet, kindGet, kindGet, kindStat}), Name: w.pickName()}
 	if !strings.HasPrefix(call.Name, staticPrefix) && w.random.IntN(2) == 0 {
 		call.Kind = pickElement(w.random, []operationKind{kindPut, kindPut, kindPut, kindPut, kindDelete})
-		if version := w.versions[call.Name]; w.random.IntN(3) == 0 && (call.Kind == kindPut || version != 0) {
+		if version := w.cache[call.Name].Version; w.random.IntN(3) == 0 && (call.Kind == kindPut || version != 0) {
 			call.IfVersion = &version
 		}
 	}
-	switch call = w.performOperation(ctx, call); {
+	perform := w.performOperation
+	if call.Kind == kindGet {
+		w.drawGetOptions(&call)
+	} else if call.isWrite() && w.random.IntN(4) == 0 {
+		perform = w.performConcurrentGets
+	}
+	switch call = perform(ctx, call); {
 	case call.Kind == kindStat && call.Outcome == outcomeOK && !strings.HasPrefix(call.Name, staticPrefix):
 		w.performOperation(ctx, operation{Kind: kindPut, Name: call.Name, IfVersion: new(call.Version)})
 	case call.isWrite() && call.Outcome == outcomeRefused:
