@@ -116,7 +116,8 @@ func (c *controller) addSample(s sample) {
 	switch {
 	case s.isCongested() && (c.delayLimit != unlimited || previous.isCongested()):
 		c.reduceLimit(s.getDeliveryRate(earliest), s.uplink)
-	case !s.isCongested() && s.isAtPace:
+	// A limit that the steady rate leaves unused is untested, and must not grow.
+	case !s.isCongested() && s.getDeliveryRate(previous) >= fullShare*c.delayLimit:
 		c.raiseLimit()
 	}
 	c.extendWindow(s)
