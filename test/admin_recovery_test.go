@@ -253,8 +253,8 @@ func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.StartPeer(witnesses[0])
 	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-loss", "--json"))
-	if report.Generation != 1 {
-		t.Fatalf("the recovery reported %+v, expected generation 1", report)
+	if report.Generation != 1 || len(report.UnreachableWitnesses) > 0 {
+		t.Fatalf("the recovery reported %+v, expected generation 1 with no awaited witness", report)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses[1:]...)
 }

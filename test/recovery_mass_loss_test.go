@@ -124,6 +124,8 @@ func TestRecoverAllGroupsAfterMassLoss(t *testing.T) {
 		}
 		if group.State != "blocked" {
 			loss.waitForRotation(group.Group)
+		} else if len(group.UnreachableWitnesses) == 0 {
+			t.Fatalf("the recovery reported %+v, expected a blocked group to name its unreachable witnesses", group)
 		}
 	}
 	logProgress("every reachable document of the rebuilt groups has moved")
