@@ -163,8 +163,10 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
 	}
 	object.record, object.exists = *record, true
-	// A group that awaits a witness serves nothing, and may yet learn that a store which it has adopted never committed.
-	if record.Label.Version <= object.newest.ref.Version || !o.getGroupState(record.Label.Object).ledger.IsAwaitingWitness() {
+	// A group that awaits a witness may yet learn that a store which it has adopted never committed.
+	state := o.getGroupState(record.Label.Object)
+	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
+	if record.Label.Version <= object.newest.ref.Version || !isInherited || !state.ledger.IsAwaitingWitness() {
 		object.newest.observeRecord(record)
 		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
 		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {

@@ -34,11 +34,14 @@ func (o *oracle) isProtected(object *objectState) bool {
 func (o *oracle) checkRecoveredGroup(state *groupState) {
 	for _, id := range o.cluster.objects {
 		object := o.objects[id]
-		if o.getGroupState(id) != state || !o.isProtected(object) {
+		if o.getGroupState(id) != state {
 			continue
 		}
 		record, err := state.ledger.GetRecord(id)
 		switch isAbsent := err != nil && err.Code == protocol.CodeNotFound; {
+		case state.ledger.IsAwaitingWitness() && !o.acceptsStale && (err == nil || err.Code != protocol.CodeUnrecovered):
+			o.cluster.failRun("the group awaits a witness, but answers for object %s with %+v, error %v", id, record.Label.GetRef(), err)
+		case !o.isProtected(object):
 		case err != nil && o.hasOpenDelete(id) && isObsolete(state.ledger, object.newest.ref):
 			// A delete applied in this generation, or was in the survivor's log.
 			object.newest.isDeleted = true
