@@ -91,3 +91,31 @@ func TestPeerLogOmitsTheAddressOfARefusedCaller(t *testing.T) {
 		t.Errorf("the log has the caller's address %s:\n%s", address, log)
 	}
 }
+
+func TestDoctorOfAStoppedPeerAppliesItsStorageLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	invitationPath, dataDirectory := filepath.Join(t.TempDir(), "invitation.toml"), filepath.Join(t.TempDir(), "peer")
+	cluster.RunCommand("invite", "--role", "peer", "--out", invitationPath).ExpectExitCode(0)
+	cluster.RunCommand("join", "--invite", invitationPath, "--data-dir", dataDirectory, "--max-storage", "50MB").ExpectExitCode(0)
+	if output := cluster.RunCommand("doctor", "--data-dir", dataDirectory).ExpectExitCode(1).Stdout; !strings.Contains(output, "50 MB of room") {
+		t.Errorf("doctor printed %q, expected 50 MB of room", output)
+	}
+}
+
+func TestDoctorOfARevokedPeerReportsNoNetworkFault(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6})
+	peer := cluster.GetPeers()[0]
+	cluster.RunCommand("revoke", peer.ID.String(), "--force").ExpectExitCode(0)
+	var output string
+	cluster.WaitUntil("doctor reports the revocation", func(context.Context) error {
+		if output = cluster.RunCommand("doctor", "--data-dir", peer.DataDirectory).Stdout; !strings.Contains(output, "revoked by the administrator") {
+			return fmt.Errorf("doctor printed %q", output)
+		}
+		return nil
+	})
+	if strings.Contains(output, "no other peer answers") {
+		t.Errorf("doctor printed %q, expected no finding about the network or the clock", output)
+	}
+}

@@ -74,11 +74,11 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	report, reportErr := control.GetReport(ctx, directory.Path, control.Request{CheckReachability: true})
 	if reportErr == nil {
 		record := report.Status.Record
-		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{
-			checkState(report),
-			checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations),
-			checkClock(report.Observations),
-		}}
+		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{checkState(report)}}
+		if !report.IsRevoked { // No peer answers the probes of a revoked one.
+			diagnosis.Checks = append(diagnosis.Checks,
+				checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations), checkClock(report.Observations))
+		}
 	} else {
 		obstacle := classifyMissingSocket(directory)
 		diagnosis.Progress, err = scanDisk(directory, obstacle)
@@ -202,7 +202,7 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 	return checkSpace(directory, report)
 }
 
-// checkSpace includes the quota if report is not nil.
+// checkSpace subtracts the stored copies from the quota only if report is not nil.
 func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	freeBytes, err := fsutil.GetFreeBytes(directory.Path)
 	if err != nil {
@@ -212,6 +212,8 @@ func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	available := freeBytes - blobstore.DefaultReserveBytes
 	if report != nil {
 		available = report.Status.Holder.AvailableByteCount
+	} else if config, err := directory.ReadConfig(); err == nil && config.MaxStorage > 0 {
+		available = min(available, int64(config.MaxStorage))
 	}
 	if available < minAvailableBytes {
 		return newCheck("disk", health.LevelWarning, "only %s of room for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
