@@ -29,7 +29,7 @@ var (
 )
 
 // plaintextMarker occurs in every segment of every name, and in every document, of the rotation test.
-const plaintextMarker = "forlane-plaintext"
+const plaintextMarker = "archive-plaintext"
 
 func TestRotationSurvivesRandomKills(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"custody/internal/core/recovery"
@@ -29,7 +30,8 @@ Rotation and evacuation resume at once. The group refuses all reads and writes, 
 peer has answered one run of this command or is revoked. Repeating the command resumes the recovery.
 
 If any peer was revoked unasked, the command waits 32 s before it opens the group, until no client trusts that peer.
-The group then confirms no absence and no listing until a run has --accept-loss.`,
+The group then confirms no absence and no listing until a run has --accept-loss.
+After that run, 'custody salvage' cannot rescue a document that has no record.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options recovery.Options
@@ -89,7 +91,8 @@ func describeObstacle(result recovery.Result) error {
 	case len(result.UnreachablePeers) == 0 && len(result.LostHolders) > 0:
 		return newExitError(exitRefused, errorIncomplete,
 			"group %d serves the copies that were found, but confirms no absence and no listing, because %d revoked peers may have held documents that it has no record of: "+
-				"repeat the command with --accept-loss to give up those documents", result.Group, len(result.LostHolders))
+				"first run 'custody salvage' for each that may still turn up, then repeat the command with --accept-loss to give up those documents",
+			result.Group, len(result.LostHolders))
 	}
 	state := "refuses all reads and writes"
 	if result.IsOpen {
@@ -187,5 +190,6 @@ func (a *application) printRecoverySummary(results []recovery.Result) error {
 	if err := a.printObject(summary); err != nil || obstacleCount == 0 {
 		return err
 	}
-	return newExitError(exitRefused, errorIncomplete, "%d groups are not recovered: follow the reason that each has, and repeat the command", obstacleCount)
+	return newExitError(exitRefused, errorIncomplete, "the recovery of %s is incomplete: follow the reason that each has, and repeat the command",
+		english.Plural(obstacleCount, "group", ""))
 }
