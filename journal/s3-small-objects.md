@@ -90,3 +90,13 @@ The mutex had been the suspect, but a profile at low concurrency showed only 4% 
 The gateway now uses 8 processors while it serves over 1,000 requests a second of at most 16 KiB on average, so large objects keep all.
 One processor per peer raised the p99 of PUT from 59, 47 and 42 ms to 58, 55 and 55 ms, and was not kept.
 [store-fsyncs.md](store-fsyncs.md) continues with PUT.
+
+The shipped rule (`7fb303f`) was timed only while the guest waited for its host, for 3 to 110 vCPU-seconds in each run. That neither confirms nor excludes the gain:
+
+| Requests/s | PUT | GET, uniform | GET, Zipf | PUT of 1 MB |
+|---|---|---|---|---|
+| MinIO | 1,960, 1,900, 1,830 | 13,700, 26,300, 27,500 | 10,900, 23,700, 28,500 | |
+| `ebe09b5` | 2,180, 1,600, 1,850 | 16,200, 13,100, 14,500 | 13,800, 13,700, 17,700 | 380, 631, 636 |
+| `7fb303f` | 900, 2,110, 1,630 | 8,500, 15,800, 11,900 | 13,100, 18,100, 14,000 | 501, 702, 563 |
+
+In those runs `import` of 100,000 files took 1.12, 1.25 and 1.33 s, against 1.63, 1.11 and 1.23 s for `ebe09b5`.
