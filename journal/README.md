@@ -86,6 +86,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Simulator](simulator.md)
 - [Fault harness](fault-harness.md)
 - [The emulated home network](home-network.md)
+- [One scheduler for a home link](bandwidth-scheduler.md)
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
 

@@ -330,6 +330,14 @@ var mutations = []mutation{
 		original: "t.stream.Cancel()", replacement: "",
 	},
 	{
+		name: "ineligible receiver keeps receiving", file: "core/holder/receive.go", tests: "ReceiverInDanger",
+		original: "incoming.stream.Interrupt()", replacement: "",
+	},
+	{
+		name: "sender aborts before a partial commit", file: "core/holder/handoff.go", tests: "InterruptedStream",
+		original: "abortAt += h.reactor.ScaleTimeout(partialCommitTimeout)", replacement: "",
+	},
+	{
 		name: "refusal although a stream may have committed", file: "core/operation/write.go",
 		original: "err = NewUnknownOutcomeError(err)", replacement: "",
 	},
