@@ -14,8 +14,8 @@ const (
 	PurposeSalvage // From a revoked peer. It has only one receiver, so that may be a witness of the group.
 )
 
-// Offer asks a peer to reserve capacity for a handoff. The reply is Done or a refusal.
-// With PurposeStore it comes from the leader and reserves no capacity, and the reply is LoadReport or a refusal.
+// Offer asks a peer to reserve capacity for a handoff. The reply is LoadReport or an Error.
+// With PurposeStore it comes from the leader and reserves no capacity.
 type Offer struct {
 	Group       GroupID
 	Purpose     Purpose
@@ -25,11 +25,21 @@ type Offer struct {
 	LoadLimit int
 	// IsAssigned tells the candidate that the leader has chosen it for a store, which it then counts in its load.
 	IsAssigned bool
+	ShareLimit ShareLimit
 }
 
-// LoadReport accepts the Offer of a store.
+// ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.
+type ShareLimit struct {
+	ByteCount      int64
+	UploadDuration time.Duration // Of all its copies, at LoadReport.Uplink.
+}
+
+// LoadReport answers an Offer for which the peer is eligible and has space. It does not count the offered objects.
 type LoadReport struct {
 	ObjectCount int // The copies that the peer holds or expects.
+	ByteCount   int64
+	Uplink      int64 // Bytes per second, or zero if no limit is known.
+	IsDeclined  bool  // The offer exceeds its ShareLimit, and nothing is reserved.
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.

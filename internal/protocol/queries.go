@@ -138,7 +138,8 @@ type PlacementHints struct {
 	BatchLimit int // Preferred maximum number of objects in one transfer.
 	// Collector is the receiver of the group's last small batch, or zero.
 	Collector     PeerID
-	CollectorRoom int // Number of objects that would fill the collector's batch.
+	CollectorRoom int   // Number of objects that would fill the collector's batch.
+	FairByteCount int64 // Estimated mean number of bytes per peer.
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

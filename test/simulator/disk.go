@@ -56,6 +56,8 @@ type disk struct {
 	wasRestored  bool         // It was rolled back or emptied, or its witness log was damaged, at some time.
 	writes       []*diskWrite // In progress.
 	diskDamage
+
+	quota int64 // Zero is no limit.
 }
 
 // diskWrite is an operation whose effects become durable independently if it is interrupted.
@@ -151,7 +153,14 @@ func (d *disk) GetAvailableBytes() int64 {
 	if d.isFull {
 		return 0
 	}
-	return diskCapacity
+	if d.quota == 0 {
+		return diskCapacity
+	}
+	available := d.quota
+	for _, stored := range d.copies {
+		available -= stored.label.Size
+	}
+	return max(available, 0)
 }
 
 // FindReadable implements holder.Store.

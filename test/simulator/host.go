@@ -41,6 +41,8 @@ type host struct {
 	process *simnet.Process
 	table   *directory.Table
 	node    *node.Node
+
+	maxUploadRate int64 // Takes effect when the peer starts.
 }
 
 func (c *cluster) addHost() *host {
@@ -94,7 +96,8 @@ func (h *host) startPeer() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,
 			WitnessLog: h.disk, WitnessRecords: h.disk.records, Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
-			RecoveryDisk: h, Generations: h.generations,
+			MaxUploadRate: h.maxUploadRate,
+			RecoveryDisk:  h, Generations: h.generations,
 		})
 		c.assertNoError(err)
 		h.node = started

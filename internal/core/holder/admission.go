@@ -4,15 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
-const (
-	reservationLifetime = 10 * time.Second
-	// maxUploadShare is the share of the uplink that rotation may need.
-	maxUploadShare = 0.92
-)
+const reservationLifetime = 10 * time.Second
 
 // maxIncomingCounts bounds the reservations and streams beyond which a transfer is refused.
 // A busy peer therefore refuses rotation first, and clients last.
@@ -45,6 +42,7 @@ type admission struct {
 	assignments  []reservation        // Stores whose stream has not arrived. They count as load, but hold no capacity.
 	streams      map[transferKey]bool // From the header until the final reply.
 	streamed     load                 // Of the streams that are not yet in the inventory.
+	otherLoads   placement.LoadSample // Sets the ShareLimit of outgoing offers.
 }
 
 func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
@@ -52,35 +50,38 @@ func (h *Holder) handleOffer(request reactor.Request, offer *protocol.Offer) {
 		request.Reply(err)
 		return
 	}
-	if offer.Purpose == protocol.PurposeStore {
-		request.Reply(h.reportLoad(offer))
-		return
-	}
-	h.admission.reservations = append(h.admission.reservations, reservation{
+	a, report := &h.admission, h.getExpectedLoad()
+	reserved := reservation{
 		load: load{offer.ObjectCount, offer.ByteCount}, sender: request.Caller.ID, group: offer.Group,
 		expiresAt: h.reactor.GetNow() + reservationLifetime,
-	})
-	request.Reply(&protocol.Done{})
+	}
+	switch {
+	case exceedsShare(report.ByteCount+offer.ByteCount, report.Uplink, offer.ShareLimit):
+		report.IsDeclined = true
+	case offer.Purpose != protocol.PurposeStore:
+		a.reservations = append(a.reservations, reserved)
+	case offer.IsAssigned && len(a.assignments) < maxIncomingCounts[protocol.PurposeStore]:
+		// A store reserves no capacity, because no stream follows if a precondition fails.
+		a.assignments = append(a.assignments, reserved)
+	}
+	request.Reply(&report)
 }
 
-// reportLoad answers the offer of a store. It reserves no capacity, because no stream follows if a precondition fails.
-func (h *Holder) reportLoad(offer *protocol.Offer) *protocol.LoadReport {
+func exceedsShare(byteCount, uplink int64, limit protocol.ShareLimit) bool {
+	uploadLimit := float64(uplink) * limit.UploadDuration.Seconds()
+	return limit.ByteCount > 0 && byteCount > limit.ByteCount || uploadLimit > 0 && float64(byteCount) > uploadLimit
+}
+
+// getExpectedLoad returns what the peer will hold once every announced transfer has arrived.
+func (h *Holder) getExpectedLoad() protocol.LoadReport {
 	a := &h.admission
-	if offer.IsAssigned && len(a.assignments) < maxIncomingCounts[protocol.PurposeStore] {
-		a.assignments = append(a.assignments, reservation{
-			load: load{objectCount: offer.ObjectCount}, group: offer.Group, expiresAt: h.reactor.GetNow() + reservationLifetime,
-		})
+	report := protocol.LoadReport{
+		ObjectCount: h.inventory.copyCount + a.streamed.objectCount, ByteCount: h.inventory.byteCount + a.streamed.byteCount, Uplink: h.link.GetUplink(),
 	}
-	return &protocol.LoadReport{ObjectCount: h.getExpectedCount()}
-}
-
-// getExpectedCount returns the number of copies that the peer will hold once every announced transfer has arrived.
-func (h *Holder) getExpectedCount() int {
-	count := h.inventory.copyCount + h.admission.streamed.objectCount
-	for _, r := range slices.Concat(h.admission.reservations, h.admission.assignments) {
-		count += r.objectCount
+	for _, r := range slices.Concat(a.reservations, a.assignments) {
+		report.ObjectCount, report.ByteCount = report.ObjectCount+r.objectCount, report.ByteCount+r.byteCount
 	}
-	return count
+	return report
 }
 
 func (a *admission) releaseAssignment(id protocol.GroupID) {
@@ -127,15 +128,12 @@ func (h *Holder) checkCapacity(offer *protocol.Offer) *protocol.Error {
 	for _, r := range h.admission.reservations {
 		incomingBytes += r.byteCount
 	}
-	rotatableBytes := maxUploadShare * float64(h.link.GetUplink()) * h.scheduler.epoch.Seconds()
 	switch transferCount := len(h.admission.reservations) + len(h.admission.streams); {
 	case incomingBytes > h.store.GetAvailableBytes():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s has no storage for %d more bytes", self, offer.ByteCount)
-	case rotatableBytes > 0 && offer.LoadLimit > 0 && float64(h.inventory.byteCount+incomingBytes) > rotatableBytes:
-		return protocol.NewError(protocol.CodeOverloaded, "peer %s could not rotate %d more bytes on its uplink", self, offer.ByteCount)
-	case transferCount >= maxIncomingCounts[offer.Purpose], offer.LoadLimit > 0 && h.link.IsDownlinkCongested():
+	case transferCount >= maxIncomingCounts[offer.Purpose], offer.ShareLimit.ByteCount > 0 && h.link.IsDownlinkCongested():
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d transfers", self, transferCount)
-	case offer.LoadLimit > 0 && h.getExpectedCount()+offer.ObjectCount > offer.LoadLimit:
+	case offer.LoadLimit > 0 && h.getExpectedLoad().ObjectCount+offer.ObjectCount > offer.LoadLimit:
 		return protocol.NewError(protocol.CodeOverloaded, "peer %s would hold more than %d objects", self, offer.LoadLimit)
 	default:
 		return nil

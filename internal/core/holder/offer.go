@@ -12,9 +12,6 @@ import (
 const shutdownPeriod = time.Hour
 
 const (
-	// A peer that stops without danger raises no receiver above maxStopLoadFactor times the fair load.
-	// Otherwise the last peers of a shutdown would collect the whole archive.
-	maxStopLoadFactor = 3
 	// minStopLoadLimit covers small archives, whose groups estimate the fair load poorly.
 	minStopLoadLimit = 32
 )
@@ -57,13 +54,15 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 		stoppedCount := h.table.CountRecentAbsences(protocol.NewTimestamp(h.reactor.Clock.GetWallTime().GetTime().Add(-shutdownPeriod)))
 		fairLoad = fairLoad * eligibleCount / max(1, eligibleCount+stoppedCount)
 	}
-	offer := protocol.Offer{
-		Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size,
-		LoadLimit: max(fairLoad*5/4, fairLoad+2*count),
+	search := placement.Search{
+		Offer:      protocol.Offer{Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size},
+		Scale:      placement.Scale{Epoch: h.scheduler.epoch, FairByteCount: hints.FairByteCount, TransferSize: outgoing.size},
+		Candidates: candidates, ChoiceCount: 1, Sample: &h.admission.otherLoads,
 	}
-	search := placement.Search{Offer: offer, Candidates: candidates, ChoiceCount: 1}
-	if isOnlyStopping {
-		search.MaxLoad = max(maxStopLoadFactor*fairLoad, offer.LoadLimit, minStopLoadLimit)
+	search.Offer.ShareLimit = search.Sample.GetShareLimit(search.Scale, h.link.GetUplink())
+	if h.isStopping && !h.table.IsEvacuating(self.ID) {
+		// Otherwise the last peers of a shutdown would collect the whole archive.
+		search.Offer.LoadLimit = max(placement.MaxShareFactor*hints.FairLoad, hints.FairLoad+2*count, minStopLoadLimit)
 	}
 	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -15,7 +16,7 @@ const (
 	// searchTimeout is the wait for unresponsive candidates, from the start of the search. A late offer gets minOfferTimeout.
 	searchTimeout   = 5 * time.Second
 	minOfferTimeout = 2 * time.Second
-	// Only the first limitedOfferCount offers carry the LoadLimit.
+	// Only the first limitedOfferCount offers carry the ShareLimit. Later ones go first to the least loaded peer that declined.
 	limitedOfferCount = 8
 	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
 	minComparisonDelay = 250 * time.Millisecond
@@ -27,8 +28,9 @@ type Search struct {
 	Candidates []protocol.PeerID // In order of preference.
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
-	// MaxLoad replaces Offer.LoadLimit once that has found no receiver. Zero means no limit.
-	MaxLoad int
+	Scale       Scale
+	// Sample, if not nil, records the answers.
+	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
 	TimeLimit time.Duration
 }
@@ -36,7 +38,7 @@ type Search struct {
 // Receiver is the result of a search. ID is zero if no candidate accepted.
 type Receiver struct {
 	ID   protocol.PeerID
-	Load int // From its LoadReport. Zero for a handoff, whose acceptance has none.
+	Load protocol.LoadReport
 }
 
 // runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
@@ -50,6 +52,7 @@ type runningSearch struct {
 
 	offerCount, pendingCount, acceptedCount int
 	best                                    Receiver
+	declined                                []Receiver // In ascending order of load.
 }
 
 // FindReceiver offers a transfer to the candidates, and later passes the result to done.
@@ -72,30 +75,42 @@ func (s *runningSearch) widenSearch() {
 	}
 }
 
+// takeCandidate returns the next peer to ask, or zero, and its offer.
+func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protocol.Offer) {
+	offer = s.Offer
+	isLimitLifted := s.offerCount >= limitedOfferCount || len(s.Candidates) == 0 || len(s.declined) > 0 && s.reactor.IsSuspect(s.Candidates[0])
+	if isLimitLifted {
+		offer.ShareLimit = protocol.ShareLimit{}
+	}
+	if isLimitLifted && len(s.declined) > 0 {
+		candidate, s.declined = s.declined[0].ID, s.declined[1:]
+	} else if len(s.Candidates) > 0 {
+		candidate, s.Candidates = s.Candidates[0], s.Candidates[1:]
+	}
+	return candidate, offer
+}
+
 func (s *runningSearch) sendNextOffer() {
-	if len(s.Candidates) == 0 {
+	candidate, offer := s.takeCandidate()
+	if candidate == 0 {
 		if s.pendingCount == 0 {
 			s.finishSearch()
 		}
 		return
 	}
-	candidate, offer := s.Candidates[0], s.Offer
-	s.Candidates = s.Candidates[1:]
-	if s.offerCount++; s.offerCount > limitedOfferCount {
-		offer.LoadLimit = s.MaxLoad
-	}
+	s.offerCount++
 	s.pendingCount++
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
 	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
-	reactor.Call(s.reactor, candidate, &offer, timeout, func(reply protocol.Message, err error) {
+	reactor.Call(s.reactor, candidate, &offer, timeout, func(report *protocol.LoadReport, err error) {
 		s.pendingCount--
 		switch {
 		case s.done == nil:
 			return
 		case err == nil:
-			s.recordAcceptance(candidate, reply)
-		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.LoadLimit != s.MaxLoad:
-			// Balance is a preference, so a loaded candidate is asked again once the limit is lifted.
+			s.recordAnswer(Receiver{ID: candidate, Load: *report})
+		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0:
+			// A busy candidate is asked again once the limit is lifted.
 			s.Candidates = append(s.Candidates, candidate)
 		}
 		if s.acceptedCount == 0 {
@@ -106,13 +121,17 @@ func (s *runningSearch) sendNextOffer() {
 	})
 }
 
-func (s *runningSearch) recordAcceptance(candidate protocol.PeerID, reply protocol.Message) {
-	load := 0
-	if report, isReport := reply.(*protocol.LoadReport); isReport {
-		load = report.ObjectCount
+func (s *runningSearch) recordAnswer(answer Receiver) {
+	if s.Sample != nil {
+		s.Sample.addReport(answer.Load)
 	}
-	if s.acceptedCount++; s.acceptedCount == 1 || load < s.best.Load {
-		s.best = Receiver{ID: candidate, Load: load}
+	if answer.Load.IsDeclined {
+		s.declined = append(s.declined, answer)
+		slices.SortStableFunc(s.declined, func(left, right Receiver) int { return s.Scale.compareLoads(left.Load, right.Load) })
+		return
+	}
+	if s.acceptedCount++; s.acceptedCount == 1 || s.Scale.compareLoads(answer.Load, s.best.Load) < 0 {
+		s.best = answer
 	}
 	s.timer.RunWithin(max(s.reactor.GetNow()-s.startedAt, minComparisonDelay))
 }

@@ -101,9 +101,9 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 			return
 		}
 		assignment := search.Offer
-		assignment.IsAssigned = true
+		assignment.IsAssigned, assignment.ShareLimit = true, protocol.ShareLimit{}
 		if budget.retryCount > 0 {
-			assignment.LoadLimit = receiver.Load + maxLoadGrowth + assignment.ObjectCount
+			assignment.LoadLimit = receiver.Load.ObjectCount + maxLoadGrowth + assignment.ObjectCount
 		}
 		reactor.Call(p.reactor, receiver.ID, &assignment, budget.assignmentTimeout, func(_ protocol.Message, err error) {
 			isRefused := err != nil && protocol.GetCode(err) != protocol.CodeUnreachable
@@ -139,6 +139,8 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 		return 0
 	}
 	hints := p.getHints()
+	search.Scale = placement.Scale{Epoch: p.table.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
+	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
 	if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
 		collector = hints.Collector
 	}

@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// journal/capacity-placement.md has the measurements behind these values.
+const (
+	// MaxUploadShare is the share of an uplink that rotation can use.
+	MaxUploadShare = 0.92
+	// MaxShareFactor caps what one peer holds, relative to the mean, so that no peer becomes a valuable target.
+	MaxShareFactor = 3
+	// minByteCap covers small archives, whose groups estimate the mean poorly.
+	minByteCap = 4 << 20
+	// A first choice may exceed the mean utilization by loadTolerance of it, and by at most headroomTolerance of the unused capacity.
+	loadTolerance     = 0.15
+	headroomTolerance = 0.25
+	loadSampleCount   = 16
+)
+
+// Scale compares peers with different uplinks as receivers of one transfer.
+// A peer's capacity is what it can upload in an epoch, up to the cap. Its utilization is its bytes over its capacity.
+type Scale struct {
+	Epoch         time.Duration
+	FairByteCount int64 // The mean over the peers.
+	TransferSize  int64
+}
+
+// GetUploadBudget returns the upload time that rotation can use in one epoch.
+func (s Scale) GetUploadBudget() time.Duration {
+	return time.Duration(MaxUploadShare * float64(s.Epoch))
+}
+
+func (s Scale) getByteCap() float64 {
+	return float64(max(MaxShareFactor*s.FairByteCount, s.FairByteCount+2*s.TransferSize, minByteCap))
+}
+
+func (s Scale) getCapacity(report protocol.LoadReport) float64 {
+	if report.Uplink <= 0 {
+		return s.getByteCap()
+	}
+	return min(s.getByteCap(), float64(report.Uplink)*s.GetUploadBudget().Seconds())
+}
+
+func (s Scale) getUtilization(report protocol.LoadReport) float64 {
+	return float64(report.ByteCount+s.TransferSize) / s.getCapacity(report)
+}
+
+// getLateness returns the seconds by which the peer would exceed its upload budget.
+func (s Scale) getLateness(report protocol.LoadReport) float64 {
+	if report.Uplink <= 0 {
+		return 0
+	}
+	return max(float64(report.ByteCount+s.TransferSize)/float64(report.Uplink)-s.GetUploadBudget().Seconds(), 0)
+}
+
+// compareLoads orders the better receiver first. Among full peers, exceeding the cap is better than being late.
+func (s Scale) compareLoads(left, right protocol.LoadReport) int {
+	return cmp.Or(
+		cmp.Compare(min(s.getUtilization(left), 1), min(s.getUtilization(right), 1)),
+		cmp.Compare(s.getLateness(left), s.getLateness(right)),
+		cmp.Compare(left.ByteCount, right.ByteCount))
+}
+
+// LoadSample holds the latest answers to a peer's offers. Candidates are drawn uniformly, so they describe the archive.
+type LoadSample struct {
+	reports     [loadSampleCount]protocol.LoadReport
+	reportCount int
+}
+
+func (l *LoadSample) addReport(report protocol.LoadReport) {
+	l.reports[l.reportCount%loadSampleCount] = report
+	l.reportCount++
+}
+
+// GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.
+// A peer with ownUplink and the mean load completes the sample, which may be empty.
+func (l *LoadSample) GetShareLimit(scale Scale, ownUplink int64) protocol.ShareLimit {
+	byteCount, capacity := scale.FairByteCount+scale.TransferSize, scale.getCapacity(protocol.LoadReport{Uplink: ownUplink})
+	for _, report := range l.reports[:min(l.reportCount, loadSampleCount)] {
+		byteCount, capacity = byteCount+report.ByteCount+scale.TransferSize, capacity+scale.getCapacity(report)
+	}
+	utilization := float64(byteCount) / capacity
+	utilization += max(min(loadTolerance*utilization, headroomTolerance*(1-utilization)), 0)
+	if l.reportCount < loadSampleCount {
+		utilization = min(utilization, 1) // A few slow peers do not show that the whole archive is overloaded.
+	}
+	return protocol.ShareLimit{
+		ByteCount:      int64(min(utilization, 1) * scale.getByteCap()),
+		UploadDuration: time.Duration(utilization * float64(scale.GetUploadBudget())),
+	}
+}
