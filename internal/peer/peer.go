@@ -78,6 +78,8 @@ type Peer struct {
 	backgroundRequestCount int
 	isEvacuationLogged     bool
 	evacuationTimer        *reactor.Timer
+
+	readPacer readPacer
 }
 
 // Start locks the data directory, binds the addresses and starts the peer. The caller must call Run.

@@ -5,13 +5,15 @@ import (
 
 	"custody/internal/core/holder"
 	"custody/internal/network/stream"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
 // readConnection passes the answers of the holder.ReadServer to the goroutine of a reader's connection.
 type readConnection struct {
-	peer    *Peer
-	answers chan pendingAnswer // The server gives one answer at a time.
+	peer     *Peer
+	exchange *transport.Stream
+	answers  chan pendingAnswer // The server gives one answer at a time.
 }
 
 type pendingAnswer struct {
@@ -19,22 +21,22 @@ type pendingAnswer struct {
 	done func(holder.ReadDelivery)
 }
 
-func (p *Peer) newReadConnection() readConnection {
-	return readConnection{p, make(chan pendingAnswer, 1)}
+func (p *Peer) newReadConnection(exchange *transport.Stream) readConnection {
+	return readConnection{p, exchange, make(chan pendingAnswer, 1)}
 }
 
 func (p *Peer) announceRead(announcement protocol.ReadAnnouncement) {
 	p.host.Run(func() { p.node.Reads.AnnounceRead(announcement) })
 }
 
-func (p *Peer) serveRead(exchange stream.Exchange, request *protocol.ReadRequest) {
-	connection := p.newReadConnection()
+func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
+	connection := p.newReadConnection(exchange)
 	p.host.Run(func() { p.node.Reads.ServeRead(request, connection.queueAnswer) })
 	connection.answerObject(exchange)
 }
 
-func (p *Peer) serveReadBatch(exchange stream.Exchange, request *protocol.ReadBatchRequest) {
-	connection := p.newReadConnection()
+func (p *Peer) serveReadBatch(exchange *transport.Stream, request *protocol.ReadBatchRequest) {
+	connection := p.newReadConnection(exchange)
 	var refusal *protocol.Error
 	if p.host.Run(func() { refusal = p.node.Reads.ServeReadBatch(request, connection.queueAnswer) }); refusal != nil {
 		_ = exchange.WriteMessage(refusal) // The connection closes whatever the result.
@@ -58,7 +60,9 @@ func (c readConnection) queueAnswer(answer holder.ReadAnswer, done func(holder.R
 // answerObject returns when one object has its reply, or the peer stops.
 func (c readConnection) answerObject(exchange stream.Exchange) {
 	for needsAnswer := true; needsAnswer; {
-		needsAnswer = c.deliverNext(func(answer holder.ReadAnswer) holder.ReadDelivery { return c.peer.sendAnswer(exchange, answer) })
+		needsAnswer = c.deliverNext(func(answer holder.ReadAnswer) holder.ReadDelivery {
+			return c.peer.sendAnswer(exchange, answer, c.flushOutput)
+		})
 	}
 }
 
@@ -73,7 +77,7 @@ func (c readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDeli
 	}
 }
 
-func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer) (delivery holder.ReadDelivery) {
+func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer, flush func()) (delivery holder.ReadDelivery) {
 	switch {
 	case answer.Refusal != nil:
 		stream.Reply(exchange, answer.Refusal)
@@ -82,11 +86,23 @@ func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer) (d
 	default:
 		ref := answer.Header.Location.Copy
 		isAnswered, err := stream.ServeRead(exchange, answer.Header, func(destination io.Writer) error {
-			return p.disk.store.CopyRange(destination, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
+			writer := &pacedWriter{destination: destination, rate: answer.Rate, getRate: p.getReadRate, flush: flush}
+			return p.readPacer.paceBody(ref.Object, writer, func(paced io.Writer) error {
+				return p.disk.store.CopyRange(paced, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
+			})
 		})
 		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered}
 	}
 	return delivery
+}
+
+func (c readConnection) flushOutput() {
+	_ = c.exchange.Flush() // The next write returns the error again.
+}
+
+func (p *Peer) getReadRate() (readRate int64) {
+	p.host.Run(func() { readRate = p.node.Reads.GetRate() })
+	return readRate
 }
 
 func (p *Peer) getGroup(object protocol.ObjectID) protocol.GroupID {

@@ -6,7 +6,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// Reads share no queue with handoffs, and the upload limiter serves all streams in turn, so handoffs cannot starve them.
+// These limits bound memory on any link. On a measured one, readBudget usually refuses first.
 const (
 	maxReadCount = 1024
 	// maxLargeReadCount bounds the buffers that slow readers can occupy. A read of at most
@@ -29,6 +29,7 @@ type ReadAnswer struct {
 	// HasCopy is false for a redirect. Otherwise the body is that of Header.Location.Copy, from Offset.
 	HasCopy bool
 	Offset  int64
+	Rate    int64 // ReadServer.GetRate, to which the responder must hold all bodies together.
 }
 
 // ReadDelivery is the result of sending a ReadAnswer.
@@ -52,6 +53,7 @@ type ReadServer struct {
 	activeCount, largeCount, batchCount int
 	counters                            ReadCounters
 	announced                           map[protocol.ReadAnnouncement]*announcedRead
+	budget                              readBudget
 }
 
 // confirmation is the group's answer about one object.
@@ -75,6 +77,11 @@ func (s *ReadServer) GetCounters() ReadCounters { return s.counters }
 func (s *ReadServer) ServeRead(request *protocol.ReadRequest, respond ReadResponder) {
 	if s.activeCount == maxReadCount {
 		s.refuseRead(s.newOverloadError(maxReadCount, "reads"), respond, func(ReadDelivery) {})
+		return
+	}
+	// The refusal costs no confirmation.
+	if err := s.budget.checkRead(request.Object, s.GetRate()); err != nil {
+		s.refuseRead(err, respond, func(ReadDelivery) {})
 		return
 	}
 	s.activeCount++
@@ -152,6 +159,10 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 }
 
 func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmation, respond ReadResponder, done func(ReadDelivery)) {
+	if err := s.budget.checkRead(request.Object, s.GetRate()); err != nil {
+		done(ReadDelivery{CopyErr: err, NeedsAnswer: true})
+		return
+	}
 	offset, length := clampRange(request, confirmed.size)
 	isLarge := length > smallReadSize
 	if isLarge {
@@ -162,7 +173,9 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		s.largeCount++
 	}
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
-	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset}, func(delivery ReadDelivery) {
+	removeRead := s.budget.addRead(request.Object, length)
+	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate()}, func(delivery ReadDelivery) {
+		removeRead()
 		if isLarge {
 			s.largeCount--
 		}

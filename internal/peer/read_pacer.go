@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// readBurstDuration of the read rate leaves without delay, so that an occasional read runs at the speed of the link.
+	readBurstDuration = 3 * time.Second
+	// documentRateShare is the most that one document gets, so that the burst remains available to the others.
+	documentRateShare = 0.8
+	pacedChunkSize    = 32 << 10
+	// rateLifetime is how soon a running read notices an evacuation.
+	rateLifetime = 500 * time.Millisecond
+)
+
+// readPacer holds the bodies of reads to the rate that the link leaves them. Documents take turns, however many readers each has.
+type readPacer struct {
+	mutex     sync.Mutex
+	limiter   *rate.Limiter // Nil until the first paced read.
+	documents map[protocol.ObjectID]*pacedDocument
+}
+
+type pacedDocument struct {
+	turn      sync.Mutex // Held by the one read that waits for tokens.
+	limiter   *rate.Limiter
+	readCount int
+}
+
+// pacedWriter is the body of one read.
+type pacedWriter struct {
+	destination io.Writer
+	rate        int64 // Bytes per second, or 0 for no limit.
+	getRate     func() int64
+	flush       func() // Sends what destination has buffered.
+
+	rateReadAt time.Time
+	shared     *rate.Limiter
+	document   *pacedDocument
+}
+
+// paceBody passes writer to writeBody. The caller sets the first four fields of writer.
+func (p *readPacer) paceBody(object protocol.ObjectID, writer *pacedWriter, writeBody func(io.Writer) error) error {
+	p.mutex.Lock()
+	if p.limiter == nil {
+		p.limiter, p.documents = rate.NewLimiter(getLimits(float64(writer.rate))), map[protocol.ObjectID]*pacedDocument{}
+	}
+	if p.documents[object] == nil {
+		p.documents[object] = &pacedDocument{limiter: rate.NewLimiter(getLimits(documentRateShare * float64(writer.rate)))}
+	}
+	writer.shared, writer.document = p.limiter, p.documents[object]
+	writer.document.readCount++
+	writer.rateReadAt = time.Now()
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if writer.document.readCount--; writer.document.readCount == 0 {
+			delete(p.documents, object)
+		}
+	}()
+	return writeBody(writer)
+}
+
+func getLimits(byteRate float64) (limit rate.Limit, burstSize int) {
+	return rate.Limit(byteRate), max(int(byteRate*readBurstDuration.Seconds()), pacedChunkSize)
+}
+
+func (w *pacedWriter) Write(bytes []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(bytes, pacedChunkSize) {
+		if time.Since(w.rateReadAt) > rateLifetime {
+			// At a low rate the reader would otherwise receive nothing until the buffer is full.
+			w.flush()
+			w.rate, w.rateReadAt = w.getRate(), time.Now()
+		}
+		if w.rate == 0 {
+			count, err := w.destination.Write(bytes[writtenCount:])
+			return writtenCount + count, err
+		}
+		w.document.turn.Lock()
+		waitForTokens(w.document.limiter, documentRateShare*float64(w.rate), len(chunk))
+		waitForTokens(w.shared, float64(w.rate), len(chunk))
+		w.document.turn.Unlock()
+		count, err := w.destination.Write(chunk)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+func waitForTokens(limiter *rate.Limiter, byteRate float64, byteCount int) {
+	if limit, burstSize := getLimits(byteRate); limit != limiter.Limit() {
+		limiter.SetLimit(limit)
+		limiter.SetBurst(burstSize)
+	}
+	time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay())
+}
