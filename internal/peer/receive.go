@@ -99,6 +99,12 @@ func (t *incomingTransfer) receiveObjects() (verified []protocol.Label, err erro
 	if t.writer, err = t.peer.disk.store.CreateBatch(t.header.Group, t.header.Transfer, t.header.Labels); err != nil {
 		return nil, err
 	}
+	var byteCount int64
+	for index := range t.header.Labels {
+		byteCount += t.header.Labels[index].Size
+	}
+	t.exchange.ExpectBytes(byteCount)
+	defer t.exchange.ExpectBytes(0)
 	for index := range t.header.Labels {
 		writeErr := t.writer.WriteObject(index, t.input.NextObject())
 		if errors.Is(writeErr, blobstore.ErrDigestMismatch) {

@@ -30,6 +30,9 @@ type socket struct {
 	input  *buffer
 	unread []byte // The part of input that Read has not returned.
 
+	expectedByteCount int64 // A lower bound of the input that will arrive without a reply.
+	lowWaterMark      int   // Zero is the default.
+
 	handshakeSlots slotSemaphore // Nil after the handshake.
 
 	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
@@ -66,11 +69,8 @@ func (s *socket) receiveBlocking() (*buffer, error) {
 
 func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
-		if s.stallTimeout > 0 {
-			_ = s.SetReadDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the read fails too.
-		}
 		s.handshakeSlots.releaseSlot()
-		input, err := s.receiveBytes()
+		input, err := s.receiveInput()
 		s.handshakeSlots.acquireSlot()
 		if err != nil {
 			return 0, err

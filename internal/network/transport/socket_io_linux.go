@@ -23,3 +23,10 @@ func transferBytes(call uintptr, descriptor int, bytes []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// setLowWaterMark only tunes timing, so the kernel may refuse it.
+func (s *socket) setLowWaterMark(size int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, size)
+	})
+}
