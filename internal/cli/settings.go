@@ -9,7 +9,20 @@ import (
 	"custody/internal/operator/admin"
 )
 
-const defaultOrderTimeout = time.Minute
+const (
+	defaultOrderTimeout = time.Minute
+	// uplinkPollPeriod reaches a sample of the peers that is large enough for a mean.
+	uplinkPollPeriod = time.Second
+)
+
+func (a *application) warnOfShortEpoch(ctx context.Context, archive *admin.Admin) {
+	status, err := archive.GetStatus(ctx, uplinkPollPeriod)
+	if err != nil {
+		a.printNotice("warning: the epoch is set, but was not compared with the peers' uplinks: %v", err)
+	} else if finding := status.FindShortEpoch(); finding.Code != "" {
+		a.printNotice("warning: %s: %s", finding.Summary, finding.NextStep)
+	}
+}
 
 func newSettingsCommand(app *application) *cobra.Command {
 	getCommand := &cobra.Command{Use: "get", Short: "Print the settings", Args: cobra.NoArgs}
@@ -30,6 +43,9 @@ func newSettingsCommand(app *application) *cobra.Command {
 		}
 		if err := archive.SetSettings(ctx, changes); err != nil {
 			return explainOrderError(err)
+		}
+		if changes.Epoch != 0 {
+			app.warnOfShortEpoch(ctx, archive)
 		}
 		return app.printObject(archive.GetSettings())
 	})

@@ -44,7 +44,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,
 			SentCount: copies.SentCount, ReceivedCount: copies.ReceivedCount, SentByteCount: copies.SentByteCount,
 			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount, FailureCounts: copies.FailureCounts[:],
-			DownloadRate: copies.DownloadRate, HandoffPace: copies.HandoffPace,
+			DownloadRate: copies.DownloadRate, HandoffPace: copies.HandoffPace, UplinkLimit: copies.UplinkLimit,
 			ReadCount: p.node.Reads.GetCounters().ServedCount, RefusedReadCount: p.node.Reads.GetCounters().RefusedCount,
 		},
 	}

@@ -66,6 +66,7 @@ type HolderCounters struct {
 	FailureCounts      []uint64 // In the order of HandoffFailures.
 	ReadCount          uint64
 	RefusedReadCount   uint64
+	UplinkLimit        int64 // LoadReport.Uplink.
 }
 
 // WitnessCounters describes a peer's witness replicas.

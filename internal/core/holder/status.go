@@ -19,6 +19,7 @@ type Status struct {
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
 	DownloadRate       int64         // Likewise, but only a lower bound.
 	HandoffPace        int64         // Bytes per second, or 0 if unlimited.
+	UplinkLimit        int64         // protocol.LoadReport.Uplink.
 	OldestHoldDuration time.Duration
 
 	SentCount          uint64
@@ -50,6 +51,7 @@ func (h *Holder) GetStatus() Status {
 	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
 	status.ActiveHandoffCount, status.BlockedGroupCount = h.link.GetTransferCount(), h.countBlockedGroups()
 	status.UploadRate, status.DownloadRate, status.HandoffPace = h.link.GetUploadRate(), h.link.GetDownlink(), h.link.GetPace()
+	status.UplinkLimit = h.link.GetUplink()
 	status.DamagedLabelCount = h.damage.labelCount
 	for _, b := range h.inventory.batches {
 		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)

@@ -41,6 +41,7 @@ type Status struct {
 	UnreachablePeerCount       int            `json:"unreachable_peer_count"`
 	UnpolledPeerCount          int            `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
 	EvacuatingPeerCount        int            `json:"fleeing_peer_count"`
+	ShortestEpochSeconds       int64          `json:"shortest_epoch_seconds"` // That the uplinks can carry. Zero is unknown.
 	Settings                                  // In effect at Time.
 	Time                       time.Time      `json:"time"`
 	Warnings                   []string       `json:"warnings,omitempty" table:"-"`
@@ -115,8 +116,12 @@ type Peer struct {
 	ReplicaCount      int                    `json:"seat_count"`
 	SoftwareVersion   string                 `json:"software_version"`
 	CertificateExpiry time.Time              `json:"certificate_expiry,omitzero" table:"-"`
+	// UplinkBitsPerSecond is the measured goodput, at most --max-upload. Until the link has limited the peer it is the highest rate seen, or 0.
+	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second"`
 
-	isUnpolled bool
+	isUnpolled         bool
+	isUplinkMeasured   bool
+	availableByteCount int64
 }
 
 // Transfer describes a pending handoff or store.

@@ -78,6 +78,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	}
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
+	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
 	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	survey.AddVerdict()
@@ -155,6 +156,8 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Dur
 			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
 			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
+			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
+			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
 		} else {
 			if peer.State == StateActive {
 				peer.State = StateUnreachable

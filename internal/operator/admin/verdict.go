@@ -24,6 +24,8 @@ var verdictRules = append([]verdictRule{
 	findEvacuations,
 	findStrandedDocuments,
 	findPausedRotation,
+	findShortEpoch,
+	findFullStorage,
 	findSlowHolders,
 	findFaultyPeers,
 	findDegradedGroups,

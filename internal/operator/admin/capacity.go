@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"math"
+	"time"
+
+	"custody/internal/base/health"
+	"custody/internal/base/units"
+	"custody/internal/protocol"
+)
+
+const (
+	// sustainableUplinkShare is the share of the uplinks at which rotation stays on time.
+	sustainableUplinkShare = 0.85
+	// maxStorageShare leaves room for the evacuation of a fifth of the peers.
+	maxStorageShare = 0.8
+)
+
+// getShortestEpoch returns the shortest epoch that the uplinks of the peers that answered can carry, or 0 if too few are measured.
+// A link that has never limited its peer counts as at least the mean of the others.
+func (s *Survey) getShortestEpoch() time.Duration {
+	var byteCount, measuredRate, measuredCount int64
+	var lowerBounds []int64
+	for index := range s.Peers {
+		peer := &s.Peers[index]
+		if peer.IsReachable {
+			byteCount += peer.ByteCount
+		}
+		switch {
+		case !peer.isUsable():
+		case peer.isUplinkMeasured:
+			measuredRate, measuredCount = measuredRate+peer.UplinkBitsPerSecond, measuredCount+1
+		default:
+			lowerBounds = append(lowerBounds, peer.UplinkBitsPerSecond)
+		}
+	}
+	if measuredCount <= int64(len(lowerBounds)) {
+		return 0
+	}
+	totalRate := measuredRate
+	for _, lowerBound := range lowerBounds {
+		totalRate += max(lowerBound, measuredRate/measuredCount)
+	}
+	return time.Duration(math.Ceil(8*float64(byteCount)/(sustainableUplinkShare*float64(totalRate)))) * time.Second
+}
+
+// FindShortEpoch returns the zero Finding unless the epoch is shorter than the uplinks can carry.
+func (s *Status) FindShortEpoch() health.Finding {
+	shortest := time.Duration(s.ShortestEpochSeconds) * time.Second
+	if shortest <= s.GetEpoch() {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "epoch_too_short",
+		"the peers' uplinks cannot move the archive in an epoch of %s; the shortest that they can carry is %s", s.GetEpoch(), shortest).
+		WithNextStep("lengthen the epoch with 'custody settings set', add peers, or have volunteers raise --max-upload")
+}
+
+func findShortEpoch(s *Survey) health.Finding { return s.Status.FindShortEpoch() }
+
+func findFullStorage(s *Survey) health.Finding {
+	var usedBytes, availableBytes float64
+	for index := range s.Peers {
+		if peer := &s.Peers[index]; peer.isUsable() {
+			usedBytes, availableBytes = usedBytes+float64(peer.ByteCount), availableBytes+float64(peer.availableByteCount)
+		}
+	}
+	if usedBytes <= maxStorageShare*(usedBytes+availableBytes) {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "storage_nearly_full",
+		"the peers' storage is %.0f%% full, and rotation and evacuation have only %s to move into", 100*usedBytes/(usedBytes+availableBytes), units.Size(availableBytes)).
+		WithNextStep("add peers, have volunteers raise --max-storage, or delete documents")
+}
+
+// isUsable reports whether the peer accepts copies whenever it has space.
+func (p *Peer) isUsable() bool { return p.IsAccepting || p.Reason == protocol.RefusalNoSpace }

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+func TestVerdictWarnsOfNearlyFullStorage(t *testing.T) {
+	for availableByteCount, expected := range map[int64]bool{2: true, 24: true, 25: false} {
+		survey := Survey{Peers: []Peer{
+			{IsReachable: true, Reason: protocol.RefusalNoSpace, ByteCount: 50},
+			{IsReachable: true, IsAccepting: true, ByteCount: 50, availableByteCount: availableByteCount},
+			{IsReachable: true, Reason: protocol.RefusalEvacuating, availableByteCount: 1000},
+		}}
+		survey.AddVerdict()
+		if actual := slices.Contains(listFindingCodes(survey.Status.Verdict), "storage_nearly_full"); actual != expected {
+			t.Errorf("with %d bytes available the warning is %t, expected %t", availableByteCount, actual, expected)
+		}
+	}
+}
+
+func TestShortestEpochNeedsAMeasuredMajority(t *testing.T) {
+	unmeasured := Peer{IsReachable: true, IsAccepting: true, ByteCount: 8400}
+	measured := unmeasured
+	measured.UplinkBitsPerSecond, measured.isUplinkMeasured = 8000, true
+	for expected, peers := range map[time.Duration][]Peer{0: {measured, unmeasured}, 10 * time.Second: {measured, measured, unmeasured}} {
+		if actual := (&Survey{Peers: peers}).getShortestEpoch(); actual != expected {
+			t.Errorf("the shortest epoch of %d peers is %s, expected %s", len(peers), actual, expected)
+		}
+	}
+}
