@@ -31,6 +31,7 @@ const (
 	CodeNotHolder               // The peer is not the object's recognized holder.
 	CodeAlreadyApplied          // Another request applied a store item with the same key.
 	CodeHolderRevoked           // The recognized holder was revoked or has left, and never serves again.
+	CodeObjectBusy              // Other reads of the object use its share of the uplink. A client reports it as CodeOverloaded.
 )
 
 var codeNames = map[Code]string{
@@ -40,7 +41,7 @@ var codeNames = map[Code]string{
 	CodeOverloaded: "overloaded", CodeIneligible: "ineligible", CodeNoReceiver: "no_receiver",
 	CodeSuperseded: "superseded", CodeOutcomeUnknown: "outcome_unknown", CodeMissing: "missing",
 	CodeCorrupt: "corrupt", CodeUnrecovered: "unrecovered", CodeNotHolder: "not_holder", CodeAlreadyApplied: "already_applied",
-	CodeHolderRevoked: "holder_revoked",
+	CodeHolderRevoked: "holder_revoked", CodeObjectBusy: "object_busy",
 }
 
 func (c Code) String() string { return getEnumName(codeNames, c) }

@@ -92,7 +92,7 @@ type RecordPage struct {
 	Directories []SealedName // Distinct within the page.
 	HasMore     bool
 	Next        ObjectID // Start of the next page.
-	// Incomplete is set if the group is recovering. A record without a name is in no page of a query with Prefix or Shallow.
+	// Incomplete is set if the group is recovering. A record without a name matches every Prefix.
 	Incomplete bool
 }
 

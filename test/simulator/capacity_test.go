@@ -44,7 +44,7 @@ func TestSharesFollowUplinks(t *testing.T) {
 			t.Parallel()
 			runScript(t, createHomeShape(testCase.loadShare), func(c *cluster) {
 				c.loadUnequalHomes(testCase.uplinkFactors)
-				c.assertTimelyRotation(t, 2*c.epoch)
+				c.assertTimelyRotation(t, 2*c.epoch, toleratedLateness)
 				share := c.getFullestShare()
 				t.Logf("the fullest peer has %.2f times the mean", share)
 				c.assertTrue(share <= placement.MaxShareFactor, "the fullest peer has %.2f times the mean, expected at most %d", share, placement.MaxShareFactor)

@@ -32,7 +32,10 @@ func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
 	}
 	h := s.holder
 	held := h.inventory.findTaggedCopy(announcement.GetCopy())
-	if held == nil || s.budget.checkRead(held.label.Object, s.GetRate()) != nil {
+	if held == nil {
+		return
+	}
+	if s.budget.checkRead(held.label.Object, s.GetRate()) != nil {
 		return
 	}
 	read := &announcedRead{object: held.label.Object, expiresAt: h.reactor.GetNow() + announcementLifetime}

@@ -57,12 +57,11 @@ func (h *Holder) findReceiver(outgoing *handoff, hints *protocol.PlacementHints,
 	search := placement.Search{
 		Offer:      protocol.Offer{Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: count, ByteCount: outgoing.size},
 		Scale:      placement.Scale{Epoch: h.scheduler.epoch, FairByteCount: hints.FairByteCount, TransferSize: outgoing.size},
-		Candidates: candidates, ChoiceCount: 1, Sample: &h.admission.otherLoads,
+		Candidates: candidates, ChoiceCount: 1, Sample: &h.admission.otherLoads, IsSlow: h.link.IsSlowReceiver,
 	}
 	search.Offer.ShareLimit = search.Sample.GetShareLimit(search.Scale, h.link.GetUplink())
-	if h.isStopping && !h.table.IsEvacuating(self.ID) {
-		// Otherwise the last peers of a shutdown would collect the whole archive.
-		search.Offer.LoadLimit = max(placement.MaxShareFactor*hints.FairLoad, hints.FairLoad+2*count, minStopLoadLimit)
+	if isOnlyStopping {
+		search.Offer.LoadLimit = max(placement.MaxShareFactor*fairLoad, fairLoad+2*count, minStopLoadLimit)
 	}
 	placement.FindReceiver(h.reactor, search, func(receiver placement.Receiver) { done(receiver.ID) })
 }

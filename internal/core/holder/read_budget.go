@@ -20,7 +20,7 @@ func (b *readBudget) checkRead(object protocol.ObjectID, readRate int64) error {
 	case readRate == 0:
 		return nil
 	case b.byObject[object] >= min(budget, maxLargeReadCount*minReadRate)/2:
-		return protocol.NewError(protocol.CodeOverloaded,
+		return protocol.NewError(protocol.CodeObjectBusy,
 			"other reads of this document use its share of the %d bytes per second that the holder's uplink has for reads", readRate)
 	case b.total >= budget:
 		return protocol.NewError(protocol.CodeOverloaded, "other reads use the %d bytes per second that the holder's uplink has for reads", readRate)

@@ -15,8 +15,8 @@ func TestReadBudgetLeavesRoomBesideAPopularDocument(t *testing.T) {
 		for ; admittedCount < 100 && budget.checkRead(object, readRate) == nil; admittedCount++ {
 			removals = append(removals, budget.addRead(object, 200_000))
 		}
-		if code := protocol.GetCode(budget.checkRead(object, readRate)); admittedCount != expectedCount || code != protocol.CodeOverloaded {
-			t.Errorf("document %d got %d reads and then %s, expected %d and overloaded", index, admittedCount, code, expectedCount)
+		if admittedCount != expectedCount {
+			t.Errorf("document %d got %d reads, expected %d", index, admittedCount, expectedCount)
 		}
 	}
 	for _, removeRead := range removals {

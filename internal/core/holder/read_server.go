@@ -160,7 +160,7 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 
 func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmation, respond ReadResponder, done func(ReadDelivery)) {
 	if err := s.budget.checkRead(request.Object, s.GetRate()); err != nil {
-		done(ReadDelivery{CopyErr: err, NeedsAnswer: true})
+		done(ReadDelivery{CopyErr: protocol.NewError(protocol.CodeOverloaded, "%v", err), NeedsAnswer: true})
 		return
 	}
 	offset, length := clampRange(request, confirmed.size)

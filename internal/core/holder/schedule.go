@@ -43,7 +43,12 @@ func (h *Holder) drawFirstHoldDuration(id protocol.GroupID, size int64) time.Dur
 	const goldenRatio = 0x9e3779b97f4a7c15
 	period := h.scheduler.epoch * 96 / 100
 	if size > h.link.GetBatchSize()/2 {
-		return time.Duration(h.reactor.Random.Float64() * float64(period))
+		// The plan has little slack, so an earlier deadline would make the copies that are already here late.
+		var minShare float64
+		if uplink := h.link.GetUplink(); uplink > 0 {
+			minShare = min(float64(h.inventory.byteCount+size)/float64(uplink)/period.Seconds(), 1)
+		}
+		return time.Duration((minShare + (1-minShare)*h.reactor.Random.Float64()) * float64(period))
 	}
 	phase := time.Duration(float64((uint64(h.reactor.Self)+uint64(id))*goldenRatio) / math.MaxUint64 * float64(period))
 	return period - (h.reactor.GetNow()+phase)%period
@@ -87,7 +92,11 @@ func (h *Holder) getUrgency() bandwidth.Urgency {
 func (h *Holder) startDueHandoffs() {
 	h.interruptIneligibleStreams()
 	now, urgency, dueCount := h.reactor.GetNow(), h.getUrgency(), 0
-	plan := h.link.BeginPlan(urgency, float64(h.inventory.byteCount)/h.scheduler.epoch.Seconds())
+	rotationRate := float64(h.inventory.byteCount) / h.scheduler.epoch.Seconds()
+	if h.table.GetSettings().RotationPaused {
+		rotationRate = 0
+	}
+	plan := h.link.BeginPlan(urgency, rotationRate)
 	if urgency != bandwidth.UrgencyRotation {
 		dueCount = len(h.inventory.batches)
 	} else if !h.table.GetSettings().RotationPaused {

@@ -288,6 +288,13 @@ func (r *Read) followRedirect(holder protocol.PeerID) {
 // handleFailure asks the group whether the peer that failed is the holder. Only then does the failure count.
 func (r *Read) handleFailure(cause error) {
 	code := protocol.GetCode(cause)
+	if code == protocol.CodeObjectBusy {
+		// Retries by all readers of a popular document would fill the holder's link. Only a read that has begun waits.
+		if cause = protocol.NewError(protocol.CodeOverloaded, "%v", cause); r.selection.Version == 0 {
+			r.finishOpen(nil, cause)
+			return
+		}
+	}
 	if code == protocol.CodeNotFound {
 		// A peer's "not found" does not show which generation gave it, so only the group's own counts, also after a timeout.
 		cause = protocol.NewError(protocol.CodeNoMajority, "group %d has not confirmed the absence that peer %s reports", r.group, r.peer)

@@ -16,7 +16,8 @@ const (
 	// searchTimeout is the wait for unresponsive candidates, from the start of the search. A late offer gets minOfferTimeout.
 	searchTimeout   = 5 * time.Second
 	minOfferTimeout = 2 * time.Second
-	// Only the first limitedOfferCount offers carry the ShareLimit. Later ones go first to the least loaded peer that declined.
+	// The first limitedOfferCount offers carry the ShareLimit, and more while all peers are full.
+	// Later ones go first to the least loaded peer that declined.
 	limitedOfferCount = 8
 	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
 	minComparisonDelay = 250 * time.Millisecond
@@ -29,6 +30,8 @@ type Search struct {
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
 	Scale       Scale
+	// IsSlow, if not nil, selects candidates that are asked only after those that declined, as suspect ones are.
+	IsSlow func(protocol.PeerID) bool
 	// Sample, if not nil, records the answers.
 	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
@@ -75,10 +78,26 @@ func (s *runningSearch) widenSearch() {
 	}
 }
 
+// isLimitLifted reports whether the least loaded peer that declined is a better choice than the next candidate.
+func (s *runningSearch) isLimitLifted() bool {
+	switch {
+	case len(s.Candidates) == 0:
+		return true
+	case len(s.declined) == 0:
+		return s.offerCount >= limitedOfferCount
+	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
+		return true
+	case s.Scale.getUtilization(s.declined[0].Load) > 1:
+		return s.offerCount >= CandidateCount
+	default:
+		return s.offerCount >= limitedOfferCount
+	}
+}
+
 // takeCandidate returns the next peer to ask, or zero, and its offer.
 func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protocol.Offer) {
 	offer = s.Offer
-	isLimitLifted := s.offerCount >= limitedOfferCount || len(s.Candidates) == 0 || len(s.declined) > 0 && s.reactor.IsSuspect(s.Candidates[0])
+	isLimitLifted := s.isLimitLifted()
 	if isLimitLifted {
 		offer.ShareLimit = protocol.ShareLimit{}
 	}
