@@ -203,7 +203,8 @@ func (c *cluster) startLongHandoff() (sender, receiver *host) {
 	sender.uplink.rate = 50_000
 	sender.setState(protocol.PeerDanger)
 	c.waitForStep(stepStreamOpened)
-	c.RunFor(7 * time.Second)
+	// Between two checks of the receiver, so that the sender learns of a break first.
+	c.RunFor(7*time.Second + streamStepInterval/4)
 	c.assertTrue(len(c.links.flows) == 1, "%d streams run, expected 1", len(c.links.flows))
 	return sender, c.listHosts(func(h *host) bool { return &h.downlink == c.links.flows[0].downlink })[0]
 }
