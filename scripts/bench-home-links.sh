@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Runs the scenarios on emulated home links side by side, and prints one row for each.
-# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 3.5 minutes.
+# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 4.5 minutes.
 #
 # Usage: scripts/bench-home-links.sh CUSTODY [BENCH_FLAG...]
 #
 #   SCENARIOS         names from the list below (default: all)
-#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch, and 2.25 on mixed links
+#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch, and just over three on mixed links
 #   EPOCH_COUNT       measured epochs of the scenarios on home links without a storm (default 2)
 #   OUTPUT_DIRECTORY  receives each report and progress log (default: a new temporary one)
 set -euo pipefail
@@ -13,8 +13,8 @@ custody=${1:?the custody executable is missing}
 shift
 epoch=${EPOCH_SECONDS:-60}
 duration=$((epoch * ${EPOCH_COUNT:-2}))
-# The load precedes the links, so a home of 5 Mbit/s starts with a share that it needs two epochs to send.
-mixed_warmup=$((epoch * 9 / 4))
+# The load precedes the links, so a home of 5 Mbit/s starts with a share that it needs over two epochs to send.
+mixed_warmup=$((epoch * 19 / 6))
 output_directory=${OUTPUT_DIRECTORY:-$(mktemp -d)}
 mkdir -p "$output_directory"
 
@@ -23,7 +23,7 @@ declare -A scenario_flags=(
   [full]="--links home --duration ${duration}s --objects $((epoch * 250))"
   [household]="--links home --duration ${duration}s --household-upload 0.25 --household-download 0.125"
   [hot]="--links home --duration ${duration}s --hot-reads 180"
-  [mixed]="--links mixed --warmup ${mixed_warmup}s --duration ${epoch}s"
+  [mixed]="--links mixed --warmup ${mixed_warmup}s --duration $((epoch * 2 / 3))s"
   [storm]="--links home --scenario storm"
   [hot-storm]="--links home --scenario storm --hot-reads 180"
   [mixed-storm]="--links mixed --warmup ${mixed_warmup}s --scenario storm"
