@@ -3,7 +3,7 @@
 ## Problem
 
 The aim is 200,000 handoffs/s of 4 KiB on 32 cores, at no more than twice the CPU of a move without consensus (30 µs an object).
-The [baseline](baseline.md) needed 104 µs beside reads. [docs/performance.md](../docs/performance.md) has the result.
+The [baseline](baseline.md) needed 104 µs beside reads. [first-release-figures.md](first-release-figures.md) has the result.
 
 ## Roofline
 

@@ -6,7 +6,7 @@ At 4 KiB and 100 peers the gateway reached 0.6 to 0.7 of MinIO's GET rate and 0.
 An export of a million files took 323 s against 33 s for their import. Writes from boto3 and rclone never shared a transfer.
 
 "Shared" below is the 32-core development machine at a load average of 130 to 430, where only CPU time means much.
-"Separate" is a 32-core virtual machine that ran nothing else. `docs/performance.md` has the final figures.
+"Separate" is a 32-core virtual machine that ran nothing else. [first-release-figures.md](first-release-figures.md) has the final figures.
 
 ## Roofline
 

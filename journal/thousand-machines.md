@@ -28,3 +28,34 @@ new TCP connection for 2 s. That caused no election and no witness replacement, 
 **A wrong guess.** The 20 s after the heal matched the restart check's timeout. A scratch simulation of 60 splits, with 60 groups each and with crashes during the split, found no group that needed more than 5 s.
 
 **Not a fault.** The split replaced about 1,500 healthy witnesses. A leader cannot tell a split from a loss, and a longer wait than 30 s would multiply the rate at which churn destroys majorities.
+
+## The run in full
+
+The workload and churn of the 100-machine run, on 1,000 virtual machines with 1 vCPU, 4 GiB and 12 peers each. This is **one run**, at commit `cd7ce0c`.
+950 machines generated load, and the figures cover 949 of them; the other reported no violation. The load took 88 s. No answer was wrong.
+The virtual network delays a first packet between two machines, and reported broken links to four machines near the end.
+
+![Handoffs, hold duration, pending transfers, groups, reads and per-peer cost over the run](../docs/images/thousand-machines.svg)
+
+| | Steady | Alert on 2,000 peers | 60/40 split | Heal | Power loss on 50 machines |
+|---|---|---|---|---|---|
+| Measured for | 570 s, ending 18 minutes after the load began | 50 s | 60 s | 40 s | 120 s |
+| Handoffs/s | 66,537 counted: all that were due | 199,000 | 23,000 in the groups that could be sampled | 130,000 | 69,200 |
+| Longest hold duration on a running peer | 647 s | 647 s | 661 s | 705 s | 676 s |
+| Pending transfers, peak | 48 | 2,676 | 128 | 728 | 72 |
+| Groups that did not answer within 9 s, peak | 0 | 7 | 469, as seen from a random side | 469, then 1 | 3 |
+| Reads answered | 99.79%; the rest were on dead holders | 98.0% | 41.7% | 61.7% | 98.5% |
+| Read p50, p99 | 30 ms, 158 ms | 39 ms, 4.8 s | 32 ms, 4.6 s | 49 ms, 6.3 s | 29 ms, 223 ms |
+| CPU per peer, share of a core | 0.42% | 1.18% | 0.86% | 2.03% | 0.52% |
+| Resident memory per peer, mean | 39.7 MB | 47.1 MB | 46.8 MB | 49.3 MB | 45.6 MB |
+| Connections per peer, mean (max without a replica) | 60 (197) | 76 (312) | 80 (630) | 108 (927) | 90 (837) |
+| Elections, witness replacements | 8, 46 | 500, 871 | 174, 718 | 162, 793 | 48, 1 |
+
+- Hold durations above 660 s occur only in and just after the split, which lasted about 70 s. The sampling does not tell which of those objects had a majority.
+- **Evacuation:** median 16 s, p99 27 s, last 36 s, against a target of 30 s. None of the 1,988 peers that were switched off had a copy.
+- **The final audit is incomplete.** In 32 s, 950 shards checked 39,336,658 records and found none missing, duplicated or overdue, but they reported
+  17 groups as not answering and about 100 running peers as unreachable. One read-back of 63,870 was refused for lack of a majority.
+  The run therefore does not show that the remaining 1.7% of the objects have exactly one copy.
+
+The faults of this run are fixed, and each has a regression test. **The fixes were not rerun on 1,000 machines**;
+the [second run on 100 machines](hundred-machines.md) has them.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's part of a many-machine benchmark. docs/performance.md describes the procedure.
+# Runs one machine's part of a many-machine benchmark. docs/benchmark.md describes the procedure.
 #
 # Usage: fleet-run.sh SETTINGS_FILE MACHINE_INDEX HOST DATA_DIRECTORY OUTPUT_DIRECTORY STEP [ARGUMENT...]
 #
