@@ -35,10 +35,10 @@ type ObjectReport struct {
 // CopyTag tells a copy from most others on its holder. It changes with each handoff, and cannot be derived from a name.
 type CopyTag uint32
 
-// GetTag returns the tag of the labelled copy.
+// GetTag returns the tag of the labelled copy. It is never 0, which stands for an unknown tag.
 func (l *Label) GetTag() CopyTag {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	return CopyTag((binary.BigEndian.Uint64(l.Digest[:]) ^ uint64(l.Transfer)) * (binary.BigEndian.Uint64(l.Digest[8:]) ^ goldenRatio) >> 32)
+	return max(1, CopyTag((binary.BigEndian.Uint64(l.Digest[:])^uint64(l.Transfer))*(binary.BigEndian.Uint64(l.Digest[8:])^goldenRatio)>>32))
 }
 
 // ReadAnnouncement is the part of a ReadRequest that travels in the ClientHello of a new connection:

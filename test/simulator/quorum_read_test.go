@@ -143,20 +143,35 @@ func TestConfirmationOverlapsTheHandshake(t *testing.T) {
 
 func TestAnnouncedConfirmationServesNoOtherRequest(t *testing.T) {
 	t.Parallel()
+	runPausedScript(t, spareShape, (*cluster).checkReadAfterDeleteDuringHandshake)
+}
+
+// All requests for a copy with tag 0 would share the zero announcement.
+func TestCopyWhoseHashIsZeroSharesNoConfirmation(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
-		c.Conditions.MaxLatency = time.Millisecond
-		c.holdMessages(isRecheck)
-		cl := c.clients[0]
-		c.readFirstObject()
-		cl.handshakeDuration = 1500 * time.Millisecond
-		cl.process.Run(func() { cl.readObject(c.objects[0], func() {}) })
-		c.RunFor(100 * time.Millisecond)
-		cl.handshakeDuration = 0
-		c.clients[0] = c.startClient(protocol.RoleWriter)
-		c.assertResult(c.deleteFirstObject(), resultOK)
-		c.clients[0] = cl
-		c.assertResult(c.readFirstObject(), resultNotFound)
+		c.history.lastValue = value(c.oracle.groups[0].position)
+		stored := c.assertResult(c.storeFirstObject(), resultOK).value
+		transfer := c.oracle.objects[c.objects[0]].record.Label.Transfer
+		c.assertTrue(stored == value(transfer), "the copy has value %d, expected its transfer ID %d, which makes its hash zero", stored, transfer)
+		c.RunFor(2 * time.Second)
+		c.checkReadAfterDeleteDuringHandshake()
 	})
+}
+
+func (c *cluster) checkReadAfterDeleteDuringHandshake() {
+	c.Conditions.MaxLatency = time.Millisecond
+	c.holdMessages(isRecheck)
+	cl := c.clients[0]
+	c.readFirstObject()
+	cl.handshakeDuration = 1500 * time.Millisecond
+	cl.process.Run(func() { cl.readObject(c.objects[0], func() {}) })
+	c.RunFor(100 * time.Millisecond)
+	cl.handshakeDuration = 0
+	c.clients[0] = c.startClient(protocol.RoleWriter)
+	c.assertResult(c.deleteFirstObject(), resultOK)
+	c.clients[0] = cl
+	c.assertResult(c.readFirstObject(), resultNotFound)
 }
 
 func TestReadDoesNotWaitForACachedHolderThatHasHandedOffAndStopped(t *testing.T) {
