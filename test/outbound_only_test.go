@@ -183,6 +183,7 @@ func TestReadContinuesWhenItsRelaysFail(t *testing.T) {
 
 func TestPeerMapsPortAndRemovesItOnStopping(t *testing.T) {
 	t.Parallel()
+	findTool(t, "miniupnpd")
 	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(c *testcluster.Cluster) {
 		var peers []*testcluster.Peer
 		for _, mapping := range []homenet.PortMapping{homenet.MappingUPnP, homenet.MappingNATPMP} {
