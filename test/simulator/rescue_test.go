@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
 
@@ -147,5 +148,27 @@ func TestOrphanedCopyDoesNotStopTheRotationOfItsBatch(t *testing.T) {
 		c.waitForCondition(time.Minute, "the current copy has left", func() bool { return len(holder.disk.copies) == 1 && c.getHolder(c.objects[1]) != holder })
 		c.assertResult(c.storeFirstObject(), resultOK)
 		c.waitUntilEmpty(holder)
+	})
+}
+
+// Adopted copies rotate while the group is closed, and revoking the peers that it waits for is how it opens.
+func TestClosedGroupKeepsLastCopyOfRevokedHolder(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		c.destroyWitnesses()
+		unasked := c.findRunningHost(c.getHolder(c.objects[0]))
+		unasked.crashPeer(false)
+		c.assertTrue(!c.requirePlan().requireThrough(recovery.StepOpen).getResult().IsOpen, "the group opened before every peer was asked")
+		c.RunFor(time.Minute)
+		sender, receiver := c.handOffWithoutWipe()
+		receiver.destroyHost()
+		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{receiver.record.ID}})
+		c.RunFor(30 * time.Second)
+		sender.startPeer()
+		c.waitUntilEmpty(sender)
+		c.assertTrue(c.getHolder(c.objects[0]) != receiver, "the sender wiped the last copy without a rescue")
+		unasked.startPeer()
+		c.resumeRecovery(sender)
+		c.assertFirstObjectIs(1)
 	})
 }

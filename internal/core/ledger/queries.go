@@ -77,6 +77,15 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	}
 }
 
+// FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.
+// Unlike GetRecord it also answers in a closed group, so a read must not use it.
+func (l *Ledger) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyRef, holder protocol.PeerID) {
+	if found := l.findObject(id); found != nil {
+		return found.Label.GetRef(), l.getHolder(found)
+	}
+	return protocol.CopyRef{}, 0
+}
+
 // CheckCopies returns the status of each copy.
 func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
 	statuses := make([]protocol.CopyStatus, len(copies))

@@ -13,9 +13,9 @@ func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []pro
 		if statuses[index] != protocol.CopyStatusObsolete {
 			continue
 		}
-		if record, err := c.leader.GetLedger().GetRecord(ref.Object); err == nil && record.Label.Version == ref.Version && c.table.IsRevoked(record.GetHolder()) {
+		if recorded, holder := c.leader.GetLedger().FindRecordedCopy(ref.Object); holder != 0 && recorded.Version == ref.Version && c.table.IsRevoked(holder) {
 			statuses[index] = protocol.CopyStatusSpare
-			lost[record.GetHolder()] = append(lost[record.GetHolder()], record.Label.GetRef())
+			lost[holder] = append(lost[holder], recorded)
 		}
 	}
 	lost.forEachChunk(func(holder protocol.PeerID, refs []protocol.CopyRef) {
