@@ -63,8 +63,8 @@ type viewer struct {
 	isComparing, isDue, hasView bool
 	finishedAt, comparedAt      reactor.Instant
 	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
-	startedAt, viewStartedAt reactor.Instant
-	comparedAtWallTime       protocol.Timestamp
+	startedAt, viewStartedAt              reactor.Instant
+	startedAtWallTime, comparedAtWallTime protocol.Timestamp
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
@@ -116,7 +116,15 @@ func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) 
 	if isIsolated {
 		return requestedAt
 	}
-	return 0
+	return requestedAt - timing.MaxViewAge
+}
+
+// getComparisonStart returns startedAt, corrected for a long suspension during which the monotonic clock stopped.
+func (v *viewer) getComparisonStart() reactor.Instant {
+	if age := v.reactor.Clock.GetWallTime().Sub(v.startedAtWallTime); age > timing.MaxViewAge {
+		return min(v.startedAt, v.reactor.GetNow()-age)
+	}
+	return v.startedAt
 }
 
 // isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
@@ -130,7 +138,7 @@ func (v *viewer) awaitFreshView(requiredStart reactor.Instant, done func(error))
 	switch {
 	case v.isViewFresh(requiredStart):
 		done(nil)
-	case v.isComparing && v.startedAt >= requiredStart:
+	case v.isComparing && v.getComparisonStart() >= requiredStart:
 		v.runningWaiters = append(v.runningWaiters, done)
 	default:
 		v.compareNow(done)
@@ -139,7 +147,7 @@ func (v *viewer) awaitFreshView(requiredStart reactor.Instant, done func(error))
 
 func (v *viewer) compareViews() {
 	v.timer.Stop()
-	v.startedAt = v.reactor.GetNow()
+	v.startedAt, v.startedAtWallTime = v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
 	v.isComparing, v.isDue, v.runningWaiters, v.waiters = true, false, v.waiters, nil
 	poll := &viewPoll{viewer: v, request: &protocol.GetView{}, requiredCount: requiredViewCount, untried: v.listCandidates()}
 	for _, candidate := range poll.untried {
@@ -173,7 +181,7 @@ func (v *viewer) finishComparison(err error) {
 	v.isComparing, v.runningWaiters, v.finishedAt = false, nil, v.reactor.GetNow()
 	if err == nil {
 		v.hasView, v.comparedAt, v.comparedAtWallTime = true, v.finishedAt, v.reactor.Clock.GetWallTime()
-		v.viewStartedAt = v.startedAt
+		v.viewStartedAt = v.getComparisonStart()
 		v.SaveContacts(v.LearnedContacts)
 	}
 	v.timer.Reset(v.reactor.AddJitter(comparisonInterval))

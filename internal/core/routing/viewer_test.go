@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -15,10 +16,12 @@ type clientFixture struct {
 	*Router
 	lastSent  protocol.Envelope
 	overrides map[protocol.PeerID]string
+	now       reactor.Instant
+	wallTime  protocol.Timestamp
 }
 
-func (*clientFixture) GetMonotonicTime() reactor.Instant                    { return 0 }
-func (*clientFixture) GetWallTime() protocol.Timestamp                      { return 0 }
+func (f *clientFixture) GetMonotonicTime() reactor.Instant                  { return f.now }
+func (f *clientFixture) GetWallTime() protocol.Timestamp                    { return f.wallTime }
 func (f *clientFixture) Send(_ protocol.PeerID, envelope protocol.Envelope) { f.lastSent = envelope }
 
 func newClientFixture() *clientFixture {
@@ -36,7 +39,7 @@ func newClientFixture() *clientFixture {
 func (f *clientFixture) exchangeRequest(witness protocol.PeerID, response *protocol.GroupResponse) (result error) {
 	request := protocol.GroupRequest{Timeout: time.Second, Body: protocol.Operation{Message: &protocol.Delete{}}}
 	result = protocol.NewError(protocol.CodeInternal, "the call has not ended")
-	f.callWitness(witness, request, 0, func(response *protocol.GroupResponse, err error) {
+	f.callWitness(witness, request, f.now, func(response *protocol.GroupResponse, err error) {
 		if result = err; err == nil {
 			result = f.recordResponse(&request, response)
 		}
@@ -63,5 +66,31 @@ func TestAddressFromAGroupReplacesTheOneThatAComparisonTries(t *testing.T) {
 	err := f.exchangeRequest(1, &protocol.GroupResponse{Contacts: []protocol.PeerRecord{{ID: holder, Revision: 1, Address: "current:7100"}}})
 	if err != nil || f.overrides[holder] != "" {
 		t.Errorf("the error is %v, and dials to the holder use %q, expected the table's address", err, f.overrides[holder])
+	}
+}
+
+// A whole recovery fits in the pause, so the views that the client received before it may lack the new generation.
+func TestComparisonThatSpansAPauseConfirmsNoLaterRequest(t *testing.T) {
+	for name, pause := range map[string]struct {
+		monotonicDuration, wallDuration time.Duration
+		expectsAcceptance               bool
+	}{
+		"short pause":       {time.Second, time.Second, true},
+		"stopped process":   {timing.LeaseExpiryDelay, timing.LeaseExpiryDelay, false},
+		"suspended machine": {0, timing.LeaseExpiryDelay, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newClientFixture()
+			f.viewer.ProfileContacts = []Contact{{ID: 7, Address: "contact:7100"}}
+			f.viewer.compareViews()
+			f.now, f.wallTime = pause.monotonicDuration, protocol.NewTimestamp(time.Unix(0, 0).Add(pause.wallDuration))
+			isReleased := false
+			f.viewer.awaitFreshView(f.viewer.getRequiredStart(false, f.now), func(error) { isReleased = true })
+			f.viewer.finishComparison(nil)
+			err := f.AcceptLocation(0, protocol.Location{}, f.now)
+			if isReleased != pause.expectsAcceptance || (err == nil) != pause.expectsAcceptance {
+				t.Errorf("isReleased is %t and AcceptLocation returns %v, expected acceptance to be %t", isReleased, err, pause.expectsAcceptance)
+			}
+		})
 	}
 }
