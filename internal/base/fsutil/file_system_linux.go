@@ -18,7 +18,7 @@ type FileSystem struct {
 }
 
 // OpenFileSystem returns the file system of directory. The error matches errors.ErrUnsupported unless syncfs is as strong
-// there as an fsync of each file: before Linux 5.8 it reports no failed write, and FUSE does not pass it on.
+// there as an fsync of each file: before Linux 5.17 it can hide a failed journal commit, and FUSE does not pass it on.
 func OpenFileSystem(directory string) (*FileSystem, error) {
 	file, err := os.Open(directory)
 	if err != nil {
@@ -48,7 +48,7 @@ func getKernelRelease() string {
 func reportsSyncErrors(kernelRelease string) bool {
 	var major, minor int
 	_, err := fmt.Sscanf(kernelRelease, "%d.%d", &major, &minor)
-	return err == nil && (major > 5 || major == 5 && minor >= 8)
+	return err == nil && (major > 5 || major == 5 && minor >= 17)
 }
 
 // ContainsFile reports whether SyncFiles covers file. It does not below another mount point.

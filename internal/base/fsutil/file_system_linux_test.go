@@ -8,7 +8,7 @@ import (
 )
 
 func TestFileSystemSyncIsRefusedWhereItIsWeakerThanFsync(t *testing.T) {
-	for release, expected := range map[string]bool{"": false, "4.19.0-27-amd64": false, "5.7.19": false, "5.8.0": true, "5.15.0-91-generic": true, "6.1.0": true} {
+	for release, expected := range map[string]bool{"": false, "4.19.0-27-amd64": false, "5.8.0": false, "5.16.9": false, "5.17.0-1-generic": true, "6.1.0": true} {
 		if actual := reportsSyncErrors(release); actual != expected {
 			t.Errorf("reportsSyncErrors(%q) is %t, expected %t", release, actual, expected)
 		}
