@@ -23,6 +23,8 @@ Multiplexing over the attachment would save the legs' handshakes, but needs flow
 
 **Two checks.** A full dial-back costs up to 12 handshakes, so it runs every 10 minutes. A bare TCP connection every 10 s, requested on an open
 connection, notices a closed port. Two failures in a row are needed, because a false verdict replaces a witness.
+A review noted that the rule against private addresses stops only mistakes: a peer, even an expired one, can announce any address and then ask for a dial-back to it.
+Archives on one LAN need such dial-backs, so it remains a limit of the threat model.
 
 **Port mapping waits for evidence of a NAT.** The peer sends nothing to its LAN until observers have seen it at a global address other than
 its own, and have failed to connect. So no server, development archive or test on loopback ever does.

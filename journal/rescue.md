@@ -33,3 +33,5 @@ it has applied the position in the delete's token. A delete in any log therefore
 - Scheduling the next check of an orphaned copy made the statuses of its batch look outdated, so its neighbours never rotated. One of 1,000 recovery seeds caught it.
 - Rescue made three mutations harmless in their scripts, which now assert the rule directly or mutate both of its branches.
 - A corrupt copy that was replaced, and then kept again because its replacement was corrupt too, blocked the confirmation of other wipes. Exempting it in the checker only hid that until a later seed.
+- A review found that a closed group let a former sender wipe the last copy after its receiver was revoked. The leader used the lookup of reads, which a closed group refuses,
+  and took the refusal for an absent record. No seed had found it. `TestClosedGroupKeepsLastCopyOfRevokedHolder` loses the object on the earlier code.

@@ -58,6 +58,16 @@ Safety depends on clock rates, but only while revoked peers run during a recover
 Two tests then failed in which a holder avoided a healthy witness. A call of the first check, lost at the start, timed out 10 s later and made that witness suspect. These timeouts no longer do.
 A first version drew the renewal age at random. That shifted one seed into two split votes in a row, and one into a group that stayed at four voters after two alerts, whose cause is not known.
 
+A review found that the age of a comparison counted from its end. One that spanned a pause or a suspension of the client passed for new, with views from before a whole recovery.
+It must now also have started at most 20 s before the request (`TestComparisonThatSpansAPauseConfirmsNoLaterRequest`).
+
+Two findings of that review come from reading alone, and remain:
+
+- The outcome of a store arrives through its receiver, without the mark of isolation. If an upload to revoked peers outlasts a whole recovery, its client relies on its last periodic comparison.
+  A client that was cut off with them until seconds before the commit can take the store for saved.
+- A lease never makes a group refuse, but each read that an isolated witness confirms costs a comparison and a second request to the holder.
+  On the larger side of a 60/40 split, 28% of the peers are expected to reach at most 8 of their 16.
+
 ## Absences after a recovery
 
 `--accept-loss` was needed only without a survivor, and not for revoked witnesses. But no survivor can know that it has the last store, and a witness can be recruited while it has copies.

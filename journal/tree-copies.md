@@ -13,6 +13,8 @@ For 100,000 files of 4 KiB on an idle 32-vCPU guest, in turn: 6.48, 6.67 and 6.2
 `ebe09b5` took 1.78, 1.77 and 1.54 s, and `sync` afterwards another 1.13, 0.97 and 0.93 s.
 The first version blocked an export of 600 files for over four minutes on a busy machine, because `syncfs` waits for every program's writes.
 Files therefore keep their own fsync while the system has over 128 MiB to write, and so do the first 1,024. A backlog that begins just after that check can still delay one sync.
+The first version required Linux 5.8, from which `syncfs` reports failed writes of data. But until 5.17 (commit `5679897eb104`) it discards the error of the file system's own sync,
+such as a journal commit. Earlier kernels now use an fsync for each file, even those with a backport.
 
 **Modification times** go in the metadata key `mtime`, in rclone's format. `ModifiedAt` would have needed no extra bytes, but it
 is S3's `Last-Modified`: an overwrite with an older file would then get "not modified" from `If-Modified-Since`.
