@@ -68,6 +68,41 @@ func TestNoRevokedPeerCountsAsConnectedOnceARebuiltGroupIsOpen(t *testing.T) {
 	})
 }
 
+func TestUploadToRevokedPeersThatOutlastsARecoveryIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	runScript(t, leaseShape, func(c *cluster) {
+		const uploadSeconds, downlinkRate = 150, 1 << 20
+		c.loadObjects(smallObjectSize)
+		c.RunFor(time.Minute)
+		writer, hasEnded := c.clients[0], false
+		for _, h := range c.hosts {
+			h.downlink.rate = downlinkRate
+		}
+		var stored *operation
+		writer.process.Run(func() {
+			stored = writer.storeObjects(c.objects, uploadSeconds*downlinkRate, false, func() { hasEnded = true })[0]
+		})
+		c.RunFor(5 * time.Second)
+		s := &revocationScenario{isRevoked: true, absent: c.listWitnesses()}
+		s.recoveryScenario = recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}
+		for pending := range s.group.ledger.IterateTransfers() {
+			s.absent = append(s.absent, c.hostsByID[pending.Receiver])
+		}
+		isWriterCutOff, writerID := true, writer.process.Caller.ID
+		isCutOff := func(id protocol.PeerID) bool { return id == writerID || s.isAbsent(c.hostsByID[id]) }
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return isCutOff(from) != isCutOff(to) && (isWriterCutOff || from != writerID && to != writerID)
+		})
+		s.recoverGroup()
+		c.observeStep = func(reached step, h *host) {
+			isWriterCutOff = isWriterCutOff && (reached != stepCommitSent || !s.isAbsent(h))
+		}
+		c.waitForCondition(5*time.Minute, "the store ends", func() bool { return hasEnded })
+		c.assertTrue(!isWriterCutOff, "expected that the revoked receiver commits after the recovery")
+		c.assertResult(stored, resultUnknown)
+	})
+}
+
 func TestRecoveryBesideOutdatedSurvivorConfirmsNoAbsenceUntilTheLossIsAccepted(t *testing.T) {
 	t.Parallel()
 	size := getRecoveryShape()

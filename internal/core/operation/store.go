@@ -184,25 +184,36 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		})
 	}
 	var m *monitor
+	startedAt := s.client.reactor.GetNow()
 	s.upload = s.client.uploader.SendObjects(prepared.Receiver, header, bodies, func(outcome *protocol.Outcome, err error) {
-		stallErr := m.stopChecks()
+		stallErr, progressDuration := m.stopChecks(), m.getProgressDuration()
 		if err == nil {
-			err = cmp.Or(checkCodeCount(outcome.Codes, len(s.writes)), s.client.router.AcceptTransfer(s.group, prepared.Transfer))
+			err = checkCodeCount(outcome.Codes, len(s.writes))
 		}
 		if err != nil {
-			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), m.getProgressDuration())
+			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), progressDuration)
 			return
 		}
-		s.upload = nil
-		for index, w := range s.writes {
-			if outcome.Codes[index] == protocol.CodeOK {
-				s.client.SuggestHolder(w.item.Object, prepared.Receiver)
+		s.client.router.AcceptTransfer(s.group, prepared.Transfer, s.client.reactor.GetNow()-startedAt, func(err error) {
+			if err == nil {
+				s.handleOutcome(prepared.Receiver, outcome)
+			} else {
+				s.handleStreamFailure(prepared.Receiver, err, progressDuration)
 			}
-		}
-		s.applyOutcome(outcome)
+		})
 	})
 	m = s.client.startMonitor(prepared.Receiver, s.upload, s.failureCount, s.retrier.getRemaining())
 	m.onBlocked = func() { s.leaveHungReceiver(m) }
+}
+
+func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcome) {
+	s.upload = nil
+	for index, w := range s.writes {
+		if outcome.Codes[index] == protocol.CodeOK {
+			s.client.SuggestHolder(w.item.Object, receiver)
+		}
+	}
+	s.applyOutcome(outcome)
 }
 
 // leaveHungReceiver cancels a stream whose receiver answers pings, but neither reads nor replies. It does so once
