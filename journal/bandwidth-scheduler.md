@@ -71,3 +71,11 @@ The cost is that batches leave early, or are merged early: 153 handoffs a second
 
 A single flow with a small window can still take 20 s for its batch. In the simulator that, or a receiver that enters danger, gives hold durations of 71 to 76 s
 beside household uploads, and of 61 to 74 s in a storm.
+
+Further single runs, before placement followed the measured uplinks:
+
+| Further options | Result | Late packets |
+|---|---|---|
+| `--scenario storm` | The four peers took 31.4, 27.2, 37.7 and 33.4 s, against 29.9, 24.8, 36.8 and 28.5 s of bytes ÷ goodput. Hold duration 70.5 s; two-copy p99 3.4 s. | 3.9% |
+| `--peers 12 --witnesses 3 --household-upload 0.25 --household-download 0.17` | Hold duration 89 s. | 5.6% |
+| `--peers 12 --witnesses 3 --objects 7600`, with 2 s batches | 84.2% of goodput, but the fullest peer had 1.32 times the mean, and a hold duration of 83 s. | 0 |
