@@ -13,7 +13,8 @@ const (
 	homeDocumentSize = 500_000
 	// toleratedLateness is the time past the epoch within which rotation on home links must end.
 	toleratedLateness = 10 * time.Second
-	// stressedLateness replaces it while links are full, or shared with other programs.
+	// stressedLateness guards against regressions in the two cases that miss toleratedLateness:
+	// beside household traffic, and on unequal uplinks at a load of 85%.
 	stressedLateness = 20 * time.Second
 )
 
@@ -102,6 +103,7 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
 		figures := c.assertTimelyRotation(t, c.epoch, toleratedLateness)
+		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 		c.assertTrue(figures.queueDelayP90 <= 50*time.Millisecond, "the p90 of the queue delay is %s, expected at most 50ms", figures.queueDelayP90)
 		c.assertTrue(figures.uplinkShare <= 0.56, "handoffs use %.2f of the uplinks, expected at most 0.56", figures.uplinkShare)
 		for _, h := range c.hosts {
@@ -115,7 +117,7 @@ func TestRotationSustainsMostOfTheUplink(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.85), func(c *cluster) {
 		c.loadHomes()
-		c.assertTimelyRotation(t, c.epoch, stressedLateness)
+		c.assertTimelyRotation(t, c.epoch, toleratedLateness)
 	})
 }
 
@@ -171,7 +173,7 @@ func TestStormEvacuatesAtTheRateOfTheLink(t *testing.T) {
 			})
 		}
 		figures := c.measureRotation(2 * c.epoch)
-		c.assertTrue(figures.longestHoldDuration <= c.epoch+stressedLateness, "the longest hold duration is %s", figures.longestHoldDuration)
+		c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness, "the longest hold duration is %s", figures.longestHoldDuration)
 	})
 }
 
@@ -191,7 +193,8 @@ func TestLargestDocumentLeavesASlowLinkWithinItsEpoch(t *testing.T) {
 			h.uplink.rate = 5e6 / 8
 		}
 		c.loadLargeObjects(protocol.MaxDocumentSize)
-		c.assertTimelyRotation(t, 3*c.epoch, toleratedLateness)
+		figures := c.assertTimelyRotation(t, 3*c.epoch, toleratedLateness)
+		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 	})
 }
 
