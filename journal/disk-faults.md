@@ -25,7 +25,7 @@ Median (range) of three alternating runs.
 | 200 KB lognormal, batch 16 | 487 | 612 |
 
 It halves the rate of a saturated disk. At a home's 5.6 documents a second it costs about 1 ms of CPU a second. So a store reads everything back up to
-100 Mbit/s, and a sample beyond that: a home gets the full check, and a fast peer is still caught by its first sampled fault. The unlimited variant is the
+30 Mbit/s (at first 100: see [handoff-cost.md](handoff-cost.md)), and a sample beyond that: a home gets the full check, and a fast peer is still caught by its first sampled fault. The unlimited variant is the
 shipped code without the call of `claimReadBack`. A drive may answer from its own cache, and later decay is not covered; for those the peer stops at its first confirmed loss.
 
 ## When a peer stops accepting
