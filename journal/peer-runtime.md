@@ -45,3 +45,21 @@ A peer whose load jumps collects often for up to 5 s. [connections.md](connectio
 **Two processors.** Quiet CPU rises steadily with the processor count. One processor was the cheapest, and was
 rejected without a measurement on a real disk: a goroutine in fsync keeps the only processor until the runtime's
 monitor takes it back, and a snapshot encoding would stop all TLS work. Repeat the busy table on an idle machine with a disk.
+
+## One processor while quiet
+
+The self-checks and the pause detector added timers, and a quiet peer's CPU rose by a third. In its profile the Go scheduler had 23% and the monitor thread 12%:
+with two processors, each event wakes a second thread.
+
+`--peers 12 --groups 1 --objects 40800 --epoch 10m --reads 3 --writes 0.03 --warmup 60s --interval 60s`, side by side on a busy machine, in three rounds of 180 s for the first pair and 120 s for the second.
+A full-scale peer also has a larger directory and more handshakes.
+
+| Build, without cgo | Percent of a core | Mean resident MB |
+|---|---|---|
+| Always two processors | 0.24, 0.26, 0.20 | 27.5, 28.2, 27.1 |
+| One while quiet, and a [deferrable `PrepareHandoff`](handoff-cost.md) | 0.18, 0.20, 0.17 | 27.9, 28.1, 27.0 |
+| Release 0.1.0 | 0.19, 0.14, 0.19 | 31.3, 30.8, 32.1 |
+| One while quiet, as shipped (`39ab36a`) | 0.17, 0.19, 0.19 | 28.3, 27.9, 28.5 |
+
+`GOMAXPROCS=1` alone lowered one profiled run from 0.33% to 0.25%. Under load it raised the read p99 from 7 to 13 ms, so 64 events
+within 0.5 s restore the second processor. Aligning the periodic timers was estimated to save another 5%, and was not built.
