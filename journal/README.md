@@ -34,6 +34,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Batch cap](batch-cap.md)
 - [Stopping a peer](stopping-a-peer.md)
 - [Handoff speed](handoff-speed.md)
+- [What robustness costs a handoff](handoff-cost.md)
 - [Overload at many peers](overload-collapse.md)
 
 ## Reads and clients
