@@ -107,6 +107,9 @@ func (o *oracle) watchReplicas(h *host) {
 }
 
 func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger) {
+	if applied.GetApplied().GetGeneration() < state.position.GetGeneration() {
+		o.observeReplacedGeneration(state, applied)
+	}
 	if applied.GetApplied() <= state.position {
 		return
 	}
@@ -129,11 +132,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	}
 	for pending := range applied.IterateTransfers() {
 		o.checkPendingTransfer(pending)
-		if _, isKnown := state.prepared[pending.ID]; !isKnown {
-			prepared := *pending
-			prepared.Codes = slices.Clone(pending.Codes)
-			state.prepared[pending.ID] = prepared
-		}
+		state.recordPrepared(pending)
 	}
 	if route := applied.GetRoute(); route.Position != state.route.Position {
 		state.route = route
@@ -141,6 +140,14 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 		o.cluster.observeStep(stepMembersChanged, h)
 	}
 	o.cluster.observeStep(stepEntryApplied, h)
+}
+
+func (s *groupState) recordPrepared(pending *protocol.PendingTransfer) {
+	if _, isKnown := s.prepared[pending.ID]; !isKnown {
+		prepared := *pending
+		prepared.Codes = slices.Clone(pending.Codes)
+		s.prepared[pending.ID] = prepared
+	}
 }
 
 func (o *oracle) observeRecord(record *protocol.Record) *objectState {

@@ -55,6 +55,20 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 	}
 }
 
+// observeReplacedGeneration follows a generation that still commits, because its successor has not yet fenced its peers.
+func (o *oracle) observeReplacedGeneration(state *groupState, replaced *ledger.Ledger) {
+	for pending := range replaced.IterateTransfers() {
+		state.recordPrepared(pending)
+	}
+	for record := range replaced.IterateRecords() {
+		// The successor must then find the receiver's copy. Its own records stay protected by checkWipe.
+		object, ref := o.objects[record.Label.Object], record.Label.GetRef()
+		if object != nil && ref.Version == object.newest.ref.Version && ref.Transfer > object.newest.ref.Transfer {
+			object.newest.observeRecord(record)
+		}
+	}
+}
+
 func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 	return slices.ContainsFunc(o.cluster.history.operations, func(op *operation) bool {
 		return op.object == object && op.kind == kindDelete && op.result == resultUnknown

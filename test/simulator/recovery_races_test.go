@@ -68,6 +68,61 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 	})
 }
 
+// startTwoGenerations returns the bootstrap member of generation 1. That of generation 2 is cut off.
+func (c *cluster) startTwoGenerations() (replaced *host) {
+	first := c.requirePlan().requireThrough(recovery.StepClaim)
+	deliverBootstrap := c.holdMessages(func(_, to *host, message protocol.Message) bool {
+		_, isBootstrap := message.(*protocol.RecoverGroup)
+		if isBootstrap {
+			replaced = to
+		}
+		return isBootstrap
+	})
+	first.runThrough(recovery.StepBootstrap)
+	c.holdMessages(func(from, to *host, _ protocol.Message) bool {
+		return from != nil && to != nil && from.table.GetRoute(0).Position.GetGeneration() == 2
+	})
+	removeCut := c.isolateHosts(replaced)
+	second := c.startRecovery(c.findRunningHost(replaced), recovery.Options{}).requireThrough(recovery.StepBootstrap)
+	second.process.Crash(true)
+	c.isolateHosts(c.hostsByID[second.table.GetRoute(0).Members[0].Peer])
+	c.passMessages()
+	removeCut()
+	deliverBootstrap()
+	c.RunFor(15 * time.Second)
+	return replaced
+}
+
+func TestHandoffInAReplacedGenerationHidesNoCopyFromItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, isReceiverFenced := range []bool{false, true} {
+		runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+			sender := c.getHolder(c.objects[0])
+			c.destroyWitnesses()
+			sender.crashPeer(true)
+			replaced := c.startTwoGenerations()
+			sender.startPeer()
+			c.listCandidates(replaced).requireThrough(recovery.StepAdopt)
+			sender.setState(protocol.PeerDanger)
+			receiver := c.waitForStep(stepBytesReceived)
+			if isReceiverFenced {
+				// A listing would miss this copy. The receiver tells no other peer of its fence.
+				c.holdMessages(func(from, to *host, message protocol.Message) bool {
+					return from == receiver && !isGroupRequest[*protocol.Commit](from, to, message)
+				})
+				receiver.process.Run(func() { receiver.node.Holder.FenceGroup(c.oracle.groups[0].route) })
+			}
+			c.RunFor(5 * time.Second)
+			hasCopy := len(sender.disk.copies) > 0
+			c.assertTrue(hasCopy == isReceiverFenced, "the sender has its copy: %t, expected %t", hasCopy, isReceiverFenced)
+			c.endFaults()
+			c.RunFor(time.Minute)
+			c.resumeRecovery(receiver)
+			c.assertFirstObjectIs(1)
+		})
+	}
+}
+
 func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
