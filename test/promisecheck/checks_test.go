@@ -301,3 +301,23 @@ func TestLinearizabilityHandlesManyConcurrentCalls(t *testing.T) {
 		t.Errorf("a legal history has the violations %q", violations)
 	}
 }
+
+func TestBlockedGroupCountsAsOpenOnlyAfterAPutWithinTheGracePeriod(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		call       operation
+		generation uint64
+		isOpen     bool
+	}{
+		"put within the period": {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, true},
+		"closed generation":     {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 1, false},
+		"earlier put":           {operation{interval: interval{5, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
+		"later put":             {operation{interval: interval{20, 80}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
+		"refused put":           {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeRefused}, 0, false},
+	} {
+		history := &record{Operations: []operation{testCase.call}}
+		run := massRecoveryRun{exitCode: 4, Groups: []groupRecovery{{Generation: testCase.generation}}}
+		if actual := run.isEveryGroupOpen(history.findWrittenGroups(interval{10, 70})); actual != testCase.isOpen {
+			t.Errorf("%s: isEveryGroupOpen is %t, expected %t", name, actual, testCase.isOpen)
+		}
+	}
+}

@@ -103,7 +103,9 @@ func (p *massLossPhase) revokeAndRebuild(ctx context.Context) error {
 	if err := p.newScriptedFault(p.absent...).startTargets(ctx); err != nil {
 		return err
 	}
-	if run := p.recoverAllGroups(ctx, massRecoveryRun.isEveryGroupOpen); !run.isEveryGroupOpen() {
+	gracePeriod := interval{p.loss.Closed.End, p.history.getNow() + rotationGracePeriod}
+	isExpected := func(run massRecoveryRun) bool { return run.isEveryGroupOpen(p.history.findWrittenGroups(gracePeriod)) }
+	if run := p.recoverAllGroups(ctx, isExpected); !isExpected(run) {
 		return fmt.Errorf("%w: a group is closed %s after the return of the absent peers: %+v", errViolation, rotationGracePeriod, run)
 	}
 	return nil
@@ -122,8 +124,26 @@ type groupRecovery struct {
 	State, Reason string
 }
 
-func (r massRecoveryRun) isEveryGroupOpen() bool {
-	return r.exitCode == 0 || len(r.Groups) > 0 && !slices.ContainsFunc(r.Groups, func(group groupRecovery) bool { return !group.IsOpen })
+// isEveryGroupOpen accepts a group that the run did not rebuild if it is in writtenGroups. A run polls each group
+// at its start, possibly before an election, and may then work on other groups for the whole grace period.
+func (r massRecoveryRun) isEveryGroupOpen(writtenGroups map[client.GroupID]bool) bool {
+	isClosed := func(group groupRecovery) bool {
+		return !group.IsOpen && (group.Generation > 0 || !writtenGroups[group.Group])
+	}
+	return r.exitCode == 0 || len(r.Groups) > 0 && !slices.ContainsFunc(r.Groups, isClosed)
+}
+
+// findWrittenGroups returns the groups that acknowledged a put which began and ended within period.
+func (r *record) findWrittenGroups(period interval) map[client.GroupID]bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	groups := map[client.GroupID]bool{}
+	for _, call := range r.Operations {
+		if call.Kind == kindPut && call.Outcome == outcomeOK && period.containsInterval(call.interval) {
+			groups[call.Group] = true
+		}
+	}
+	return groups
 }
 
 // recoverAllGroups repeats the command until a run satisfies isExpected or the grace period ends, and returns the last run.
