@@ -153,7 +153,8 @@ func (p *massLossPhase) recoverAllGroups(ctx context.Context, isExpected func(ma
 		run := massRecoveryRun{exitCode: result.exitCode}
 		_ = json.Unmarshal(result.stdout, &run) // A run that fails early has no report.
 		for _, group := range run.Groups {
-			if group.Generation > 0 && !slices.Contains(p.loss.RebuiltGroups, group.Group) {
+			// The report of a blocked group has the generation that it would get.
+			if group.Generation > 0 && group.State != "blocked" && !slices.Contains(p.loss.RebuiltGroups, group.Group) {
 				p.loss.RebuiltGroups = append(p.loss.RebuiltGroups, group.Group)
 			}
 		}
