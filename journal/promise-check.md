@@ -204,3 +204,62 @@ The load average of the 32 cores was between 100 and 800, which weakens every fi
 | A refusal as `corrupt` or `missing` passes if damage explains it | **Weaker, narrowed.** While any peer's reads failed, it passed for every object on every peer. It now needs a sign that this peer had the object. A copy that stayed on the damaged disk still excuses its object for the rest of the run, as a destroyed one always did. |
 | A full disk skips the address limit | **Weaker, fixed.** It also skipped the limit of the identity file, which needs no write. |
 | The hang timeout starts again for each new phase | As strict. The earlier phases share the same timeout as before. |
+
+# Fourth check: home networks to the end, and the new read path
+
+A reader who wrote none of the product repeated the check. Plain gets and stats already took the quorum read, but no get was
+conditional or `NoWait`, and two gets of one name seldom overlapped on one connection. A quarter of the gets now have each option, and a quarter
+of the writes have two gets on each side. "Not modified" counts as a read of the cached contents.
+
+| Planted bug; seed 7, 12 peers, interrupted after 35 s | Result |
+|---|---|
+| None | Linearizable |
+| A get accepts a shared download of another version | 3 names not linearizable |
+| `UnlessVersion` also matches a later version | 6 names not linearizable |
+
+## Runs
+
+Each had 10 cores of a shared machine. Those with `-links` kept their disks on tmpfs. The load average was 75 to 430 during the first four.
+
+| Seed | Product | Links, peers, clients | Operations | Faults | Longest hold duration, of 64 s | Result |
+|---|---|---|---|---|---|---|
+| 327155135 | f55fcb5 | loopback, 24, 12 | 96,929 | 40 | 7.6 s | pass |
+| 623627698 | f55fcb5 | mixed, 20, 8 | 66,540 | 40 | 23.1 s | pass |
+| 718154152 | f55fcb5 | home, 70% outbound-only, 36, 12 | 72,768 | 52 | 17.3 s | pass |
+| 161862389 | 818e384 | mixed, 20, 8; the new workload from here on | 61,084 | 37 | 26.3 s | **Aborted in the last phase: two groups "closed" after 60 s.** A fault of the checker; see below. The partial record fails only the coverage check. |
+
+## The checker's own faults
+
+**It judged an old poll.** `recover-group --all` polled two groups just after their witnesses had returned, and reported that they awaited an election. The same run then spent about 130 s on
+the large group, so the checker started no other. The record shows that both groups acknowledged puts 25 s after the return.
+Such a group now counts as open if, and only if, it acknowledged a put within the same 60 s.
+
+**It counted a blocked group as rebuilt,** because its report has the planned generation, and so did not compare its epochs across the loss. It now does.
+
+## The third check's open findings
+
+| Finding | Now |
+|---|---|
+| Five evacuating witnesses are not replaced in 64 s | It did not recur, with the limit unchanged. Snapshots were rewritten in between, but the cause was never proven. |
+| A holder behind a symmetric NAT exceeds P5 | It did not recur. If every dialable peer is a witness or evacuates, that holder reaches no eligible receiver, and P5 does not apply. The record cannot show that, so the check is unchanged, and stricter than P5 in this case. |
+| `recover-group` is slow on home links | **Open,** and bounded by no promise. The recovery of 8,000 objects took 126 s without a survivor, 64 and 77 s with one, and 9 s with one on loopback. By reading: a header read and a command for each name, 64 at a time. The report on the other groups is as old as the run. |
+
+## Review of the changed tests since f605b81
+
+| Change | Verdict |
+|---|---|
+| The oracle does not protect a version that a group adopts while it awaits a witness | **Its premise was unchecked; fixed.** The oracle now fails if such a group answers anything. |
+| That version counts as newest if its copy is lost; the oracle follows the handoffs of a generation that is being replaced | Accepted. The first needs an injected loss. The second keeps the version, and moves the protection to the receiver. Each has a script. |
+| The oracle accepts a copy that was written after its listing | Accepted. It excuses only keeping a copy that the group cannot judge, as documented, and no read or wipe. |
+| `TestRecoverAllGroupsAfterMassLoss`, `TestRecoverGroupWaitsForUnreachableWitnesses` | Stricter about which groups start. **Each lost an assertion.** A blocked group must again name its witnesses, and a finished one must await none. `TestSleepingWitnessSeeds` checks that the ledger is merged. |
+| Simulated rotation may fail 0.5% of its handoffs | **Weaker, restored** to none in the two tests that had that limit. |
+| Four simulated cases may take the epoch plus 20 s instead of 10 s | **Restored for two,** the storm and equal uplinks at 85%, whose five seeds meet it. **The other two are missed targets:** 72 to 78 s beside household traffic, and 76.7 s on unequal uplinks at 85%, at an epoch of 60 s. |
+| `--accept-loss` in the recovery tests | As strict. The product now demands it, and the assertions are the same. |
+| 39 instead of 40 objects in `TestQuotaHoldsUnderConcurrentWriters` | As strict. Labels now count, and the bound on disk usage is unchanged. |
+| `TestExpiredArchiveIsRenewedRemotely` awaits no election | As strict. The wait was setup, and raced with the expiry. |
+| `TestPeersAnswerEmptyAndOutOfRangeFields` sends no `Instance` to a peer under its own key | As strict. That stops the peer by design, and other peers still get it. |
+| The snapshot tests; the breakpoint at `appendCommand`; `syncfs` only from Linux 5.17; the dashboard's token | Stricter: half the allocation, every proposal, fewer kernels, and no access without a token. |
+| The removed fixture of `GenerationClaim` | As strict. `stored_structs.json` pins its four fields in both files that store it. |
+| `ConfirmRead` instead of `Locate` in the forwarding tests | As strict. A follower now answers `Locate` itself. |
+| Simulated streams share links; small ones bypass them | Accepted. The tests of slow receivers use 16 MiB objects. |
+| `startLongHandoff` breaks its stream 125 ms later | Accepted. Its tests pass with the former timing too. |
