@@ -38,11 +38,11 @@ var mutations = []mutation{
 		original: " || l.mayBeRestored(ref, current)", replacement: "",
 	},
 	{
-		name: "merge restores what a fresher survivor saw end", file: "core/ledger/merge.go", tests: "SleepingWitnessSeeds",
+		name: "merge restores what a fresher survivor saw end", file: "core/ledger/merge.go", tests: "MergeOfAnOutdatedWitness",
 		original: " && !l.recovery.isVersionGone(label)", replacement: "",
 	},
 	{
-		name: "peers count as asked before the merge", file: "core/recovery/adoption.go", tests: "SleepingWitnessSeeds",
+		name: "peers count as asked before the merge", file: "core/recovery/adoption.go", tests: "AgainAfterAMerge",
 		original: " || len(g.UnreachableWitnesses) > 0 }", replacement: " }",
 	},
 	{
@@ -71,7 +71,7 @@ var mutations = []mutation{
 		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
 	},
 	{
-		name: "receiver wipes on commit timeout", file: "core/holder/receive.go",
+		name: "receiver wipes on commit timeout", file: "core/holder/receive.go", tests: "CommitTimesOut",
 		original:    "b.isCommitting = false",
 		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
 	},
@@ -89,7 +89,7 @@ var mutations = []mutation{
 		original: "return protocol.CopyStatusPending", replacement: "return protocol.CopyStatusObsolete",
 	},
 	{
-		name: "second stream replaces a finished copy", file: "core/holder/receive.go",
+		name: "second stream replaces a finished copy", file: "core/holder/receive.go", tests: "RepeatedStream",
 		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
 	},
 	{
@@ -109,7 +109,7 @@ var mutations = []mutation{
 		original: "tail.isBehind(r.floor) || ", replacement: "",
 	},
 	{
-		name: "quorum read takes the first state instead of the newest", file: "core/routing/quorum_read.go",
+		name: "quorum read takes the first state instead of the newest", file: "core/routing/quorum_read.go", tests: "NewestReport",
 		original: "answer := d.newest.Objects[index]", replacement: "answer := d.reports[0].Objects[index]",
 	},
 	{
@@ -125,15 +125,15 @@ var mutations = []mutation{
 		original: "if running == nil {", replacement: "if true {",
 	},
 	{
-		name: "read without ReadIndex", file: "core/multiraft/read_index.go",
+		name: "read without ReadIndex", file: "core/multiraft/read_index.go", tests: "DeposedLeaderDoesNot",
 		original: "if l.reads.count == maxWaitingReadCount {", replacement: "if true { done(nil); return }\nif false {",
 	},
 	{
-		name: "delete does not cancel a handoff", file: "core/ledger/writes.go",
+		name: "delete does not cancel a handoff", file: "core/ledger/writes.go", tests: "ResurrectDeletedObject",
 		original: "l.releaseCopy(target)\n\t\t\tl.cancelOlderStores(target)", replacement: "l.cancelOlderStores(target)",
 	},
 	{
-		name: "store does not cancel a handoff", file: "core/ledger/ledger.go",
+		name: "store does not cancel a handoff", file: "core/ledger/ledger.go", tests: "UndoOverwrite",
 		original: "l.cancelHandoff(target)", replacement: "",
 	},
 	{
@@ -141,7 +141,7 @@ var mutations = []mutation{
 		original: " && current.Label.Transfer == ref.Transfer && l.getHolder(current) == holder", replacement: "",
 	},
 	{
-		name: "no deduplication of writes", file: "core/ledger/outcomes.go",
+		name: "no deduplication of writes", file: "core/ledger/outcomes.go", tests: "DelayedDuplicateDelete",
 		original: "recorded != nil {", replacement: "recorded != nil && false {",
 	},
 	{
@@ -226,11 +226,11 @@ var mutations = []mutation{
 		original: "case expected == 0:", replacement: "case expected == 0:\nreturn nil\ncase false:",
 	},
 	{
-		name: "group opens before every peer was asked", file: "core/ledger/recovery.go", tests: "RecoverySeeds",
+		name: "group opens before every peer was asked", file: "core/ledger/recovery.go", tests: "RefusesUntilEachPeer",
 		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
 	},
 	{
-		name: "generation granted twice", file: "core/recovery/claims.go", tests: "RecoverySeeds",
+		name: "generation granted twice", file: "core/recovery/claims.go", tests: "ConcurrentRecoveries",
 		original: "claim.Generation <= granted.Generation &&", replacement: "claim.Generation < granted.Generation &&",
 	},
 	{
@@ -246,7 +246,7 @@ var mutations = []mutation{
 		original: "if len(g.UnreachableWitnesses) == 0 ||", replacement: "if true ||",
 	},
 	{
-		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "RecoverySeeds",
+		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "FollowsAPendingTransfer",
 		original: "l.recovery.horizons = append(l.recovery.horizons, l.applied)", replacement: "",
 	},
 	{
@@ -338,19 +338,19 @@ var mutations = []mutation{
 		original: "abortAt += h.reactor.ScaleTimeout(partialCommitTimeout)", replacement: "",
 	},
 	{
-		name: "refusal although a stream may have committed", file: "core/operation/write.go",
+		name: "refusal although a stream may have committed", file: "core/operation/write.go", tests: "AbandonedAfterItsBytesLeft",
 		original: "err = NewUnknownOutcomeError(err)", replacement: "",
 	},
 	{
-		name: "abandoned object counts as unsent", file: "core/operation/write.go",
+		name: "abandoned object counts as unsent", file: "core/operation/write.go", tests: "AbandonedAfterItsBytesLeft",
 		original: " && s.upload.WithholdObject(w.labelIndex)", replacement: "",
 	},
 	{
-		name: "abandoned object is sent", file: "core/operation/write.go",
+		name: "abandoned object is sent", file: "core/operation/write.go", tests: "AbandonedBeforeItsStream",
 		original: "w.body, w.onEnd = nil, nil", replacement: "w.onEnd = nil",
 	},
 	{
-		name: "new request ID for each attempt of a store", file: "core/operation/store.go",
+		name: "new request ID for each attempt of a store", file: "core/operation/store.go", tests: "ReplyIsLost",
 		original: "s.command.Attempt.Number++", replacement: "s.command.Token.Request = s.client.drawRequestID()",
 	},
 	{
@@ -358,7 +358,7 @@ var mutations = []mutation{
 		original: "s.client.writeTimeout-s.getResolutionTimeout())", replacement: "s.client.writeTimeout)",
 	},
 	{
-		name: "repeated delete gets a new request ID", file: "core/operation/deletion.go",
+		name: "repeated delete gets a new request ID", file: "core/operation/deletion.go", tests: "RestartedDeletion",
 		original: "case d.command != nil:", replacement: "case false:",
 	},
 	{
@@ -366,11 +366,11 @@ var mutations = []mutation{
 		original: "case d.IsSent():", replacement: "case d.IsSent() && protocol.GetCode(cause) != protocol.CodeDenied:",
 	},
 	{
-		name: "read mixes two versions", file: "core/operation/read.go",
+		name: "read mixes two versions", file: "core/operation/read.go", tests: "RangeOfAReplacedVersion",
 		original: "r.selection.Version != location.Copy.Version:", replacement: "false:",
 	},
 	{
-		name: "redirect taken for the copy", file: "core/operation/read.go",
+		name: "redirect taken for the copy", file: "core/operation/read.go", tests: "FollowsTheRedirect",
 		original: "case location.Holder != r.peer:", replacement: "case false:",
 	},
 	{
@@ -378,7 +378,7 @@ var mutations = []mutation{
 		original: "r.confirmHolder(r.askHolder)", replacement: "r.failOpen(&protocol.Error{Code: protocol.CodeNotFound})",
 	},
 	{
-		name: "each call of a read has its own timeout", file: "core/operation/read.go",
+		name: "each call of a read has its own timeout", file: "core/operation/read.go", tests: "LateRange",
 		original: "query, r.retrier.getRemaining(),", replacement: "query, r.options.Timeout,",
 	},
 	{
