@@ -48,20 +48,26 @@ func (c *cluster) startHandoff() (sender, receiver *host, deliverCommit func()) 
 
 func TestRepeatedStreamDoesNotReplaceFinishedCopy(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, spareShape, func(c *cluster) {
-		sender, receiver, deliverCommit := c.startHandoff()
-		label := receiver.disk.copies[receiver.disk.listCopyKeys()[0]].label
-		header := protocol.StreamHeader{Transfer: label.Transfer, Labels: []protocol.Label{label}}
-		var refusal error
-		c.openStream(sender.process, receiver.record.ID, header, func(int) bool { return true }, func(reply protocol.Message, err error) {
-			_, refusal = protocol.CastReply[*protocol.Outcome](reply, err)
+	for _, restartsReceiver := range []bool{false, true} {
+		runPausedScript(t, spareShape, func(c *cluster) {
+			sender, receiver, deliverCommit := c.startHandoff()
+			if restartsReceiver { // Only its inventory then knows of the first stream.
+				receiver.restartPeer()
+				c.RunFor(time.Second)
+			}
+			label := receiver.disk.copies[receiver.disk.listCopyKeys()[0]].label
+			header := protocol.StreamHeader{Transfer: label.Transfer, Labels: []protocol.Label{label}}
+			var refusal error
+			c.openStream(sender.process, receiver.record.ID, header, func(int) bool { return true }, func(reply protocol.Message, err error) {
+				_, refusal = protocol.CastReply[*protocol.Outcome](reply, err)
+			})
+			c.RunFor(time.Second)
+			c.assertTrue(protocol.GetCode(refusal) == protocol.CodeSuperseded, "the second stream ended with %v, expected a refusal", refusal)
+			c.passMessages()
+			deliverCommit()
+			c.assertFirstObjectIs(1)
 		})
-		c.RunFor(time.Second)
-		c.assertTrue(protocol.GetCode(refusal) == protocol.CodeSuperseded, "the second stream ended with %v, expected a refusal", refusal)
-		c.passMessages()
-		deliverCommit()
-		c.assertFirstObjectIs(1)
-	})
+	}
 }
 
 func TestReceiverKeepsCopyWhoseCommitLandsWhileItIsCutOff(t *testing.T) {

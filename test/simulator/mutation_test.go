@@ -58,11 +58,11 @@ var mutations = []mutation{
 		original: "< timing.StandingLease", replacement: "< time.Hour",
 	},
 	{
-		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "RevocationSeeds",
+		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "CountsAsConnected|ComparesViewsAgain",
 		original: "requiredViewCount = 3", replacement: "requiredViewCount = 0",
 	},
 	{
-		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "RevocationSeeds",
+		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "CountsAsConnected|ComparesViewsAgain",
 		original: "view.IsConnected = m.isConnected()", replacement: "view.IsConnected = true",
 	},
 	{
@@ -81,7 +81,7 @@ var mutations = []mutation{
 		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
 	},
 	{
-		name: "wipe on unknown", file: "core/holder/reconcile.go",
+		name: "wipe on unknown", file: "core/holder/reconcile.go", tests: "RecoveryWithoutSurvivor",
 		original: "case protocol.CopyStatusObsolete:", replacement: "case protocol.CopyStatusObsolete, protocol.CopyStatusUnknown:",
 	},
 	{
