@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -57,17 +58,22 @@ func TestBrokenStreamCommitsTheDocumentsThatArrived(t *testing.T) {
 	documents := testcluster.GenerateDocuments("b", 900, 6000)
 	cluster.PutDocuments(documents)
 	sender := cluster.GetHolder(documents.ListNames()[0])
-	// A kill may come before any stream's first document has arrived.
+	hasCommittedPart := func(peer *testcluster.Peer) bool {
+		return strings.Contains(string(testassert.RequireValue(os.ReadFile(peer.LogPath))), "committing the objects that arrived")
+	}
+	// A kill may come before any stream's first document has arrived. The killed sender's reservations count against
+	// the load limit of its next stop, so retryDelay exceeds their lifetime.
+	const retryDelay = 12 * time.Second
 	cluster.WaitUntil("a receiver has committed a part of a stream", func(context.Context) error {
-		for _, peer := range cluster.GetPeers() {
-			if log, _ := os.ReadFile(peer.LogPath); strings.Contains(string(log), "committing the objects that arrived") {
-				return nil
-			}
-		}
 		restartWithSlowUpload(cluster, sender)
 		testassert.RequireNoError(t, sender.SendSignal(os.Interrupt))
 		waitForStreamedBytes(cluster, sender, 150_000)
 		sender.Kill()
+		for killedAt := time.Now(); time.Since(killedAt) < retryDelay; time.Sleep(100 * time.Millisecond) {
+			if slices.ContainsFunc(cluster.GetPeers(), hasCommittedPart) {
+				return nil
+			}
+		}
 		return errors.New("no peer has logged it")
 	})
 	sender.Arguments = nil
