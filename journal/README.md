@@ -88,6 +88,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Fault harness](fault-harness.md)
 - [The emulated home network](home-network.md)
 - [One scheduler for a home link](bandwidth-scheduler.md)
+- [Placement follows each uplink](capacity-placement.md)
+- [Reads get what rotation leaves](read-admission.md)
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
 
