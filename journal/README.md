@@ -90,6 +90,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One scheduler for a home link](bandwidth-scheduler.md)
 - [Placement follows each uplink](capacity-placement.md)
 - [Reads get what rotation leaves](read-admission.md)
+- [The scheduler on 72 machines](seventy-two-machines.md)
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
 

@@ -1,0 +1,34 @@
+# The scheduler on 72 machines
+
+## Question
+
+The scheduler was built on emulated homes with 20 Mbit/s up, 100 down and CUBIC. Does it help on the machines on which the problem was first seen?
+
+One run with the product code of `8d39bc4`, through `scripts/fleet-run.sh`: 72 one-core virtual machines with one peer each, 12 groups, 240,000 lognormal documents,
+a 10-minute epoch, 18 reads a second, 1,230 s. Three regions were 40, 90 and 150 ms apart, and each machine added 10 ms and 0.1% loss. Links had 20 Mbit/s **each** way, and BBR.
+54 machines also ran readers, which shared their peer's link. Six others lost power at about 440 s and 1,090 s, and twelve were alerted at 615 s.
+
+## Result
+
+| | `ebe09b5`, an earlier run | Steady, 300 s | Storm, 410 s |
+|---|---|---|---|
+| Longest hold duration at a sample | 803 s in the storm, with 732 objects overdue | Under one epoch had passed | 638 s, none overdue |
+| Evacuation over bytes ÷ link rate | 1.43 to 1.76 | | 1.28 to 1.49 |
+| Read p50 and p99 | 0.69 and 5.5 s | 0.60 and 5.3 s | 0.82 and 8.9 s |
+| Two-copy p99 | 4.2 s | 2.0 s | 2.8 s |
+| Failed transfers | 334 in 280 s | 15 | 470 |
+| Network bytes per payload byte | 1.09 | 1.06 | 1.06 |
+| One peer | 3.0% of a core, 43 MB | 3.1%, 46 MB | 3.4%, 48 MB |
+
+No answer was wrong. Receivers committed at least 134 partial batches, and the audit of all 240,000 records found none missing or duplicated.
+After the second power loss a sample showed a hold duration of 654 s. Samples were 10 s apart, so the run does not exclude one just above 660 s.
+
+**By the benchmark's rule these figures do not count.** With 432 read-backs at once and every peer up, 29 of 1,203 were refused at first.
+With 54 at once, 3 were. A repetition answered each correctly.
+
+## Conclusion
+
+Rotation keeps up in a storm, and `peers` showed 17 to 20 Mbit/s for 65 of the 72 uplinks, so the measurement works on a real network.
+The read tail did not improve. The suspected cause, not yet tested, is the downlink: senders pace their own uplinks, but several can choose one receiver,
+which on the emulated homes has five times the rate. Every warning about recurring handoff failures named `slow_receiver`.
+The next step is to give the emulated homes equal rates each way, and to let a receiver admit streams by its measured downlink.
