@@ -219,7 +219,7 @@ of the writes have two gets on each side. "Not modified" counts as a read of the
 
 ## Runs
 
-Each had 10 cores of a shared machine. Those with `-links` kept their disks on tmpfs. The load average was 75 to 430 during the first four.
+Each had 10 cores of a shared machine. Those with `-links` kept their disks on tmpfs. The load average was 75 to 430 during the first four, and 10 to 90 afterwards.
 
 | Seed | Product | Links, peers, clients | Operations | Faults | Longest hold duration, of 64 s | Result |
 |---|---|---|---|---|---|---|
@@ -227,12 +227,18 @@ Each had 10 cores of a shared machine. Those with `-links` kept their disks on t
 | 623627698 | f55fcb5 | mixed, 20, 8 | 66,540 | 40 | 23.1 s | pass |
 | 718154152 | f55fcb5 | home, 70% outbound-only, 36, 12 | 72,768 | 52 | 17.3 s | pass |
 | 161862389 | 818e384 | mixed, 20, 8; the new workload from here on | 61,084 | 37 | 26.3 s | **Aborted in the last phase: two groups "closed" after 60 s.** A fault of the checker; see below. The partial record fails only the coverage check. |
+| 211064660 | f946774 | loopback, 24, 12 | 142,196 | 42 | 9.7 s | pass |
+| 969811555 | f946774 | mixed, 20, 8 | 69,368 | 37 | 10.1 s | pass |
+| 437960888 | f946774 | home, 70% outbound-only, 36, 12 | 78,575 | 55 | 21.7 s | pass |
+
+No run with `-links` completed a mass loss without a survivor: only the aborted one drew it. The documents are too small to fill an uplink.
 
 ## The checker's own faults
 
 **It judged an old poll.** `recover-group --all` polled two groups just after their witnesses had returned, and reported that they awaited an election. The same run then spent about 130 s on
 the large group, so the checker started no other. The record shows that both groups acknowledged puts 25 s after the return.
-Such a group now counts as open if, and only if, it acknowledged a put within the same 60 s.
+Such a group now counts as open if, and only if, it acknowledged a put within the same 60 s. A second reader accepted that, with one **open gap:**
+a group that takes a put, is then rebuilt, and is reported without a generation by a later run would pass this step. The later steps still need it open.
 
 **It counted a blocked group as rebuilt,** because its report has the planned generation, and so did not compare its epochs across the loss. It now does.
 
@@ -263,3 +269,5 @@ Such a group now counts as open if, and only if, it acknowledged a put within th
 | `ConfirmRead` instead of `Locate` in the forwarding tests | As strict. A follower now answers `Locate` itself. |
 | Simulated streams share links; small ones bypass them | Accepted. The tests of slow receivers use 16 MiB objects. |
 | `startLongHandoff` breaks its stream 125 ms later | Accepted. Its tests pass with the former timing too. |
+| `TestBrokenStreamCommitsTheDocumentsThatArrived` waits 12 s between attempts | As strict: the same assertion within the same timeout. |
+| `TestRepeatedStreamDoesNotReplaceFinishedCopy` also restarts the receiver; scripts instead of seeds catch some mutations | Stricter, and as strict. No seed test was removed. |
