@@ -3,6 +3,33 @@
 Release 0.1.0 (`ebe09b5`) was tuned on loopback and in a data centre. This entry records what the work for home links gained, and what it cost.
 [docs/performance.md](../docs/performance.md) has the methods.
 
+## Home links
+
+These three runs of `ebe09b5` alternated with [those of `be4980d`](../docs/performance.md#home-links), under the benchmark that `scripts/build-baseline.sh` builds. To save time
+they measured one epoch instead of two, and left out `hot-storm` and the mixed links, whose outbound-only peers that release does not support. Up to 5.7% of the packets were late in `full`, and 1.8% elsewhere.
+
+|  | `home` | `full` | `household` | `hot` | `storm` |
+|---|---|---|---|---|---|
+| Longest hold duration at a sample, s | 79.4 (77.1–103.7) | 128.7 (128.3–131.4) | 120.3 (110.8–127.4) | 126.4 (126.3–126.5) | 82.0 (78.0–85.1) |
+| Rotation, % of goodput | 44 | 71 (70–72) | 43 (42–44) | 42 (41–42) | 43 (43–44) |
+| Evacuation beyond 1.1 x bytes ÷ goodput, s |  |  |  |  | 13.1 (9.6–13.1) |
+| Read p50 over a plain GET | 1.61 (1.54–1.61) | 2.38 (2.38–2.48) | 2.71 (2.18–2.83) | 1.61 (1.61–1.68) | 1.61 (1.54–1.68) |
+| Read p99 over a plain GET | 2.38 (2.28–2.48) | 4.36 (3.51–4.56) | 4.56 (4.18–4.76) | 3.36 (3.22–4.18) | 3.36 (2.48–3.67) |
+| Two-copy window p99, ms | 2,420 (2,125–2,527) | 2,420 (2,317–2,877) | 3,138 (3,138–3,422) | 2,219 (2,219–2,639) | 2,317 (2,125–2,527) |
+| Failed transfers | 2 (0–7) | 39 (21–66) | 14 (12–22) | 3 (1–12) | 7 (4–10) |
+| Network bytes per payload byte | 1.054 (1.052–1.057) | 1.100 (1.068–1.149) | 1.071 (1.065–1.091) | 1.239 (1.232–1.259) | 1.097 (1.061–1.108) |
+| CPU per peer, % of a core | 3.0 (3.0–3.4) | 5.1 (5.0–5.5) | 3.1 (3.1–3.4) | 4.1 (4.0–4.4) | 3.6 (3.4–3.6) |
+| Resident MB per peer | 27 (26–27) | 29 | 27 | 34 (34–35) | 27 (27–28) |
+| Resident MB of the largest peer | 31 (30–32) | 33 | 30 | 178 (173–184) | 32 (32–35) |
+
+The release had overdue objects in every run of `full` and `hot`, and in two of `household`; `be4980d` had none there. In `home` the two-copy window fell to a quarter,
+and the median read from 1.6 times a plain GET to 1.0. The read p99 did not improve in a storm or beside household traffic, and its ratio is worse in `full`, where more now rotates. A peer needs 4 MB more.
+
+## One machine
+
+Three alternating runs of `ebe09b5` and `7b9ae6a`: the highest rate fell from 250,000 handoffs/s to 165,000, and the two-copy p99 at 68,000 a second rose from 15 to 28 ms.
+[handoff-cost.md](handoff-cost.md) has the runs.
+
 ## Three regions
 
 One run each of 1,440 peers on 120 machines. They did not alternate, and ran on different machines.
