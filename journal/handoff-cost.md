@@ -33,6 +33,16 @@ The last option checks far less and its gain was inconsistent, so it was not ado
 The remaining loss exceeds what 0.375 GB/s of reads explains. An untested hypothesis: Linux throttles buffered write-back while reads are slow,
 and `wbt_wait` had 8% of a profile on a busy machine. Direct writes are exempt, so writing with `O_DIRECT` and reading back through the page cache is the next experiment.
 
+The read-back alone accounts for the loss. On a quiet machine, with the product code of `f946774` and `--warmup 6s --duration 8s`:
+
+| Build | Result |
+|---|---|
+| `ebe09b5`, one run | 250,000 handoffs/s at 59.6 µs; two-copy p99 223 ms |
+| As shipped, two runs | Neither finished, in 100 and in 62 s. The second printed no sample in its run phase. |
+| `claimReadBack` returning false, one run | 250,000 handoffs/s at 54.3 µs; two-copy p99 751 ms |
+
+The read-back stays: it keeps a failing disk from destroying only copies, and no home shares its disk with 99 other peers.
+
 ## 3,400 objects a peer
 
 | `--objects 340000 --epoch 5s` | CPU µs per handoff | Read p99, ms | Two-copy window p99, ms | Disk bytes per payload byte |
