@@ -177,7 +177,11 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		object.newest.observeRecord(record)
 		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
 		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {
-			object.newest = newestCopy{ref: object.provisional}
+			lost := newestCopy{ref: object.provisional}
+			if o.isProtected(object) {
+				lost.predecessor = object.newest.ref
+			}
+			object.newest = lost
 		}
 		object.provisional = protocol.CopyRef{}
 	} else if record.Damage != protocol.CodeUnrecovered {
@@ -259,6 +263,9 @@ func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
 	}
 	if o.isProtected(object) && object.newest.ref == ref {
 		o.cluster.failRun("peer %s wipes copy %+v, which no generation has superseded", h, ref)
+	}
+	if object != nil && object.newest.predecessor == ref && !object.newest.isDeleted && !o.lostCopies[getCopyKey(ref)] {
+		o.cluster.failRun("peer %s wipes copy %+v, whose only successor %+v is lost", h, ref, object.newest.ref)
 	}
 	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {
 		if pending.ID == ref.Transfer && includesObject(pending, ref.Object) {

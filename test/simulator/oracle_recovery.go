@@ -12,6 +12,8 @@ import (
 type newestCopy struct {
 	ref       protocol.CopyRef
 	isDeleted bool
+	// predecessor is set if ref was lost before its adoption became final. It may be the last acknowledged version.
+	predecessor protocol.CopyRef
 }
 
 func (n *newestCopy) observeRecord(record *protocol.Record) {
