@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/base/usage"
 	"custody/internal/bench"
 	"custody/internal/bench/testbed"
 	"custody/test/testassert"
@@ -55,6 +56,11 @@ func TestBenchShardsAndPhasesMergeIntoOneReport(t *testing.T) {
 	}
 	if run := report.Run; run.HandoffRate == 0 || run.CPUPerHandoff == 0 || run.Reads.AnsweredRate == 0 || run.Writes.AnsweredRate == 0 || len(report.Ranges) != 1 {
 		t.Errorf("the run has figures %+v and %d ranges, expected handoffs, reads, writes and one range", run, len(report.Ranges))
+	}
+	for resource, cause := range map[usage.Resource]string{usage.SentMessages: "Commit", usage.SentMessageBytes: "StreamHeader", usage.Fsyncs: "witness.log"} {
+		if summary := report.Run.PeerUsage[resource]; summary.Causes[cause] == 0 || summary.Total <= summary.Causes[cause] {
+			t.Errorf("a peer's %s are %+v, expected some for %s and some for other causes", resource, summary, cause)
+		}
 	}
 	if plot, err := os.ReadFile(filepath.Join(directory, "plot.svg")); !strings.HasPrefix(string(plot), "<svg") {
 		t.Errorf("the plot begins with %.20q, error %v", plot, err)

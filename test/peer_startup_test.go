@@ -151,6 +151,7 @@ func TestMetricsIncludeEveryAlertRuleInput(t *testing.T) {
 	rules, err := os.ReadFile("../docs/alerts.yml")
 	testassert.RequireNoError(t, err)
 	expectOutputText(t, string(metrics), "\ncustody_two_copy_seconds_bucket{")
+	expectOutputText(t, string(metrics), `custody_sent_messages_total{cause="CompareDirectory"}`)
 	for _, name := range regexp.MustCompile(`custody_\w+`).FindAllString(string(rules), -1) {
 		expectOutputText(t, string(metrics), "\n"+name+" ")
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"time"
 
+	"custody/internal/base/usage"
 	"custody/internal/protocol"
 )
 
@@ -36,6 +37,7 @@ type Flows struct {
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
 	Reads              Operations         `json:"reads,omitzero"`
 	Writes             Operations         `json:"writes,omitzero"`
+	Usage              usage.Counts       `json:"usage,omitempty"`
 
 	Series map[SeriesName]*Operations `json:"series,omitempty"`
 	// The following fields are measured on the links of the home network.
@@ -92,6 +94,7 @@ func (f *Flows) addTotals(other *Flows) {
 	f.Overlap.Add(other.Overlap)
 	f.Reads.addTotals(&other.Reads)
 	f.Writes.addTotals(&other.Writes)
+	f.addUsage(other.Usage)
 	for name, operations := range other.Series {
 		f.addSeries(name, operations)
 	}

@@ -88,6 +88,7 @@ func (t textReport) printSummary(s *Summary) {
 	t.printRow("  per peer", "%.2f%% of a core, %.1f MB resident (max %.1f), %.0f connections (max %d, without a replica %d)",
 		s.PeerCorePercent, s.PeerResidentMegabytes, s.MaxResidentMegabytes,
 		s.PeerConnectionCount, s.MaxConnectionCount, s.MaxHolderConnectionCount)
+	t.printUsage(s.PeerUsage)
 	t.printRow("  groups", "%d elections, %d witness replacements, at most %d without a majority and %d pending transfers",
 		s.ElectionCount, s.ReplacementCount, s.MaxGroupsWithoutMajority, s.MaxPendingTransferCount)
 	if s.MaxUnreachablePeerCount > 0 || s.PeerRestartCount > 0 || s.EvacuatingSeconds > 0 {

@@ -114,6 +114,7 @@ func getPeerFlows(previous, current *protocol.PeerStatus) *Flows {
 		CPUTime:            current.Process.CPUTime - previous.Process.CPUTime,
 		NetworkByteCount:   current.Process.NetworkSentByteCount - previous.Process.NetworkSentByteCount,
 		DiskByteCount:      current.Process.DiskWrittenByteCount - previous.Process.DiskWrittenByteCount,
+		Usage:              subtractUsage(previous.Process.Usage, current.Process.Usage),
 		HoldDuration:       current.HoldDuration.Clone(),
 		Overlap:            current.Overlap.Clone(),
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"time"
 
+	"custody/internal/base/usage"
 	"custody/internal/protocol"
 )
 
@@ -42,6 +43,8 @@ type Summary struct {
 	PeerConnectionCount      float64 `json:"peer_connection_count"`
 	MaxConnectionCount       int64   `json:"max_peer_connection_count"`
 	MaxHolderConnectionCount int64   `json:"max_holder_connection_count"`
+
+	PeerUsage map[usage.Resource]ResourceUsage `json:"usage_per_peer"`
 
 	ElectionCount            uint64  `json:"election_count"`
 	ReplacementCount         uint64  `json:"witness_replacement_count"`
@@ -95,6 +98,7 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 	summary.LongestHoldDuration = max(levelSum.OldestHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.LongestRunningHoldDuration = max(levelSum.OldestRunningHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.PeerCount = computeRatio(levelSum.ReachablePeerCount, len(intervals))
+	summary.PeerUsage = summarizeUsage(flows.Usage, summary.PeerCount)
 	summary.PeerCorePercent = 100 * computeRatio(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
 	summary.PeerResidentMegabytes = computeRatio(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
 	summary.MaxResidentMegabytes = computeRatio(levelSum.MaxResidentByteCount, 1e6)

@@ -83,6 +83,10 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	sink.addHistogram("two_copy_seconds", "Upper bound of the time for which two copies of a handed-off object were readable.", status.Overlap)
 	sink.addHolderMetrics(status.Holder)
 	sink.addWitnessMetrics(status.Witness)
+	for _, counter := range listUsageCounters() {
+		description := prometheus.NewDesc("custody_"+counter.Resource+"_total", "By the kind of message, the channel or the file.", []string{"cause"}, nil)
+		output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counter.Count), counter.Cause)
+	}
 }
 
 type metricSink chan<- prometheus.Metric

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"custody/internal/base/usage"
 	"custody/internal/core/holder"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -19,6 +20,9 @@ func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetP
 	status := p.collectStatus(query.IncludeHistograms)
 	p.answerInBackground(request, func() (protocol.Message, error) {
 		p.addProcessCounters(&status)
+		if query.IncludeHistograms {
+			status.Process.Usage = listUsageCounters()
+		}
 		return &status, nil
 	})
 }
@@ -61,4 +65,13 @@ func (p *Peer) addProcessCounters(status *protocol.PeerStatus) {
 	status.Process.ConnectionCount = network.InboundCount + network.OutboundCount
 	status.Process.NetworkSentByteCount = network.SentByteCount
 	status.Process.NetworkReceivedByteCount = network.ReceivedByteCount
+}
+
+func listUsageCounters() (counters []protocol.UsageCounter) {
+	for _, resource := range usage.Resources {
+		for cause, count := range usage.GetCounts(resource) {
+			counters = append(counters, protocol.UsageCounter{Resource: string(resource), Cause: cause, Count: count})
+		}
+	}
+	return counters
 }

@@ -8838,14 +8838,22 @@ func (z ProbeTransfer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProcessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.ResidentByteCount)
 	o = msgp.AppendInt(o, z.ConnectionCount)
 	o = msgp.AppendDuration(o, z.CPUTime)
 	o = msgp.AppendUint64(o, z.NetworkSentByteCount)
 	o = msgp.AppendUint64(o, z.NetworkReceivedByteCount)
 	o = msgp.AppendUint64(o, z.DiskWrittenByteCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+	for za0001 := range z.Usage {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Usage[za0001].Resource)
+		o = msgp.AppendString(o, z.Usage[za0001].Cause)
+		o = msgp.AppendUint64(o, z.Usage[za0001].Count)
+	}
 	return
 }
 
@@ -8906,6 +8914,61 @@ func (z *ProcessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usage")
+			return
+		}
+		if cap(z.Usage) >= int(zb0002) {
+			z.Usage = (z.Usage)[:zb0002]
+		} else {
+			z.Usage = make([]UsageCounter, zb0002)
+		}
+		for za0001 := range z.Usage {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usage", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Usage[za0001].Resource, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0001, "Resource")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Usage[za0001].Cause, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0001, "Cause")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Usage[za0001].Count, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0001, "Count")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8920,7 +8983,10 @@ func (z *ProcessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProcessCounters) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Int64Size + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Usage {
+		s += 1 + msgp.StringPrefixSize + len(z.Usage[za0001].Resource) + msgp.StringPrefixSize + len(z.Usage[za0001].Cause) + msgp.Uint64Size
+	}
 	return
 }
 
@@ -13061,6 +13127,68 @@ func (z *UnconfirmedWipe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnconfirmedWipe) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UsageCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Resource)
+	o = msgp.AppendString(o, z.Cause)
+	o = msgp.AppendUint64(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UsageCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Resource, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resource")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UsageCounter) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Resource) + msgp.StringPrefixSize + len(z.Cause) + msgp.Uint64Size
 	return
 }
 

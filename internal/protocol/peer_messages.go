@@ -85,7 +85,15 @@ type ProcessCounters struct {
 	CPUTime                  time.Duration // User plus system. Cumulative, as are all following fields.
 	NetworkSentByteCount     uint64        // Including TLS framing.
 	NetworkReceivedByteCount uint64
-	DiskWrittenByteCount     uint64 // As the operating system accounts them to the process.
+	DiskWrittenByteCount     uint64         // As the operating system accounts them to the process.
+	Usage                    []UsageCounter // Only with GetPeerStatus.IncludeHistograms.
+}
+
+// UsageCounter is a cumulative counter of package usage.
+type UsageCounter struct {
+	Resource string
+	Cause    string
+	Count    uint64
 }
 
 // ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by object ID and thus by group.

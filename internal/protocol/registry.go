@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // kind is the wire tag of a message type. A released kind is never reassigned.
@@ -124,5 +123,19 @@ func CreateEmptyMessages() (messages []Message) {
 
 // GetMessageName returns the name of a message's type, for logs and errors.
 func GetMessageName(message Message) string {
-	return strings.TrimPrefix(fmt.Sprintf("%T", message), "*protocol.")
+	if message == nil {
+		return "<nil>"
+	}
+	return reflect.TypeOf(message).Elem().Name()
+}
+
+// GetOperationName is like GetMessageName, but names a GroupRequest or GroupResponse by its body.
+func GetOperationName(message Message) string {
+	switch container := message.(type) {
+	case *GroupRequest:
+		message = container.Body.Message
+	case *GroupResponse:
+		message = container.Body.Message
+	}
+	return GetMessageName(message)
 }

@@ -11,13 +11,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"custody/internal/base/usage"
 )
+
+const temporaryInfix = ".tmp-"
 
 // getTemporaryPrefix returns what precedes the random suffix in the name of a temporary file for path.
 // It shortens a name that would exceed the 255 bytes that file systems allow.
 func getTemporaryPrefix(path string) string {
 	const maxCharacterCount = 56
-	return fmt.Sprintf("%.*s.tmp-", maxCharacterCount, filepath.Base(path))
+	return fmt.Sprintf("%.*s", maxCharacterCount, filepath.Base(path)) + temporaryInfix
 }
 
 // WriteFile atomically and durably replaces path with data and the permission bits of mode.
@@ -62,7 +66,19 @@ func fillFile(file *os.File, mode fs.FileMode, writeContents func(*os.File) erro
 	if err := writeContents(file); err != nil {
 		return err
 	}
+	countSync(file)
 	return file.Sync()
+}
+
+// countSync counts the fsync of a temporary file under the name of the file that it replaces.
+func countSync(file *os.File) {
+	name, _, _ := strings.Cut(filepath.Base(file.Name()), temporaryInfix)
+	usage.AddCount(usage.Fsyncs, name, 1)
+}
+
+func syncAndCloseDirectory(directory *os.File) error {
+	usage.AddCount(usage.Fsyncs, "parent_directory", 1)
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // CreateDirectory is like os.MkdirAll, and makes the entry of each directory that it creates durable, if it may open the parent.

@@ -8,7 +8,10 @@ import (
 )
 
 // SyncData makes the contents and the size of file durable, but not its timestamps.
-func SyncData(file *os.File) error { return callWithDescriptor(file, "fdatasync", unix.Fdatasync) }
+func SyncData(file *os.File) error {
+	countSync(file)
+	return callWithDescriptor(file, "fdatasync", unix.Fdatasync)
+}
 
 // CheckNotDeleted returns an error that matches fs.ErrNotExist if file has no
 // name, so that its contents would not survive a restart. It is cheaper than CheckLinked.

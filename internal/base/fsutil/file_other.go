@@ -8,7 +8,10 @@ import (
 )
 
 // SyncData makes the contents and the size of file durable. On macOS it uses F_FULLFSYNC.
-func SyncData(file *os.File) error { return file.Sync() }
+func SyncData(file *os.File) error {
+	countSync(file)
+	return file.Sync()
+}
 
 // CheckNotDeleted is CheckLinked on this platform.
 func CheckNotDeleted(file *os.File) error { return CheckLinked(file) }

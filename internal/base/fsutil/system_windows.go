@@ -14,7 +14,7 @@ func SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return syncAndCloseDirectory(file)
 }
 
 // GetFreeBytes returns the space available to the current user on the file system of directory.

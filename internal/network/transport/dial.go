@@ -40,6 +40,7 @@ func (e *Endpoint) dialWith(ctx context.Context, target identity.Target, connect
 	defer cancel()
 	defer context.AfterFunc(e.lifetime, cancel)()
 	c, err := e.connectSecurely(ctx, target, connect)
+	countDial(ctx, target.Channel, err)
 	if err != nil {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()

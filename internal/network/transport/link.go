@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"time"
 
 	"custody/internal/access/identity"
@@ -61,8 +62,8 @@ func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope prot
 	e.enqueueLocked(&l.queue, envelope)
 	if !l.isDialling {
 		l.isDialling = true
-		failure := l.failure
-		e.startLocked(func() { e.connectLink(peer, l, failure) })
+		ctx, failure := addDialCause(e.lifetime, envelope.Body.Message), l.failure
+		e.startLocked(func() { e.connectLink(ctx, peer, l, failure) })
 	}
 }
 
@@ -77,12 +78,12 @@ func (e *Endpoint) getLinkLocked(peer protocol.PeerID) *link {
 }
 
 // connectLink dials the peer, or fails at once during the backoff after the previous failure.
-func (e *Endpoint) connectLink(peer protocol.PeerID, l *link, failure dialFailure) {
+func (e *Endpoint) connectLink(ctx context.Context, peer protocol.PeerID, l *link, failure dialFailure) {
 	if record := e.config.GetRecord(peer); record.Address != failure.address || record.Reachability != failure.reachability {
 		failure = dialFailure{address: record.Address, reachability: record.Reachability}
 	}
 	if time.Now().After(failure.retryAt) {
-		c, err := e.dialPeer(e.lifetime, identity.Target{Peer: peer, Channel: identity.ChannelControl})
+		c, err := e.dialPeer(ctx, identity.Target{Peer: peer, Channel: identity.ChannelControl})
 		if err == nil {
 			e.finishDial(l, c)
 			return

@@ -32,7 +32,7 @@ func (e *Endpoint) sendOffer(peer protocol.PeerID, envelope protocol.Envelope) {
 
 // exchangeMessage runs one call on a data connection.
 func (e *Endpoint) exchangeMessage(ctx context.Context, peer protocol.PeerID, request protocol.Message) (Remote, protocol.Message, error) {
-	stream, err := e.OpenStream(ctx, peer)
+	stream, err := e.OpenStream(addDialCause(ctx, request), peer)
 	if err != nil {
 		return Remote{}, nil, err
 	}

@@ -22,10 +22,14 @@ func (e *Endpoint) enqueueLocked(queue *sendQueue, envelope protocol.Envelope) {
 		return
 	}
 	var err error
+	start := len(frames.bytes)
 	if frames.bytes, err = appendMessage(frames.bytes, &envelope); err != nil {
 		e.statistics.DroppedCount++
 		e.config.Logger.Error("message dropped", "message", protocol.GetMessageName(envelope.Body.Message), "error", err)
-	} else if envelope.Call != 0 && !envelope.IsReply {
+		return
+	}
+	countMessage(envelope.Body.Message, len(frames.bytes)-start)
+	if envelope.Call != 0 && !envelope.IsReply {
 		queue.callCount++
 	}
 }
