@@ -29,7 +29,7 @@ type oracle struct {
 	lostCopies map[copyKey]bool
 	// failedReadCounts has the number of injected read errors of each intact copy. One must not make it count as damaged.
 	failedReadCounts map[copyKey]int
-	// unlistedCopies holds the copies that a recovery did not wait for, because their labels were unreadable or not yet written.
+	// unlistedCopies holds the copies that a recovery did not wait for, because their labels were unreadable.
 	unlistedCopies map[copyKey]bool
 	// replacedAt is the time at which each formerly current copy stopped being current.
 	replacedAt map[copyKey]time.Duration
@@ -238,9 +238,6 @@ func (o *oracle) getGroupState(object protocol.ObjectID) *groupState {
 func (o *oracle) recordDurableCopy(h *host, key copyKey) {
 	if o.durableCopies[key] = h; h.isUninformed() {
 		o.lostCopies[key] = true
-	}
-	if protocol.Position(key.transfer).GetGeneration() < h.table.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration() {
-		o.unlistedCopies[key] = true
 	}
 }
 

@@ -281,3 +281,36 @@ func isKnownPeer(table *directory.Table, h *host) bool {
 	_, isKnown := table.GetPeer(h.record.ID)
 	return isKnown
 }
+
+func TestStoreThatStreamsAcrossARecoveryLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		writer := c.startClient(protocol.RoleWriter)
+		writer.process.Run(func() {
+			_, write := writer.createWrite(c.objects[0], 200<<20, false, func() {})
+			writer.operations.SubmitWrite(write)
+		})
+		c.RunFor(3 * time.Second)
+		receivers := c.listHosts(func(h *host) bool { return len(h.disk.copies) == 0 && !h.node.Holder.IsEmpty() })
+		c.assertTrue(len(receivers) == 1, "%d peers are receiving, expected 1", len(receivers))
+		c.destroyWitnesses()
+		c.requirePlan().requireFinish()
+		c.RunFor(3 * time.Minute)
+		for _, key := range receivers[0].disk.listCopyKeys() {
+			c.assertTrue(protocol.Position(key.transfer).GetGeneration() == 1, "the receiver wrote transfer %d of generation 0 after its listing", key.transfer)
+		}
+	})
+}
+
+func TestListingIncludesCopyWhoseKeysAreBeingWritten(t *testing.T) {
+	t.Parallel()
+	runScript(t, getRecoveryShape(), func(c *cluster) {
+		writer := c.startClient(protocol.RoleWriter)
+		writer.process.Run(func() { writer.storeObjects(c.objects, smallObjectSize, false, func() {}) })
+		receiver := c.waitForStep(stepKeysWriting)
+		fence := protocol.Route{Position: protocol.NewPosition(1, 1)}
+		c.assertTrue(receiver.node.Holder.IsWritingFencedCopies(fence), "a listing would not wait for the keys")
+		c.waitForStep(stepCommitSent)
+		c.assertTrue(!receiver.node.Holder.IsWritingFencedCopies(fence), "a listing would wait although the keys are durable")
+	})
+}

@@ -221,6 +221,14 @@ func (h *Holder) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
 	return wiping
 }
 
+// IsWritingFencedCopies reports whether copies from a generation before that of fence may still appear on the disk.
+func (h *Holder) IsWritingFencedCopies(fence protocol.Route) bool {
+	g := h.inventory.groups[fence.Group]
+	return g != nil && slices.ContainsFunc(g.batches, func(b *batch) bool {
+		return b.isWritingKeys && protocol.Position(b.transfer).GetGeneration() < fence.Position.GetGeneration()
+	})
+}
+
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
 	heldCount := 0
 	for _, ref := range notice.Copies {

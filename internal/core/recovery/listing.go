@@ -28,6 +28,10 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 		}
 		s.addFence(s.config.Table.GetRoute(route.Group))
 	}
+	if slices.ContainsFunc(query.Fences, s.config.Holder.IsWritingFencedCopies) {
+		reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is writing copies that its listing must include", s.config.Reactor.Self))
+		return
+	}
 	s.runAfterSave(func(err error) {
 		// A peer with a full disk lists its copies too, because they could otherwise never be adopted or leave.
 		page.HasUnsavedFences = err != nil
