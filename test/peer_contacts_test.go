@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"custody/internal/core/directory"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
@@ -130,5 +133,42 @@ func TestPeerInDangerWithOnlyDamagedCopiesKeepsFewAddresses(t *testing.T) {
 	peer.Kill()
 	if count := countAddressesInFiles(t, cluster, peer, directoryPath); count > 8 {
 		t.Errorf("the directory file has %d addresses, expected at most 8", count)
+	}
+}
+
+// openPeerSession connects with the credentials of peer.
+func openPeerSession(t *testing.T, peer *testcluster.Peer) *session.Session {
+	t.Helper()
+	opened, err := datadir.Open(peer.DataDirectory)
+	testassert.RequireNoError(t, err)
+	connection, err := session.OpenWithOptions(t.Context(), &opened.Invitation.Membership, session.Options{})
+	testassert.RequireNoError(t, err)
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+func TestLateNotificationRestoresNoAddressOnASafeDisk(t *testing.T) {
+	t.Parallel()
+	const retainedContactCount = 8
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 1})
+	witnesses := cluster.GetWitnesses(0)
+	endangered := cluster.GetPeers()[slices.IndexFunc(cluster.GetPeers(), func(peer *testcluster.Peer) bool { return !slices.Contains(witnesses, peer) })]
+	cluster.RunCommand("danger", "--wait", "--data-dir", endangered.DataDirectory).ExpectExitCode(0)
+
+	// The paused group cannot tell the peer that the notification is stale.
+	connection := openPeerSession(t, witnesses[0])
+	cluster.PausePeers(witnesses...)
+	record, _ := readSavedTable(t, endangered).GetPeer(endangered.ID)
+	connection.AccessTable(func(table *directory.Table) { table.MergePeer(record) })
+	for _, message := range []protocol.Message{
+		&protocol.CopyNotification{Copies: []protocol.CopyRef{{Transfer: 1, Version: 1}}},
+		&protocol.DirectoryEntries{Peers: []protocol.PeerRecord{{ID: 1, AbsentSince: 1}}},
+	} {
+		_, err := session.Call[*protocol.Done](t.Context(), connection, endangered.ID, message)
+		testassert.RequireNoError(t, err)
+	}
+	cluster.StopPeer(endangered)
+	if count := countAddressesInFiles(t, cluster, endangered, filepath.Join(endangered.DataDirectory, "directory")); count != retainedContactCount {
+		t.Errorf("the directory file has %d addresses, expected %d", count, retainedContactCount)
 	}
 }

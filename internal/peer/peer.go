@@ -146,6 +146,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		if p.node, err = p.createNode(self, contents); err != nil {
 			return
 		}
+		p.tableSaver.getDueRetention() // Records an empty disk before the first request can make IsEmpty false.
 		p.registerHandlers()
 		p.maintainCertificate()
 		p.host.Endpoint.ObserveAnnouncements(p.announceRead)

@@ -24,13 +24,14 @@ type tableSaver struct {
 	peer  *Peer
 	timer *reactor.Timer
 
-	self        protocol.PeerRecord
-	generations map[protocol.GroupID]protocol.Generation // Those that a change has shown since the start.
-	retention   datadir.Retention                        // Of the last save, even if it failed. RetainAll before the first.
-	isDirty     bool                                     // Whether the disk may lack a change.
-	isSaving    bool
-	hasFailed   bool
-	waiters     []func() // They wait for the next save.
+	self         protocol.PeerRecord
+	generations  map[protocol.GroupID]protocol.Generation // Those that a change has shown since the start.
+	retention    datadir.Retention                        // Of the last save, even if it failed. RetainAll before the first.
+	dueRetention datadir.Retention                        // The last result of getDueRetention.
+	isDirty      bool                                     // Whether the disk may lack a change.
+	isSaving     bool
+	hasFailed    bool
+	waiters      []func() // They wait for the next save.
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
@@ -66,15 +67,16 @@ func (s *tableSaver) runAfterSave(done func()) {
 	s.timer.RunWithin(0)
 }
 
-// getDueRetention returns the Retention that the peer's present state demands.
+// getDueRetention returns the strictest Retention that the current evacuation has demanded. A peer that has
+// reported an empty disk may be switched off at any time, also while a late notification makes IsEmpty false.
 func (s *tableSaver) getDueRetention() datadir.Retention {
-	if node := s.peer.node; node.IsEvacuating() && node.IsEmpty() {
-		return datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
+	switch node := s.peer.node; {
+	case !node.IsEvacuating():
+		s.dueRetention = datadir.RetainAll
+	case node.IsEmpty() || node.IsRevoked() || node.Gossip.GetSelf().State == protocol.PeerLeft || s.hasOnlyDamage():
+		s.dueRetention = datadir.GetEmptyRetention(node.Gossip.GetSelf().State)
 	}
-	if s.peer.table.IsRevoked(s.peer.GetID()) || s.peer.node.IsEvacuating() && s.hasOnlyDamage() {
-		return datadir.RetainContacts
-	}
-	return datadir.RetainAll
+	return s.dueRetention
 }
 
 // hasOnlyDamage reports whether something remains on the disk, but nothing that can leave. The volunteer may then switch off.
