@@ -154,3 +154,16 @@ func TestEvacuationIsCompleteOnlyWhenTheDiskIsEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyReportDoesNotOutliveAGap(t *testing.T) {
+	var history trends
+	status, unreachable := &admin.Status{Time: time.Now()}, &admin.Peer{State: admin.StateDanger}
+	history.trackEvacuation(&admin.Peer{State: admin.StateDanger, IsReachable: true, IsEmpty: true}, status)
+	if row := history.trackEvacuation(unreachable, status); row.EmptyAt.IsZero() {
+		t.Error("EmptyAt is zero in the next survey, expected the time of the report")
+	}
+	history.markGap()
+	if row := history.trackEvacuation(unreachable, status); !row.EmptyAt.IsZero() {
+		t.Errorf("EmptyAt is %s after a period without surveys, expected zero", row.EmptyAt)
+	}
+}

@@ -46,6 +46,7 @@ type trends struct {
 func (t *trends) markGap() {
 	t.readings = nil
 	clear(t.evacuationSizes)
+	clear(t.emptyTimes) // A peer may have returned to service during the gap.
 }
 
 // addSample returns a copy of the retained samples. It adds none if the handoff rate is unknown.
