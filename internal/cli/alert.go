@@ -71,7 +71,7 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 	if !options.isWaiting {
 		return app.printResult(report, summary, formatPeerCount(report.PeerCount))
 	}
-	return waitForAlertedPeers(ctx, app, archive, report)
+	return waitForAlertedPeers(ctx, app, archive, scope, report)
 }
 
 func formatPeerCount(count int) string { return english.Plural(count, "peer", "") }
@@ -90,21 +90,29 @@ func (o *alertOptions) resolveScope(app *application, archive *admin.Admin) (sco
 	return scope, err
 }
 
-func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.Admin, report alertReport) error {
+func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.Admin, scope admin.AlertScope, report alertReport) error {
 	var noticeTime time.Time
-	progress, err := archive.WaitUntilEmpty(ctx, report.Peers, func(progress admin.Evacuation) {
+	progress, err := archive.WaitUntilEmpty(ctx, scope, func(progress admin.Evacuation) {
 		if len(progress.RemainingPeers) > 0 && time.Since(noticeTime) >= alertNoticeInterval {
 			noticeTime = time.Now()
 			app.printNotice("Waiting for %d of %d peers: %d copies and %d witness replicas remain, and %d peers are unreachable.",
-				len(progress.RemainingPeers), report.PeerCount, progress.CopyCount, progress.ReplicaCount, progress.UnreachablePeerCount)
+				len(progress.RemainingPeers), len(progress.Peers), progress.CopyCount, progress.ReplicaCount, progress.UnreachablePeerCount)
 		}
 	})
-	report.Evacuation = &progress
+	report.Evacuation, report.Peers, report.PeerCount = &progress, progress.Peers, len(progress.Peers)
+	if progress.ExpiredPeerCount > 0 {
+		app.printNotice("Not checked: %s whose failure domain has expired during a long absence. Such a disk has no recorded document, "+
+			"but may have obsolete copies or a custody log.", formatPeerCount(progress.ExpiredPeerCount))
+	}
 	emptyCount := report.PeerCount - len(progress.RemainingPeers)
 	printError := app.printResult(report, "Alerted %s; %d empty.", formatPeerCount(report.PeerCount), emptyCount)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return newExitError(exitRefused, errorTimeout,
-			"%d peers have not reported an empty disk: the alert stays in force, and 'custody peers' shows them", len(progress.RemainingPeers))
+	switch {
+	case !errors.Is(err, context.DeadlineExceeded):
+		return errors.Join(err, printError)
+	case len(progress.RemainingPeers) == 0:
+		return newExitError(exitRefused, errorTimeout, "%d groups are recovering or have no majority, and may have documents on absent peers of the domain: "+
+			"the alert stays in force, and 'custody groups' shows them", progress.UncheckedGroupCount)
 	}
-	return errors.Join(err, printError)
+	return newExitError(exitRefused, errorTimeout, "%d peers have not reported an empty disk, and have at least %d copies: "+
+		"the alert stays in force, and 'custody peers' shows them", len(progress.RemainingPeers), progress.CopyCount)
 }

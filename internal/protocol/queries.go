@@ -175,6 +175,7 @@ type HolderLoad struct {
 	ByteCount    int64
 	OverdueCount int64
 	DamagedCount int64
+	Domain       string // Of an absent holder, if the leader has it and the caller is an administrator.
 }
 
 // TransferStatus describes a pending transfer.

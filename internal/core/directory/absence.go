@@ -22,9 +22,13 @@ func (t *Table) ConfirmAbsence(id protocol.PeerID, revision uint64) {
 	}
 }
 
+// SetRecordedHolders names the absent peers that hold copies according to this peer's replicas. Their records
+// do not expire, and MergePeer restores an expired one, so that an alert on their failure domain finds them.
+func (t *Table) SetRecordedHolders(holders map[protocol.PeerID]bool) { t.recordedHolders = holders }
+
 // ExpirePeer reduces the record of an absent peer to its expiredPeer. That changes no digest, so each table decides for itself.
 func (t *Table) ExpirePeer(id protocol.PeerID) {
-	if record, _ := t.GetPeer(id); t.IsAbsent(id) && !record.IsExpired() {
+	if record, _ := t.GetPeer(id); t.IsAbsent(id) && !record.IsExpired() && !t.recordedHolders[id] {
 		t.storePeer(&protocol.PeerRecord{ID: id, Revision: record.Revision, State: record.State, AbsentSince: record.AbsentSince}, true)
 		t.notifyObservers(Change{Kind: ChangePeer, Peer: id})
 	}

@@ -78,6 +78,11 @@ func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 	previousDigest, nextDigest := digest(0), hashPeer(&record)
 	if isKnown {
 		previousDigest = hashPeer(&previous)
+		if nextDigest == previousDigest && previous.IsExpired() && t.recordedHolders[record.ID] {
+			t.storePeer(&record, true)
+			t.notifyObservers(Change{Kind: ChangePeer, Peer: record.ID})
+			return true
+		}
 		if cmp.Or(cmp.Compare(record.Revision, previous.Revision), cmp.Compare(getAbsenceHour(&record), getAbsenceHour(&previous)),
 			cmp.Compare(nextDigest, previousDigest)) <= 0 {
 			return false

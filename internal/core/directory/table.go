@@ -50,15 +50,16 @@ type Change struct {
 type Table struct {
 	archive Archive
 
-	peers          peerStore
-	owner          protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
-	delaysAbsences bool
-	eligibleCount  int
-	routes         []protocol.Route // Indexed by group.
-	replicaCounts  map[protocol.PeerID]int32
-	orders         []storedOrder // In order of arrival.
-	effects        orderEffects
-	claims         []protocol.GenerationClaim // In group order. They are local, and outside the digests.
+	peers           peerStore
+	owner           protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
+	delaysAbsences  bool
+	eligibleCount   int
+	routes          []protocol.Route // Indexed by group.
+	replicaCounts   map[protocol.PeerID]int32
+	recordedHolders map[protocol.PeerID]bool // See SetRecordedHolders.
+	orders          []storedOrder            // In order of arrival.
+	effects         orderEffects
+	claims          []protocol.GenerationClaim // In group order. They are local, and outside the digests.
 	// encodedContacts are the other peers in the last result of EncodeWithContacts.
 	encodedContacts []protocol.PeerID
 

@@ -26,8 +26,9 @@ type testPeer struct {
 // testCluster runs gossip and liveness, without holders or witnesses.
 type testCluster struct {
 	*simnet.World
-	t     *testing.T
-	peers []*testPeer
+	holders []protocol.HolderLoad // In the ledger of every group.
+	t       *testing.T
+	peers   []*testPeer
 }
 
 func createRecord(random *rand.Rand) protocol.PeerRecord {
@@ -67,7 +68,12 @@ func (c *testCluster) startPeer(self protocol.PeerRecord, tableFile []byte) *tes
 	peer := &testPeer{process: process}
 	process.Run(func() {
 		peer.peerContext = peerContext{process.Reactor, table, directory.NewGossip(process.Reactor, table, self)}
-		StartLiveness(peer.reactor, table, peer.gossip)
+		StartLiveness(peer.reactor, table, peer.gossip, func(group protocol.GroupID) []protocol.HolderLoad {
+			if table.GetRoute(group).HasPeer(peer.reactor.Self) {
+				return c.holders
+			}
+			return nil
+		})
 	})
 	return peer
 }

@@ -19,14 +19,44 @@ const (
 	// Each peer keeps the addresses of the next retainedAddressCount absent peers on the ring, and gossip sometimes
 	// dials one. Otherwise the two sides of a split that outlasts the lifetime would never find each other.
 	retainedAddressCount = 8
+	// holderPageSize is the number of records in one message of retainRecordedHolders.
+	holderPageSize = 512
 )
 
-func scheduleExpiry(c peerContext) {
+// HolderLister returns the holders in this peer's replica of a group, or nil if it has no replica.
+type HolderLister func(protocol.GroupID) []protocol.HolderLoad
+
+func scheduleExpiry(c peerContext, listHolders HolderLister) {
 	c.reactor.RunAfter(c.reactor.AddJitter(expiryInterval), func() {
+		retainRecordedHolders(c, listHolders)
 		expireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
 		c.reactor.ForgetSuspects()
-		scheduleExpiry(c)
+		scheduleExpiry(c, listHolders)
 	})
+}
+
+// retainRecordedHolders exempts the absent holders of this peer's groups from expiry.
+// It also sends their records to the other members, because a new witness may have expired them.
+func retainRecordedHolders(c peerContext, listHolders HolderLister) {
+	holders := map[protocol.PeerID]bool{}
+	for _, group := range c.table.GetArchive().ListGroupIDs() {
+		var records []protocol.PeerRecord
+		for _, load := range listHolders(group) {
+			if record, _ := c.table.GetPeer(load.Holder); c.table.IsAbsent(load.Holder) && !c.table.IsRetired(load.Holder) {
+				if holders[load.Holder] = true; !record.IsExpired() {
+					records = append(records, record)
+				}
+			}
+		}
+		for page := range slices.Chunk(records, holderPageSize) {
+			for _, member := range c.table.GetRoute(group).Members {
+				if member.Peer != c.reactor.Self {
+					c.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Peers: page})
+				}
+			}
+		}
+	}
+	c.table.SetRecordedHolders(holders)
 }
 
 // expireAddresses also keeps the addresses of witnesses, whose groups may be waiting for them.

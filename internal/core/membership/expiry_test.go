@@ -84,6 +84,35 @@ func TestWitnessAddressDoesNotExpire(t *testing.T) {
 	}
 }
 
+func TestRecordedHolderKeepsItsDomainAcrossWitnessReplacement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 30)
+	absent, witnesses := c.peers[18:], c.peers[:2]
+	for _, peer := range absent {
+		c.holders = append(c.holders, protocol.HolderLoad{Holder: peer.reactor.Self})
+	}
+	crashPeers(absent)
+	c.peers = c.peers[:18]
+	c.waitForEligiblePeers(2*time.Minute, c.peers)
+	for index, members := range [][]*testPeer{witnesses[:1], witnesses, witnesses[1:]} {
+		route := protocol.Route{Position: protocol.Position(index + 1)}
+		for offset, member := range members {
+			route.Members = append(route.Members, protocol.Member{Peer: member.reactor.Self, Replica: protocol.ReplicaID(offset + 1)})
+		}
+		witnesses[0].process.Run(func() { witnesses[0].table.MergeRoute(route) })
+		c.skipDays(8)
+		c.skipDays(8)
+	}
+	for _, peer := range absent {
+		if record, _ := witnesses[1].table.GetPeer(peer.reactor.Self); record.Domain != peer.gossip.GetSelf().Domain {
+			t.Errorf("the new witness has the record %+v, expected the domain %q", record, peer.gossip.GetSelf().Domain)
+		}
+	}
+	if count := witnesses[0].table.GetUnexpiredCount(); count != len(c.peers)+retainedAddressCount {
+		t.Errorf("the former witness has %d addresses, expected %d", count, len(c.peers)+retainedAddressCount)
+	}
+}
+
 // churningTable is one peer's table in an archive that replaces 5% of its peers each hour.
 type churningTable struct {
 	*directory.Table

@@ -29,11 +29,11 @@ type peerContext struct {
 }
 
 // StartLiveness starts the detection and expiry of absent peers, and the search for the archive.
-func StartLiveness(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip) {
+func StartLiveness(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, listHolders HolderLister) {
 	shared := peerContext{r, table, gossip}
 	startDetector(shared)
 	startRejoiner(shared)
-	scheduleExpiry(shared)
+	scheduleExpiry(shared, listHolders)
 }
 
 func (c peerContext) pingPeer(peer protocol.PeerID, done func(isAlive bool)) {

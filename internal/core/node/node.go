@@ -64,7 +64,7 @@ func New(config Config) (*Node, error) {
 	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
 	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
-	membership.StartLiveness(config.Reactor, config.Table, n.Gossip)
+	membership.StartLiveness(config.Reactor, config.Table, n.Gossip, n.Witness.ListHolders)
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Health: membership.NewHealth(config.Reactor, config.Table, n.Gossip, config.Store, config.Streamer),

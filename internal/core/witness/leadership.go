@@ -100,7 +100,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:
-		l.reader.answerQuery(caller.ID, body, reply)
+		l.reader.answerQuery(caller, body, reply)
 	}
 }
 

@@ -22,7 +22,7 @@ func newReader(shared leaderContext) *reader {
 	return &reader{leaderContext: shared, storeDelays: map[protocol.ObjectID]*storeDelay{}}
 }
 
-func (r *reader) answerQuery(caller protocol.PeerID, query protocol.Message, reply replyFunc) {
+func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, reply replyFunc) {
 	switch request := query.(type) {
 	case *protocol.Locate:
 		if request.DelayStores {
@@ -36,7 +36,7 @@ func (r *reader) answerQuery(caller protocol.PeerID, query protocol.Message, rep
 		r.answerConfirmed(reply, func() protocol.Message {
 			location, err := locateObject(r.leader.GetLedger(), request.Object)
 			// A commit that preceded the delay may have replaced the caller, and then the reader needs one more attempt.
-			if err != nil || location.Holder == caller {
+			if err != nil || location.Holder == caller.ID {
 				r.releaseStores(request.Object)
 			}
 			return selectReply(&location, err)
@@ -49,7 +49,7 @@ func (r *reader) answerQuery(caller protocol.PeerID, query protocol.Message, rep
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message { return r.leader.GetLedger().ListRecords(request) })
 	case *protocol.GetGroupStatus:
-		r.answerConfirmed(reply, func() protocol.Message { return r.getGroupStatus(request) })
+		r.answerConfirmed(reply, func() protocol.Message { return r.getGroupStatus(caller, request) })
 	default:
 		reply(protocol.NewError(protocol.CodeInvalid, "%s is not a group request", protocol.GetMessageName(query)))
 	}
@@ -66,9 +66,15 @@ func (r *reader) answerConfirmed(reply replyFunc, evaluate func() protocol.Messa
 	})
 }
 
-func (r *reader) getGroupStatus(query *protocol.GetGroupStatus) *protocol.GroupStatus {
+func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
 	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.GetSettings().Epoch+protocol.GracePeriod)
 	status.Term = r.leader.GetTerm()
+	for index, load := range status.Holders {
+		if caller.Role == protocol.RoleAdministrator && r.table.IsAbsent(load.Holder) {
+			record, _ := r.table.GetPeer(load.Holder)
+			status.Holders[index].Domain = record.Domain
+		}
+	}
 	for _, member := range r.leader.GetRoute().Members {
 		if !member.IsLearner && r.leader.IsResponsive(member) {
 			status.ReachableVoterCount++

@@ -71,6 +71,14 @@ func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
 	return nil
 }
 
+// ListHolders returns the holders in the local ledger of a group, or nil.
+func (s *Service) ListHolders(group protocol.GroupID) []protocol.HolderLoad {
+	if local := s.GetLedger(group); local != nil {
+		return local.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
+	}
+	return nil
+}
+
 // ObserveApplied sets a callback that runs after a running replica applies an entry of the given Raft term.
 func (s *Service) ObserveApplied(observer func(group protocol.GroupID, position protocol.Position, term uint64)) {
 	s.host.ObserveApplied(observer)

@@ -57,13 +57,16 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 }
 
 func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, scope AlertScope) (AlertResult, error) {
-	result := AlertResult{Peers: a.listPeersInScope(scope)}
+	var result AlertResult
+	result.Peers, _ = a.listPeersInScope(scope)
 	switch {
 	case len(result.Peers) > 0:
 	case scope.Domain == "":
 		return result, protocol.NewError(protocol.CodeInvalid, "each listed peer has left or is revoked: 'custody peers' shows their states")
 	case kind == protocol.OrderAlert:
-		return result, protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", scope.Domain)
+		if err := a.checkHolderDomain(ctx, scope.Domain); err != nil {
+			return result, err
+		}
 	}
 	order := protocol.Order{Kind: kind, Peers: scope.Peers, Domain: scope.Domain}
 	signed, err := a.signOrder(order)
@@ -86,60 +89,41 @@ func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, 
 	return result, err
 }
 
-func (a *Admin) listPeersInScope(scope AlertScope) (ids []protocol.PeerID) {
+// listPeersInScope returns sorted IDs of peers that are not retired. expired has the others whose domain is unknown, if scope has a domain.
+func (a *Admin) listPeersInScope(scope AlertScope) (ids, expired []protocol.PeerID) {
 	listed := slices.Sorted(slices.Values(scope.Peers))
 	for _, peer := range a.ListKnownPeers() {
-		_, isListed := slices.BinarySearch(listed, peer.ID)
-		if (isListed || scope.Domain != "" && peer.Domain == scope.Domain) && !peer.State.IsRetired() {
+		switch _, isListed := slices.BinarySearch(listed, peer.ID); {
+		case peer.State.IsRetired():
+		case isListed || scope.Domain != "" && peer.Domain == scope.Domain:
 			ids = append(ids, peer.ID)
+		case scope.Domain != "" && peer.Address == "":
+			expired = append(expired, peer.ID)
+		}
+	}
+	return ids, expired
+}
+
+// selectExpiredHolders returns those of the expired peers that hold objects, and that no group knows to be outside domain.
+func (s *groupSweep) selectExpiredHolders(expired []protocol.PeerID, domain string) (ids []protocol.PeerID) {
+	for _, id := range expired {
+		if load := s.loads[id]; load.objectCount > 0 && (load.domain == "" || load.domain == domain) {
+			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-// Evacuation is the progress of some evacuating peers, by their own reports.
-type Evacuation struct {
-	RemainingPeers       []protocol.PeerID `json:"remaining_peers"` // Those that have not reported an empty disk.
-	UnreachablePeerCount int               `json:"unreachable_peer_count"`
-	CopyCount            int               `json:"copy_count"` // On the remaining peers that replied, as is ReplicaCount.
-	ReplicaCount         int               `json:"seat_count"`
-}
-
-// WaitUntilEmpty polls evacuating peers until each has reported a disk without copies and custody logs.
-// It calls observe after each round, and returns the last complete round's progress even if ctx ends.
-func (a *Admin) WaitUntilEmpty(ctx context.Context, peers []protocol.PeerID, observe func(Evacuation)) (Evacuation, error) {
-	progress := Evacuation{RemainingPeers: peers}
-	err := pollUntil(ctx, func() (bool, error) {
-		polled := progress.RemainingPeers
-		statuses := make([]*protocol.PeerStatus, len(polled))
-		err := concurrency.VisitItems(ctx, polled, peerConcurrency, func(ctx context.Context, index int, peer protocol.PeerID) error {
-			statuses[index], _ = a.GetPeerStatus(ctx, peer, protocol.GetPeerStatus{})
-			return nil
-		})
-		if err != nil {
-			return false, err
-		}
-		progress = summarizeEvacuation(polled, statuses)
-		observe(progress)
-		return len(progress.RemainingPeers) == 0, nil
-	})
-	return progress, err
-}
-
-// summarizeEvacuation takes one status per peer, which is nil if the peer did not reply.
-func summarizeEvacuation(peers []protocol.PeerID, statuses []*protocol.PeerStatus) Evacuation {
-	progress := Evacuation{RemainingPeers: []protocol.PeerID{}}
-	for index, status := range statuses {
-		switch {
-		case status == nil:
-			progress.UnreachablePeerCount++
-		case status.IsEvacuated():
-			continue
-		default:
-			progress.CopyCount += status.Holder.CopyCount
-			progress.ReplicaCount += status.Witness.ReplicaCount
-		}
-		progress.RemainingPeers = append(progress.RemainingPeers, peers[index])
+// checkHolderDomain returns an error unless a group records an absent holder in domain.
+func (a *Admin) checkHolderDomain(ctx context.Context, domain string) error {
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true})
+	if err != nil {
+		return err
 	}
-	return progress
+	for _, load := range sweep.loads {
+		if load.domain == domain {
+			return nil
+		}
+	}
+	return protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", domain)
 }

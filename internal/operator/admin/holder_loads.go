@@ -12,9 +12,11 @@ type holderLoad struct {
 	objectCount, byteCount, overdueCount, damagedCount int64
 	// lostCount is damagedCount without the recovering groups, which may still find their copies.
 	lostCount int64
+	domain    string // As in protocol.HolderLoad.
 }
 
 func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) holderLoad {
+	h.domain = cmp.Or(h.domain, load.Domain)
 	h.objectCount += load.ObjectCount
 	h.byteCount += load.ByteCount
 	h.overdueCount += load.OverdueCount

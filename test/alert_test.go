@@ -1,0 +1,60 @@
+package test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// saveLongAbsence writes an expired record with an absence of 8 days to the directory file of a stopped peer.
+func saveLongAbsence(t *testing.T, peer *testcluster.Peer, absent protocol.PeerRecord) {
+	t.Helper()
+	table := readSavedTable(t, peer)
+	absent.AbsentSince = protocol.NewTimestamp(time.Now().Add(-8 * 24 * time.Hour))
+	table.MergePeer(absent)
+	table.ExpirePeer(absent.ID)
+	locked, err := testassert.RequireValue(datadir.Open(peer.DataDirectory)).Lock()
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, errors.Join(locked.SaveTable(locked.EncodeTable(table, datadir.RetainAll)), locked.Close()))
+}
+
+func TestAlertWaitsForAnExpiredHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("a", 1, 100)
+	cluster.PutDocuments(documents)
+	holder, witnesses := cluster.GetHolder(documents.ListNames()[0]), cluster.GetWitnesses(0)
+	unused := slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return peer == holder || slices.Contains(witnesses, peer) })
+	records := map[*testcluster.Peer]protocol.PeerRecord{}
+	for _, peer := range cluster.GetPeers() {
+		records[peer] = testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), peer.ID, protocol.GetPeerStatus{})).Record
+		peer.Kill()
+	}
+	for _, peer := range cluster.GetPeers() {
+		if peer != holder && peer != unused[0] {
+			saveLongAbsence(t, peer, records[holder])
+			saveLongAbsence(t, peer, records[unused[0]])
+			cluster.StartPeer(peer)
+		}
+	}
+	cluster.WaitForGroup(0)
+
+	command := cluster.NewCommand("alert", "--json", "--wait", "--timeout", "20s", "--domain", records[unused[1]].Domain)
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+	evacuation := testcluster.ParseJSON[struct {
+		Evacuation struct {
+			RemainingPeers   []protocol.PeerID `json:"remaining_peers"`
+			CopyCount        int               `json:"copy_count"`
+			ExpiredPeerCount int               `json:"expired_peer_count"`
+		}
+	}](command.WaitForOutput().ExpectExitCode(4)).Evacuation
+	if !slices.Equal(evacuation.RemainingPeers, []protocol.PeerID{holder.ID}) || evacuation.CopyCount != 1 || evacuation.ExpiredPeerCount != 1 {
+		t.Errorf("evacuation = %+v, expected the holder %s with 1 copy, and 1 other expired peer", evacuation, holder.ID)
+	}
+}
