@@ -39,14 +39,13 @@ func (s *Store) readSharedPages(wiped extentSet) (pages []byte) {
 }
 
 // zeroSlots overwrites slots, after a backup of the others in their pages unless the file system is full. It requires wipeMutex.
-// The backup is zeroed without an fsync, because that of the next wipe covers it.
-func (s *Store) zeroSlots(slots extentSet) (isDurable bool, err error) {
+// Unless it exceeds the quota, the backup is zeroed without an fsync, and becomes a staleBackup.
+func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err error) {
 	pages := s.readSharedPages(slots)
 	defer clear(pages)
 	if len(pages) == 0 {
 		return false, s.labels.zeroExtents(slots)
 	}
-	mark := s.labels.beginWrites()
 	backup, err := s.allocator.reserveBackup(int64(len(pages)))
 	if err != nil {
 		return false, s.labels.zeroExtents(slots)
@@ -60,10 +59,51 @@ func (s *Store) zeroSlots(slots extentSet) (isDurable bool, err error) {
 	if err == nil {
 		err = s.labels.syncWrites(mark)
 	}
-	if s.labels.zeroExtents(extentSet{backup}) == nil || fsutil.PunchHole(s.allocator.labels.file, backup.start, backup.getLength()) == nil {
+	stale := &staleBackup{extent: backup, isErased: s.eraseBackup(backup) == nil, mark: mark}
+	if s.allocator.exceedsLimit() && stale.isErased && s.labels.syncWrites(mark) == nil {
 		s.allocator.freeBackup(backup)
+	} else {
+		s.staleBackups = append(s.staleBackups, stale)
 	}
 	return err == nil, err
+}
+
+func (s *Store) eraseBackup(backup extent) error {
+	if s.labels.zeroExtents(extentSet{backup}) == nil {
+		return nil
+	}
+	return fsutil.PunchHole(s.allocator.labels.file, backup.start, backup.getLength())
+}
+
+// staleBackup is a backup whose keys may still be on the disk. Its pages stay allocated until a later wipe succeeds.
+type staleBackup struct {
+	extent
+	isErased bool
+	mark     writeMark // Precedes the erasure, which a failed fsync since then may have discarded.
+}
+
+// eraseStaleBackups returns the backups that the next successful syncWrites(mark) removes from the disk. It requires wipeMutex.
+func (s *Store) eraseStaleBackups(mark writeMark) ([]*staleBackup, error) {
+	for _, backup := range s.staleBackups {
+		if !backup.isErased || backup.mark != mark {
+			if err := s.eraseBackup(backup.extent); err != nil {
+				return nil, err
+			}
+			backup.isErased, backup.mark = true, mark
+		}
+	}
+	return slices.Clone(s.staleBackups), nil
+}
+
+// freeStaleBackups frees those of the durably erased backups that no concurrent wipe has freed. It requires wipeMutex.
+func (s *Store) freeStaleBackups(erased []*staleBackup) {
+	s.staleBackups = slices.DeleteFunc(s.staleBackups, func(backup *staleBackup) bool {
+		isErased := slices.Contains(erased, backup)
+		if isErased {
+			s.allocator.freeBackup(backup.extent)
+		}
+		return isErased
+	})
 }
 
 // reserveBackup allocates label pages regardless of the quota, which freeBackup restores.
@@ -77,6 +117,12 @@ func (a *allocator) reserveBackup(length int64) (extent, error) {
 		_ = a.labels.releaseIdlePages(0) // Its failure only overstates the usage.
 	}
 	return plan.extent, err
+}
+
+func (a *allocator) exceedsLimit() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.publishUsage() > a.limitBytes
 }
 
 func (a *allocator) freeBackup(backup extent) {

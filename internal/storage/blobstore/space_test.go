@@ -123,6 +123,9 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 		stored = stored[wipedCount:]
 		if transfer%50 == 49 {
 			busyBytes := store.allocator.busyBytes.Load()
+			for _, backup := range store.staleBackups {
+				busyBytes -= backup.getLength()
+			}
 			testassert.RequireNoError(t, store.Close())
 			store, _ = openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
 			requireEqual(t, "busy bytes after reopening", store.allocator.busyBytes.Load(), busyBytes)

@@ -88,7 +88,8 @@ type Store struct {
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
-	wipeMutex sync.Mutex
+	wipeMutex    sync.Mutex
+	staleBackups []*staleBackup // Guarded by wipeMutex.
 
 	mutex          sync.RWMutex // Never held during a system call.
 	batches        map[batchID]*storedBatch

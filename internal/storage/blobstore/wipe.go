@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,9 +15,9 @@ import (
 // Reads of the copies fail with ErrWiped from the start of the call.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	mark := s.labels.beginWrites()
-	handles, isDurable, err := s.overwriteSlots(group, refs)
+	handles, backups, isDurable, err := s.overwriteSlots(group, refs, mark)
 	defer clear(handles)
-	if err == nil && len(handles) > 0 && !isDurable {
+	if err == nil && !isDurable {
 		err = s.labels.syncWrites(mark)
 	}
 	if err != nil {
@@ -25,6 +26,7 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	}
 	// The copies stay registered until now, so that a concurrent Wipe of them also waits for an fsync.
 	s.wipeMutex.Lock()
+	s.freeStaleBackups(backups)
 	slots, bytes := s.removeCopies(handles)
 	s.wipeMutex.Unlock()
 	if len(slots) > 0 {
@@ -36,26 +38,32 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	return nil
 }
 
-// overwriteSlots returns the handles of the copies that exist.
-func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef) (handles []copyHandle, isDurable bool, err error) {
+// overwriteSlots returns the handles of the copies that exist, and the backups that may have had their keys.
+func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef, mark writeMark) (
+	handles []copyHandle, backups []*staleBackup, isDurable bool, err error,
+) {
 	s.wipeMutex.Lock()
 	defer s.wipeMutex.Unlock()
 	handles = slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
+	if len(handles) == 0 {
+		return nil, nil, true, nil
+	}
 	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping = true })
+	backups, backupErr := s.eraseStaleBackups(mark)
 	var slots extentSet
 	s.mutex.RLock()
 	for i := range handles {
 		s.addSlots(&slots, &handles[i].storedCopy)
 	}
 	s.mutex.RUnlock()
-	isDurable, err = s.zeroSlots(slots)
+	isDurable, err = s.zeroSlots(slots, mark)
 	if fsutil.IsNoSpace(err) {
 		for _, pages := range s.deallocateWipingPages() {
 			slots.removeExtent(pages)
 		}
 		err = s.labels.zeroExtents(slots)
 	}
-	return handles, isDurable, err
+	return handles, backups, isDurable, cmp.Or(err, backupErr)
 }
 
 // updateCopies applies update to those of the copies that are still stored.
