@@ -38,6 +38,7 @@ const (
 
 	recordHeaderSize    = 5
 	handshakeRecordType = 22
+	encryptedRecordType = 23
 	maxHelloSize        = 4 << 10
 )
 
@@ -152,12 +153,16 @@ func (i *Identity) ReadHello(input io.Reader) (Hello, error) {
 	return hello, nil
 }
 
+func getRecordLength(header []byte) int {
+	return int(binary.BigEndian.Uint16(header[recordHeaderSize-2:]))
+}
+
 func readHandshakeRecord(input io.Reader) ([]byte, error) {
 	record := make([]byte, recordHeaderSize)
 	if _, err := io.ReadFull(input, record); err != nil {
 		return nil, err
 	}
-	length := int(binary.BigEndian.Uint16(record[recordHeaderSize-2:]))
+	length := getRecordLength(record)
 	if record[0] != handshakeRecordType || length > maxHelloSize {
 		return nil, ErrInvalidToken
 	}

@@ -84,10 +84,12 @@ func DescribeRemote(secured *tls.Conn) Description {
 }
 
 // helloWriter replaces the plain token in the first write, which is the ClientHello, by its wire form.
+// It refuses the second ClientHello, with which crypto/tls answers a HelloRetryRequest. No peer sends one.
 type helloWriter struct {
 	net.Conn
-	token     []byte // Nil after the first write.
-	sealToken func(token []byte, hello helloRecord)
+	token       []byte // Nil after the first write.
+	sealToken   func(token []byte, hello helloRecord)
+	isEncrypted bool // An encrypted record has been written, and no plaintext one can follow.
 }
 
 func (w *helloWriter) Write(records []byte) (int, error) {
@@ -100,6 +102,14 @@ func (w *helloWriter) Write(records []byte) (int, error) {
 		w.sealToken(w.token, hello)
 		tokenEncoding.Encode(hello.serverName, w.token)
 		w.token = nil
+		return w.Conn.Write(records)
+	}
+	// crypto/tls writes whole records.
+	for rest := records; !w.isEncrypted && len(rest) >= recordHeaderSize; rest = rest[min(recordHeaderSize+getRecordLength(rest), len(rest)):] {
+		if rest[0] == handshakeRecordType {
+			return 0, protocol.NewError(protocol.CodeUnreachable, "the server sent a HelloRetryRequest, so it is not a peer")
+		}
+		w.isEncrypted = rest[0] == encryptedRecordType
 	}
 	return w.Conn.Write(records)
 }
