@@ -34,6 +34,9 @@ func GetAllocatedBytes(information os.FileInfo) int64 {
 	return information.Sys().(*syscall.Stat_t).Blocks * blockSize
 }
 
+// unwritableErrors are those of a read-only or failing file system.
+var unwritableErrors = []error{unix.EROFS, unix.EIO}
+
 // IsNoSpace reports whether err was caused by a full file system or an exhausted disk quota.
 func IsNoSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 

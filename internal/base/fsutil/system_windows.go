@@ -33,6 +33,12 @@ func GetFreeBytes(directory string) (int64, error) {
 // GetAllocatedBytes returns the size of a file, because this package creates no holes on this platform.
 func GetAllocatedBytes(information os.FileInfo) int64 { return information.Size() }
 
+// unwritableErrors are those of a read-only or failing file system. Windows never returns syscall.EROFS or syscall.EIO.
+var unwritableErrors = []error{
+	windows.ERROR_WRITE_PROTECT, windows.ERROR_WRITE_FAULT, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_IO_DEVICE,
+	windows.ERROR_DEVICE_HARDWARE_ERROR, windows.ERROR_DISK_OPERATION_FAILED, windows.ERROR_FILE_CORRUPT, windows.ERROR_DISK_CORRUPT,
+}
+
 // IsNoSpace reports whether err was caused by a full file system or an exhausted disk quota.
 func IsNoSpace(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"syscall"
+	"slices"
 )
 
 // IsUnwritable reports whether err was caused by a full, read-only or failing file system, which may still be readable.
 func IsUnwritable(err error) bool {
-	return IsNoSpace(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO)
+	return IsNoSpace(err) || slices.ContainsFunc(unwritableErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
 // IgnoreUnwritable returns nil if IsUnwritable(err), and otherwise err.
