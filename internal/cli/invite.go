@@ -21,6 +21,7 @@ type inviteOptions struct {
 	outputPath                  string
 	rosterPath, outputDirectory string
 	ignoredColumns              []string
+	hasNewNames                 bool
 }
 
 func newInviteCommand(app *application) *cobra.Command {
@@ -33,7 +34,8 @@ A depositor can read and add documents, but can neither overwrite nor delete any
 
 A roster is a CSV file with a header row, a column "name" and optionally a column "domain". It yields one
 invitation per row, in a file that is named after the volunteer. A name that was invited before keeps its
-ID, so the command can be repeated after rows were added. No file is ever replaced.`,
+ID, so the command can be repeated after rows were added. No file is ever replaced.
+If this machine lacks the name of some peer, an unknown name gets an ID only with --new-names.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runInvite(command.Context(), app, &options) },
 	}
@@ -46,6 +48,7 @@ ID, so the command can be repeated after rows were added. No file is ever replac
 	flags.StringVar(&options.rosterPath, "roster", "", "CSV `file` of volunteers")
 	flags.StringVar(&options.outputDirectory, "out-dir", "", "`directory` for the roster's invitations")
 	flags.StringArrayVar(&options.ignoredColumns, "ignore-column", nil, "`title` of a further column of the roster; may be repeated")
+	flags.BoolVar(&options.hasNewNames, "new-names", false, "confirm that no unknown name of the roster runs a peer already")
 	addLifetimeFlag(command, &options.lifetime)
 	requireFlags(command, "role")
 	command.MarkFlagsMutuallyExclusive("name", "roster")
@@ -111,9 +114,17 @@ func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role
 // inviteRoster lists the invitations that it wrote, even after an error.
 func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, volunteers []roster.Volunteer, options *inviteOptions) error {
 	inviter, err := issuer.NewRosterInviter(options.outputDirectory)
+	var unnamedCount, skippedCount int
+	if err == nil && !options.hasNewNames {
+		unnamedCount, err = inviter.CountUnnamedPeers()
+	}
 	printer := newListPrinter[admin.Invitation](app)
 	for index := 0; err == nil && index < len(volunteers); index++ {
 		volunteer := roster.Volunteer{Name: volunteers[index].Name, Domain: cmp.Or(volunteers[index].Domain, options.domain)}
+		if unnamedCount > 0 && !inviter.IsInvited(volunteer.Name) {
+			skippedCount++
+			continue
+		}
 		var report admin.Invitation
 		if report, err = inviter.InviteVolunteer(index+1, volunteer); err == nil {
 			err = cmp.Or(printer.printRow(report), ctx.Err())
@@ -121,6 +132,10 @@ func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, v
 		if report.Path != "" && report.Domain != volunteer.Domain {
 			app.printNotice("warning: %s keeps the failure domain %q of the earlier invitation, not %q", report.Name, report.Domain, volunteer.Domain)
 		}
+	}
+	if err == nil && skippedCount > 0 {
+		err = newUsageError("%d names got no invitation, because they may run the %d peers whose names this machine lacks, and a second ID would not revoke those: "+
+			"restore their invitations to --out-dir, or list only new volunteers and pass --new-names", skippedCount, unnamedCount)
 	}
 	return cmp.Or(err, printer.flushRows())
 }

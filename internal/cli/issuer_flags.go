@@ -60,6 +60,7 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	}
 	defer archive.Close()
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
+	issuer.ListUnnamedPeers = archive.ListUnnamedPeers
 	if err := run(issuer); err != nil {
 		return err
 	}

@@ -123,6 +123,8 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 		format := "Revoked %[1]s %[2]s (%[3]s)."
 		if revocation.Role == "" {
 			format = "Revoked %[2]s, which is neither an issued credential nor a known peer."
+		} else if revocation.IsUnusedInvitation() {
+			format = "Revoked the invitation %[2]s (%[3]s). No known peer uses it."
 		} else if revocation.Name == "" {
 			format = "Revoked %[1]s %[2]s."
 		}

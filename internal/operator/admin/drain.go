@@ -19,6 +19,9 @@ var ErrPeerInUse = errors.New("nothing is revoked")
 // drains a peer that holds nothing, so that no transfer reaches it between the check and the revocation.
 func (a *Admin) emptyPeers(ctx context.Context, revocations []Revocation, mode RevokeMode) error {
 	ids, err := a.selectUnretiredPeers(ctx, revocations)
+	if err == nil {
+		err = a.refuseAmbiguousInvitations(revocations)
+	}
 	if err != nil || len(ids) == 0 {
 		return err
 	}

@@ -30,6 +30,8 @@ type Issuer struct {
 	CurrentEpoch profile.Duration
 	// Register records each certificate that the Issuer creates or renews.
 	Register Register
+	// ListUnnamedPeers is that of an Admin. It is initially nil, and then the register and Contacts stand in for it.
+	ListUnnamedPeers func() ([]protocol.PeerID, error)
 
 	name      string // Empty selects the name of the file.
 	authority *identity.Authority

@@ -75,9 +75,16 @@ func (i *Issuer) NewRosterInviter(outputDirectory string) (*RosterInviter, error
 	return r, err
 }
 
+// IsInvited reports whether InviteVolunteer would return an earlier invitation.
+func (r *RosterInviter) IsInvited(name string) bool {
+	return r.recordedIDs[roster.GetNameKey(name)] != 0 || len(r.unrecordedFiles[getFileSuffix(name)]) > 0
+}
+
+func getFileSuffix(name string) string { return convertToFileStem(name) + ".toml" }
+
 // InviteVolunteer returns the latest invitation with the volunteer's name, or else writes one. rowNumber starts at 1.
 func (r *RosterInviter) InviteVolunteer(rowNumber int, volunteer roster.Volunteer) (invitation Invitation, err error) {
-	suffix := convertToFileStem(volunteer.Name) + ".toml"
+	suffix := getFileSuffix(volunteer.Name)
 	id := r.recordedIDs[roster.GetNameKey(volunteer.Name)]
 	if certificates := r.unrecordedFiles[suffix]; id == 0 && len(certificates) > 0 {
 		credential := DescribeCredential(certificates[0], volunteer.Name)

@@ -1,0 +1,20 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"custody/internal/protocol"
+)
+
+func TestExpiredHolderIsInScopeUnlessItHasAnotherDomain(t *testing.T) {
+	sweep := &groupSweep{groups: make([]Group, 2), loads: map[protocol.PeerID]holderLoad{}}
+	sweep.addGroup(Group{ID: 0}, &protocol.GroupStatus{Holders: []protocol.HolderLoad{
+		{Holder: 1, ObjectCount: 1, Domain: "north"}, {Holder: 2, ObjectCount: 1, Domain: "south"}, {Holder: 3, ObjectCount: 1},
+	}})
+	sweep.addGroup(Group{ID: 1}, &protocol.GroupStatus{Holders: []protocol.HolderLoad{{Holder: 2, ObjectCount: 1}}})
+	actual, expected := sweep.selectExpiredHolders([]protocol.PeerID{1, 2, 3, 4}, "north"), []protocol.PeerID{1, 3}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the holders in scope are %v, expected %v", actual, expected)
+	}
+}
