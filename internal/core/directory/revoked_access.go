@@ -29,13 +29,20 @@ func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Mess
 		return denial
 	}
 	switch body := body.(type) {
-	case *protocol.CheckCopies, *protocol.ReportDamage:
+	case *protocol.CheckCopies:
 		return nil
 	case *protocol.PrepareHandoff:
 		return t.AuthorizeTransfer(caller, body.Receiver)
 	default:
 		return t.AuthorizeTransfer(caller, t.GetSalvage(caller.ID).Receiver)
 	}
+}
+
+// MayProxyRevoked reports whether proxy may pass body on in the name of a revoked peer. A witness cannot
+// authenticate that origin, so only the receiver that the administrator has named for a salvage may pass on a command.
+func (t *Table) MayProxyRevoked(proxy protocol.PeerID, origin protocol.Caller, body protocol.Message) bool {
+	_, isCommand := body.(protocol.Command)
+	return origin.Standing == protocol.StandingRevoked && t.IsRevoked(origin.ID) && (!isCommand || proxy == t.GetSalvage(origin.ID).Receiver)
 }
 
 // AuthorizeTransfer returns a CodeDenied error if sender is restricted, and no running salvage names receiver.

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -27,15 +28,12 @@ type announcedRead struct {
 
 // AnnounceRead begins the confirmation of a read during its handshake. Only the request with the same announcement gets the result.
 func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
-	if s.announced[announcement] != nil || len(s.announced) == maxAnnouncementCount {
-		return
-	}
 	h := s.holder
 	held := h.inventory.findTaggedCopy(announcement.GetCopy())
 	if held == nil {
 		return
 	}
-	if s.budget.checkRead(held.label.Object, s.GetRate()) != nil {
+	if !held.batch.recordAnnouncement(announcement) || len(s.announced) == maxAnnouncementCount || s.budget.checkRead(held.label.Object, s.GetRate()) != nil {
 		return
 	}
 	read := &announcedRead{object: held.label.Object, expiresAt: h.reactor.GetNow() + announcementLifetime}
@@ -46,6 +44,16 @@ func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
 			read.waiter(location, err)
 		}
 	})
+}
+
+// recordAnnouncement reports whether announcement is certainly new. The traffic of a confirmation would tell whoever
+// replays a ClientHello that the copy is still here. A batch that was read from the disk has lost its earlier announcements.
+func (b *batch) recordAnnouncement(announcement protocol.ReadAnnouncement) bool {
+	if b.sender == 0 || len(b.seenAnnouncements) == maxAnnouncementCount || slices.Contains(b.seenAnnouncements, announcement) {
+		return false
+	}
+	b.seenAnnouncements = append(b.seenAnnouncements, announcement)
+	return true
 }
 
 // takeAnnouncedRead returns the confirmation that began for request, or nil.

@@ -62,7 +62,7 @@ func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []
 func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 	for _, damage := range []protocol.Code{protocol.CodeMissing, protocol.CodeCorrupt} {
 		selected := slices.DeleteFunc(slices.Clone(copies), func(held *heldCopy) bool { return held.damage != damage || h.damage.suspected[held] })
-		if len(selected) == 0 {
+		if len(selected) == 0 || !h.maySend() {
 			continue
 		}
 		h.requestCopyStatuses(g, &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected)}, selected, func(statuses []protocol.CopyStatus) {

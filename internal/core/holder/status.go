@@ -62,7 +62,7 @@ func (h *Holder) GetStatus() Status {
 			switch {
 			case held.state == stateUnconfirmed:
 				status.UnconfirmedCount++
-			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked):
+			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked || !h.maySend()):
 				status.Damaged = append(status.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
 			}
 			if held.isAbsent {

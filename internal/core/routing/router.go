@@ -220,6 +220,9 @@ func (c *groupCall) requestRoute() {
 // listTargets returns the peers that take requests for a group. It returns none if the route is from a superseded generation.
 func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member) {
 	if r.viewer == nil && r.table.IsRevoked(r.reactor.Self) {
+		if receiver := r.table.GetSalvage(r.reactor.Self).Receiver; receiver != 0 && !slices.Contains(r.proxies, receiver) {
+			targets = append(targets, protocol.Member{Peer: receiver})
+		}
 		for _, proxy := range r.proxies {
 			targets = append(targets, protocol.Member{Peer: proxy})
 		}

@@ -26,7 +26,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		return
 	}
 	if isForwarded {
-		isForRevokedPeer := message.Origin.Standing == protocol.StandingRevoked && s.table.IsRevoked(message.Origin.ID)
+		isForRevokedPeer := s.table.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
 		if isForwarded = replica.GetLedger().GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
