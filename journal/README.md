@@ -12,6 +12,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Mechanisms that were planned and left out](protocol-simplifications.md)
 - [Rescue of the last intact copy](rescue.md)
 - [Peers that return, and what a client knows](returning-peers.md)
+- [Stopped clocks, expired holders and other false reports of safety](false-safety.md)
 - [Group recovery without wrong answers](group-recovery.md)
 - [Recovery of many groups](mass-recovery.md)
 - [Running two releases together](mixed-releases.md)

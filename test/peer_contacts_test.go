@@ -160,14 +160,11 @@ func TestLateNotificationRestoresNoAddressOnASafeDisk(t *testing.T) {
 	cluster.PausePeers(witnesses...)
 	record, _ := readSavedTable(t, endangered).GetPeer(endangered.ID)
 	connection.AccessTable(func(table *directory.Table) { table.MergePeer(record) })
-	for _, message := range []protocol.Message{
-		&protocol.CopyNotification{Copies: []protocol.CopyRef{{Transfer: 1, Version: 1}}},
-		&protocol.DirectoryEntries{Peers: []protocol.PeerRecord{{ID: 1, AbsentSince: 1}}},
-	} {
-		_, err := session.Call[*protocol.Done](t.Context(), connection, endangered.ID, message)
-		testassert.RequireNoError(t, err)
-	}
-	cluster.StopPeer(endangered)
+	_, err := session.Call[*protocol.Done](t.Context(), connection, endangered.ID, &protocol.CopyNotification{Copies: []protocol.CopyRef{{Transfer: 1, Version: 1}}})
+	testassert.RequireNoError(t, err)
+	_, err = cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{endangered.ID}}) // An order forces a save.
+	testassert.RequireNoError(t, err)
+	endangered.Kill()
 	if count := countAddressesInFiles(t, cluster, endangered, filepath.Join(endangered.DataDirectory, "directory")); count != retainedContactCount {
 		t.Errorf("the directory file has %d addresses, expected %d", count, retainedContactCount)
 	}

@@ -22,7 +22,7 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "ComparesViewsAgain",
+		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "MarksItsAnswers",
 		original: "response.IsIsolated = true", replacement: "response.IsIsolated = false",
 	},
 	{
@@ -54,7 +54,7 @@ var mutations = []mutation{
 		original: "RunAfter(timing.LeaseExpiryDelay", replacement: "RunAfter(0*timing.LeaseExpiryDelay",
 	},
 	{
-		name: "lease never expires", file: "core/standing/monitor.go", tests: "CountsAsConnected",
+		name: "lease never expires", file: "core/standing/monitor.go", tests: "MarksItsAnswers",
 		original: "< timing.StandingLease", replacement: "< time.Hour",
 	},
 	{
@@ -63,7 +63,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "CountsAsConnected|ComparesViewsAgain",
-		original: "view.IsConnected = m.isConnected()", replacement: "view.IsConnected = true",
+		original: "view.IsConnected = isConnected", replacement: "view.IsConnected = true",
+	},
+	{
+		name: "isolated client trusts a witness's lease", file: "core/routing/viewer.go", tests: "StoppedClocks",
+		original: "isIsolated || v.isIsolated", replacement: "isIsolated",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",

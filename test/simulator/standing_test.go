@@ -90,3 +90,25 @@ func TestPeersAreConnectedOnceTheLostMajorityIsRevoked(t *testing.T) {
 		c.assertTrue(viewCounts[true] > 0 && viewCounts[false] == 0, "%d views are connected and %d are not", viewCounts[true], viewCounts[false])
 	})
 }
+
+// A client of an earlier release relies on this mark alone.
+func TestWitnessMarksItsAnswersOnceItsLeaseHasExpired(t *testing.T) {
+	t.Parallel()
+	runScript(t, leaseShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		for _, h := range c.listHosts(func(h *host) bool { return h != c.getHolder(c.objects[0]) && !c.isWitness(h, 0) }) {
+			h.crashPeer(false)
+		}
+		c.RunFor(isolationDetectionTime)
+		responseCounts := map[bool]int{}
+		c.ObserveSend = func(sender *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {
+			response, isResponse := envelope.Body.Message.(*protocol.GroupResponse)
+			if isResponse && !response.IsUnanswered() && c.isWitness(c.hostsByID[sender.Caller.ID], 0) {
+				responseCounts[response.IsIsolated]++
+			}
+		}
+		c.assertFirstObjectIs(1)
+		c.assertTrue(responseCounts[true] > 0 && responseCounts[false] == 0, "%d answers are marked and %d are not", responseCounts[true], responseCounts[false])
+	})
+}

@@ -61,6 +61,7 @@ type viewer struct {
 	timer                       *reactor.Timer
 	comparison                  *viewPoll // The running or last one.
 	isComparing, isDue, hasView bool
+	isIsolated                  bool // The last successful comparison had no connected view.
 	finishedAt, comparedAt      reactor.Instant
 	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
 	startedAt, viewStartedAt              reactor.Instant
@@ -112,8 +113,9 @@ func (v *viewer) compareSoon(done func(error)) {
 
 // getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
 // Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request.
+// An isolated client takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
 func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
-	if isIsolated {
+	if isIsolated || v.isIsolated {
 		return requestedAt
 	}
 	return requestedAt - timing.MaxViewAge
@@ -154,6 +156,9 @@ func (v *viewer) compareViews() {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
 	poll.done = func(views []peerView, err error) {
+		if err == nil {
+			v.isIsolated = countConnectedViews(views) == 0
+		}
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
 		} else {

@@ -56,6 +56,9 @@ type Monitor struct {
 	tickedAt         reactor.Instant
 	tickedAtWallTime protocol.Timestamp
 
+	// confirmations wait for a check that has not started.
+	confirmations []*confirmation
+
 	proxiedCount int
 }
 
@@ -70,6 +73,7 @@ type check struct {
 	answeredCount     int
 	connectedCount    int
 	unresponsive      []protocol.PeerID
+	confirmations     []*confirmation
 	proxies           []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
 }
 
@@ -143,6 +147,7 @@ func (m *Monitor) startCheck() {
 	}
 	round := &check{startedAt: m.reactor.GetNow(), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
 	round.startedAtWallTime = m.reactor.Clock.GetWallTime()
+	round.confirmations, m.confirmations = m.confirmations, nil
 	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.finishCheck)
 	m.checkTimer.Stop()
 	for _, peer := range sample {
@@ -230,6 +235,7 @@ func (m *Monitor) finishCheck() {
 		m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
 		m.retryCount++
 	}
+	m.finishConfirmations(round)
 }
 
 func (m *Monitor) isRevoked() bool { return m.table.IsRevoked(m.reactor.Self) }

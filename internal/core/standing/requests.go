@@ -16,6 +16,15 @@ const (
 
 func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView) {
 	m.detectPause()
+	// A client stops comparing views once it has enough connected ones. Its requests for routes are no comparison.
+	if caller := request.Caller; caller.Role != protocol.RolePeer && !caller.IsRestricted() && len(query.Groups) == 0 {
+		m.confirmLease(func(isConnected bool) { m.sendView(request, query, isConnected) })
+	} else {
+		m.sendView(request, query, m.isConnected())
+	}
+}
+
+func (m *Monitor) sendView(request reactor.Request, query *protocol.GetView, isConnected bool) {
 	switch caller := request.Caller; {
 	case caller.IsRestricted():
 		request.Reply(m.getRevocation(caller))
@@ -27,7 +36,7 @@ func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView
 			request.Reply(refusal)
 			return
 		}
-		view.IsConnected = m.isConnected()
+		view.IsConnected = isConnected
 		request.Reply(view)
 	}
 }
@@ -120,6 +129,10 @@ func (m *Monitor) isMajorityAbsent(route protocol.Route) bool {
 func (m *Monitor) proxyRevokedRequest(request reactor.Request, message *protocol.GroupRequest) {
 	if denial := m.table.AuthorizeGroupRequest(request.Caller, message.Body.Message); denial != nil {
 		request.Reply(denial)
+		return
+	}
+	if !m.table.MayProxyRevoked(m.reactor.Self, request.Caller, message.Body.Message) {
+		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is not the receiver of a salvage of %s", m.reactor.Self, request.Caller.ID))
 		return
 	}
 	m.proxyRequest(request, request.Caller, message, func(response *protocol.GroupResponse) { response.Leader = m.reactor.Self })

@@ -97,6 +97,12 @@ func (p *Process) scheduleWake(wakeAt time.Duration) {
 // Pause holds back the process's events while its clocks advance, like SIGSTOP.
 func (p *Process) Pause() { p.isPaused = true }
 
+// RewindClocks removes duration from both clocks of a paused process, like the pause of a virtual machine.
+func (p *Process) RewindClocks(duration time.Duration) {
+	p.clockOrigin += duration
+	p.WallClockOffset -= duration
+}
+
 // Resume runs the events that Pause held back.
 func (p *Process) Resume() {
 	p.isPaused = false
