@@ -121,11 +121,12 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 	for index := 0; err == nil && index < len(revocations); index++ {
 		revocation := revocations[index]
 		format := "Revoked %[1]s %[2]s (%[3]s)."
-		if revocation.Role == "" {
+		switch {
+		case revocation.Role == "":
 			format = "Revoked %[2]s, which is neither an issued credential nor a known peer."
-		} else if revocation.IsUnusedInvitation() {
+		case revocation.IsUnusedInvitation():
 			format = "Revoked the invitation %[2]s (%[3]s). No known peer uses it."
-		} else if revocation.Name == "" {
+		case revocation.Name == "":
 			format = "Revoked %[1]s %[2]s."
 		}
 		err = app.printResult(revocation, format, revocation.Role, revocation.ID, revocation.Name)
