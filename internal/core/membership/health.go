@@ -12,8 +12,13 @@ import (
 )
 
 const (
-	checkInterval    = 10 * time.Second
-	diskProbeTimeout = 8 * time.Second
+	checkInterval = 10 * time.Second
+	// A disk hangs if a write outlasts hungTickCount ticks. A tick that is late by maxTickDelay does not count, because the CPU may be the cause.
+	diskTickInterval = time.Second
+	hungTickCount    = 8
+	maxTickDelay     = 50 * time.Millisecond
+	// A ping that takes longer than maxPingDuration shows overload at one end, which may also have caused a failure.
+	maxPingDuration = time.Second
 	// DialProbeTimeout allows for two lost SYN packets.
 	DialProbeTimeout = 4 * time.Second
 	// The dials to all of dialTargetCount peers must fail, and failedTargetCount of them answer, because one may have closed its port.
@@ -43,7 +48,7 @@ type DialProber interface {
 }
 
 // Health finds the faults of this peer, and announces one in its record. A failure on the network
-// counts only against peers that answer a ping meanwhile, so a split is never a fault.
+// counts only against peers that answer a ping promptly meanwhile, so neither a split nor overload is a fault.
 type Health struct {
 	peerContext
 	disk   DiskProber
@@ -88,11 +93,22 @@ func (h *Health) SetFault(fault protocol.RefusalReason, cause error) {
 func (h *Health) GetFault() protocol.RefusalReason { return h.gossip.GetSelf().Fault }
 
 func (h *Health) probeDisk() {
-	timeout := h.reactor.RunAfter(diskProbeTimeout, func() {
-		h.SetFault(protocol.RefusalHungDisk, fmt.Errorf("a write has not finished after %s", diskProbeTimeout))
+	var ticker *reactor.Timer
+	startedAt, tickCount := h.reactor.GetNow(), 0
+	dueAt := startedAt + diskTickInterval
+	ticker = h.reactor.RunAfter(diskTickInterval, func() {
+		now, interval := h.reactor.GetNow(), h.reactor.ScaleTimeout(diskTickInterval)
+		if now-dueAt < maxTickDelay {
+			tickCount++
+		}
+		if dueAt = now + interval; tickCount < hungTickCount {
+			ticker.Reset(interval)
+		} else {
+			h.SetFault(protocol.RefusalHungDisk, fmt.Errorf("a write has not finished after %s", (now-startedAt).Round(time.Second)))
+		}
 	})
 	h.disk.ProbeDisk(func(err error) {
-		timeout.Stop()
+		ticker.Stop()
 		h.SetFault(protocol.RefusalUnwritableDisk, err)
 		h.SetFault(protocol.RefusalHungDisk, nil)
 		h.reactor.RunAfter(h.reactor.AddJitter(checkInterval), h.probeDisk)
@@ -139,7 +155,7 @@ func (h *Health) dialTargets(targets []protocol.PeerID, onFailure func(responder
 			h.scheduleDialCheck()
 			return
 		}
-		collectResults(targets, h.pingPeer, func(areAlive []bool) {
+		collectResults(targets, h.checkResponsiveness, func(areAlive []bool) {
 			var responders []protocol.PeerID
 			for index, isAlive := range areAlive {
 				if isAlive {
@@ -151,6 +167,11 @@ func (h *Health) dialTargets(targets []protocol.PeerID, onFailure func(responder
 	})
 }
 
+func (h *Health) checkResponsiveness(peer protocol.PeerID, done func(isResponsive bool)) {
+	startedAt := h.reactor.GetNow()
+	h.pingPeer(peer, func(isAlive bool) { done(isAlive && h.reactor.GetNow()-startedAt < maxPingDuration) })
+}
+
 // RecordHandoff takes the result of a stream to a receiver that had accepted the offer.
 func (h *Health) RecordHandoff(receiver protocol.PeerID, startedAt reactor.Instant, err error) {
 	// Any other code is a reply, which shows that the stream arrived.
@@ -158,11 +179,11 @@ func (h *Health) RecordHandoff(receiver protocol.PeerID, startedAt reactor.Insta
 		h.clearHandoffFault()
 		return
 	}
-	h.pingPeer(receiver, func(isAlive bool) {
-		if !isAlive {
+	h.checkResponsiveness(receiver, func(isResponsive bool) {
+		h.reactor.MarkSuspect(receiver) // An answer must not make it a preferred receiver again.
+		if !isResponsive {
 			return
 		}
-		h.reactor.MarkSuspect(receiver) // The answer must not make it a preferred receiver again.
 		// Streams that overlap count once, because one short split may have broken them all.
 		if startedAt >= h.lastFailureAt && !slices.Contains(h.failedReceivers, receiver) && len(h.failedReceivers) < failedReceiverCount {
 			h.failedReceivers, h.lastFailureAt = append(h.failedReceivers, receiver), h.reactor.GetNow()
