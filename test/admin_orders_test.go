@@ -47,9 +47,10 @@ func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
 	healthy, failing := cluster.GetPeers()[0], cluster.GetPeers()[1]
 	// No file can replace a directory, so each save fails.
 	cluster.PausePeer(failing)
-	path := filepath.Join(failing.DataDirectory, "directory")
-	testassert.RequireNoError(t, os.Remove(path))
-	testassert.RequireNoError(t, os.Mkdir(path, 0o700))
+	for _, name := range []string{"directory", "orders"} {
+		path := filepath.Join(failing.DataDirectory, name)
+		testassert.RequireNoError(t, errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)))
+	}
 	cluster.ResumePeer(failing)
 
 	result, err := cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{healthy.ID, failing.ID}})

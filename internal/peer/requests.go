@@ -49,11 +49,11 @@ func (p *Peer) answerInBackground(request reactor.Request, answer func() (protoc
 }
 
 // answerAfterSave runs answer once the directory has been written, or the write has failed.
-func (p *Peer) answerAfterSave(request reactor.Request, answer func(isSaved bool)) {
+func (p *Peer) answerAfterSave(request reactor.Request, answer func()) {
 	if p.admitSlowRequest(request) {
-		requestDisk{p}.SaveDirectory(func(isSaved bool) {
+		p.tableSaver.runAfterSave(func() {
 			p.backgroundRequestCount--
-			answer(isSaved)
+			answer()
 		})
 	}
 }
@@ -61,8 +61,8 @@ func (p *Peer) answerAfterSave(request reactor.Request, answer func(isSaved bool
 // requestDisk implements node.RequestDisk.
 type requestDisk struct{ peer *Peer }
 
-func (d requestDisk) SaveDirectory(done func(isSaved bool)) {
-	d.peer.tableSaver.runAfterSave(func() { done(!d.peer.tableSaver.hasFailed) })
+func (d requestDisk) SaveOrders(done func(isSaved bool)) {
+	d.peer.tableSaver.runAfterOrderSave(func() { done(!d.peer.tableSaver.hasFailed) })
 }
 
 func (d requestDisk) ProbeCopies(refs []protocol.CopyRef, done func([]protocol.Code, error)) {

@@ -14,7 +14,7 @@ func (p *Peer) recordHandoff(handoff holder.CompletedHandoff) {
 
 func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetPeerStatus) {
 	if p.tableSaver.isReductionDue() {
-		p.answerAfterSave(request, func(bool) { p.handleGetPeerStatus(request, query) })
+		p.answerAfterSave(request, func() { p.handleGetPeerStatus(request, query) })
 		return
 	}
 	status := p.collectStatus(query.IncludeHistograms)

@@ -19,10 +19,11 @@ const (
 	saveDelayPerPeer = 50 * time.Millisecond
 )
 
-// tableSaver writes the directory table to the disk after it changes.
+// tableSaver writes the directory table to the disk after it changes. Orders go to a small file of their own first.
 type tableSaver struct {
-	peer  *Peer
-	timer *reactor.Timer
+	peer       *Peer
+	timer      *reactor.Timer
+	orderTimer *reactor.Timer
 
 	self         protocol.PeerRecord
 	generations  map[protocol.GroupID]protocol.Generation // Those that a change has shown since the start.
@@ -31,19 +32,28 @@ type tableSaver struct {
 	isDirty      bool                                     // Whether the disk may lack a change.
 	isSaving     bool
 	hasFailed    bool
-	waiters      []func() // They wait for the next save.
+	waiters      []func() // They wait for the next save of the table.
+
+	tableOrderCount int // The directory file has at least the first tableOrderCount orders of the table.
+	orderWaiters    []func()
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
 	self, _ := p.table.GetPeer(p.GetID())
 	s := &tableSaver{peer: p, self: self, generations: map[protocol.GroupID]protocol.Generation{}}
-	s.timer = p.host.Reactor.NewTimer(s.saveTable)
+	s.timer, s.orderTimer = p.host.Reactor.NewTimer(s.saveTable), p.host.Reactor.NewTimer(s.saveOrders)
+	if !p.disk.HasOrderFile() {
+		s.tableOrderCount = p.table.GetOrderCount()
+	}
 	p.table.Observe(s.handleChange)
 	return s
 }
 
 func (s *tableSaver) handleChange(change directory.Change) {
-	isUrgent := change.Kind == directory.ChangeOrder
+	if change.Kind == directory.ChangeOrder {
+		s.orderTimer.RunWithin(urgentSaveDelay)
+	}
+	isUrgent := false
 	if change.Kind == directory.ChangePeer && change.Peer == s.peer.GetID() {
 		self, _ := s.peer.table.GetPeer(change.Peer)
 		isUrgent, s.self = self.Address != s.self.Address || self.Reachability != s.self.Reachability, self
@@ -65,6 +75,12 @@ func (s *tableSaver) handleChange(change directory.Change) {
 func (s *tableSaver) runAfterSave(done func()) {
 	s.waiters = append(s.waiters, done)
 	s.timer.RunWithin(0)
+}
+
+// runAfterOrderSave is like runAfterSave for only the orders.
+func (s *tableSaver) runAfterOrderSave(done func()) {
+	s.orderWaiters = append(s.orderWaiters, done)
+	s.orderTimer.RunWithin(0)
 }
 
 // getDueRetention returns the strictest Retention that the current evacuation has demanded. A peer that has
@@ -102,19 +118,41 @@ func (s *tableSaver) saveTable() {
 		s.timer.Reset(urgentSaveDelay)
 		return
 	}
-	s.isDirty, s.isSaving = false, true
-	retention, waiters := s.getDueRetention(), s.waiters
+	retention, orderCount := s.getDueRetention(), s.peer.table.GetOrderCount()
 	encoded := s.peer.disk.EncodeTable(s.peer.table, retention)
-	s.waiters, s.retention = nil, min(s.retention, retention)
-	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.SaveTable(encoded)) }, func(err error) {
+	s.isDirty, s.retention = false, min(s.retention, retention)
+	s.startWrite(&s.waiters, func() error { return s.peer.disk.SaveTable(encoded) }, func() {
+		if s.retention = retention; !s.hasFailed {
+			s.tableOrderCount = orderCount
+		}
+	})
+}
+
+func (s *tableSaver) saveOrders() {
+	if s.isSaving {
+		s.orderTimer.Reset(urgentSaveDelay)
+		return
+	}
+	if s.getDueRetention() != s.retention {
+		s.timer.RunWithin(0)
+	}
+	encoded := s.peer.table.EncodeOrders(s.tableOrderCount)
+	s.startWrite(&s.orderWaiters, func() error { return s.peer.disk.SaveOrders(encoded) }, func() {})
+}
+
+// startWrite runs write in the background, and then finish and the callbacks that it has taken from waiters.
+func (s *tableSaver) startWrite(waiters *[]func(), write func() error, finish func()) {
+	callbacks := append([]func(){finish}, *waiters...)
+	*waiters, s.isSaving = nil, true
+	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(write()) }, func(err error) {
 		if err != nil {
 			s.reportFailure(err)
 			s.isDirty = true
 			s.timer.RunWithin(minSaveDelay)
 		}
-		s.isSaving, s.hasFailed, s.retention = false, err != nil, retention
-		for _, done := range waiters {
-			done()
+		s.isSaving, s.hasFailed = false, err != nil
+		for _, callback := range callbacks {
+			callback()
 		}
 	})
 }

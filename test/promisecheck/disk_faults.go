@@ -28,7 +28,7 @@ const (
 	labelsPerSector = sectorSize / labelSize
 )
 
-var metadataFiles = []string{"directory", "generations", "generations.copy", "revision", "damage", stateFile}
+var metadataFiles = []string{"directory", "orders", "generations", "generations.copy", "revision", "damage", stateFile}
 
 type damageKind string
 

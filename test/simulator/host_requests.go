@@ -8,8 +8,8 @@ import (
 
 const requestDiskDelay = 5 * time.Millisecond
 
-// SaveDirectory implements node.RequestDisk.
-func (h *host) SaveDirectory(done func(isSaved bool)) {
+// SaveOrders implements node.RequestDisk.
+func (h *host) SaveOrders(done func(isSaved bool)) {
 	h.process.Post(requestDiskDelay, func() {
 		h.tableFile = h.table.Encode()
 		done(true)

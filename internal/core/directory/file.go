@@ -39,12 +39,26 @@ func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte
 			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)
 		}
 	}
-	for _, order := range t.orders {
+	snapshot.Entries.Orders = t.listSignedOrders(0)
+	return frameFile(protocol.Encode(&snapshot))
+}
+
+// GetOrderCount returns the number of orders that the table has ever accepted.
+func (t *Table) GetOrderCount() int { return len(t.orders) }
+
+// EncodeOrders is like Encode for only the orders that arrived after the first skippedCount.
+func (t *Table) EncodeOrders(skippedCount int) []byte {
+	entries := protocol.DirectoryEntries{Orders: t.listSignedOrders(skippedCount)}
+	return frameFile(protocol.Encode(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries}))
+}
+
+func (t *Table) listSignedOrders(skippedCount int) (orders []protocol.SignedOrder) {
+	for _, order := range t.orders[skippedCount:] {
 		if !order.isVoid {
-			snapshot.Entries.Orders = append(snapshot.Entries.Orders, order.signed)
+			orders = append(orders, order.signed)
 		}
 	}
-	return frameFile(protocol.Encode(&snapshot))
+	return orders
 }
 
 func frameFile(body []byte) []byte {

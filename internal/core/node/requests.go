@@ -12,8 +12,8 @@ const maxDiskRequestCount = 64
 
 // RequestDisk performs the I/O of the requests that HandleRequests answers. Each callback runs as an event.
 type RequestDisk interface {
-	// SaveDirectory runs done once the directory's current contents are durable, or the write has failed.
-	SaveDirectory(done func(isSaved bool))
+	// SaveOrders runs done once the directory's orders are durable, or the write has failed.
+	SaveOrders(done func(isSaved bool))
 	// ProbeCopies reads the start of each copy, and passes CodeOK, CodeMissing or CodeCorrupt for each to done.
 	// An I/O error fails the whole call, because it does not show that a copy is absent.
 	ProbeCopies(refs []protocol.CopyRef, done func([]protocol.Code, error))
@@ -55,7 +55,7 @@ func (s *requestServer) handleDirectoryPush(request reactor.Request, entries *pr
 		return
 	}
 	s.answerAfterDisk(request, func(reply func(protocol.Message)) {
-		s.disk.SaveDirectory(func(isSaved bool) {
+		s.disk.SaveOrders(func(isSaved bool) {
 			if !isSaved {
 				answer = protocol.NewError(protocol.CodeIneligible, "peer %s cannot write its directory file", s.reactor.Self)
 			}

@@ -31,6 +31,7 @@ const (
 	identityFileName = "identity.toml"
 	configFileName   = "peer.toml"
 	tableFileName    = "directory"
+	orderFileName    = "orders" // Has the orders that arrived since the directory file was written.
 	witnessName      = "witness"
 	copiesName       = "copies"
 
@@ -110,6 +111,7 @@ func (d *Directory) Lock() (*Locked, error) {
 	}
 	err = errors.Join(
 		fsutil.RemoveTemporaryFiles(d.getFilePath(tableFileName)),
+		fsutil.RemoveTemporaryFiles(d.getFilePath(orderFileName)),
 		fsutil.RemoveTemporaryFiles(d.getFilePath(identityFileName)),
 		d.createSubdirectories(),
 		fsutil.SyncDirectory(d.Path))

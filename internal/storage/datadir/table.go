@@ -12,24 +12,42 @@ import (
 )
 
 // ReadTable returns the table that was last saved, plus the contacts of the invitation.
-// If the file is unreadable, it returns the error and a table of the contacts alone.
+// If a file is unreadable, it returns the error and a table without that file's entries.
 func (d *Directory) ReadTable() (*directory.Table, error) {
 	table := directory.NewTable(d.Invitation.GetArchive())
-	path := d.getFilePath(tableFileName)
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = table.MergeEncoded(encoded)
-	}
+	err := errors.Join(mergeTableFile(table, d.getFilePath(tableFileName)), mergeTableFile(table, d.getFilePath(orderFileName)))
 	for _, contact := range d.Invitation.Contacts {
 		if _, isKnown := table.GetPeer(contact.ID); !isKnown {
 			// Revision 0 yields to any record that the peer itself has published.
 			table.MergePeer(protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return table, fmt.Errorf("%s: %w", path, err)
+	return table, err
+}
+
+func mergeTableFile(table *directory.Table, path string) error {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = table.MergeEncoded(encoded)
 	}
-	return table, nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// HasOrderFile reports whether ReadTable may return orders that the directory file lacks.
+func (d *Directory) HasOrderFile() bool {
+	_, err := os.Stat(d.getFilePath(orderFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// SaveOrders durably replaces the order file by a result of directory.Table.EncodeOrders.
+func (l *Locked) SaveOrders(encoded []byte) error {
+	if err := l.CheckPresent(); err != nil {
+		return err
+	}
+	return fsutil.WriteFile(l.getFilePath(orderFileName), encoded, fileMode)
 }
 
 // retainedContactCount is the number of other peers in the directory file under RetainContacts.
@@ -77,6 +95,9 @@ func (l *Locked) SaveTable(table EncodedTable) error {
 		return err
 	}
 	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), table.encoded, fileMode)
+	if err == nil {
+		_ = os.Remove(l.getFilePath(orderFileName)) // If it remains, it only repeats orders of the directory file.
+	}
 	if table.retention == RetainNone {
 		err = errors.Join(err, l.eraseContacts())
 	}
