@@ -900,10 +900,11 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z CompareDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Root)
 	o = msgp.AppendBool(o, z.Subscribe)
+	o = msgp.AppendUint64(o, z.DigestModulus)
 	return
 }
 
@@ -932,6 +933,14 @@ func (z *CompareDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DigestModulus, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DigestModulus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -946,20 +955,21 @@ func (z *CompareDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CompareDirectory) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CompareParts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0001 := range z.Buckets {
 		o = msgp.AppendUint16(o, z.Buckets[za0001])
 	}
 	o = msgp.AppendUint8(o, z.PartBits)
+	o = msgp.AppendUint64(o, z.DigestModulus)
 	return
 }
 
@@ -1001,6 +1011,14 @@ func (z *CompareParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DigestModulus, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DigestModulus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1015,7 +1033,7 @@ func (z *CompareParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CompareParts) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint16Size)) + msgp.Uint8Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint16Size)) + msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 
@@ -2253,8 +2271,8 @@ func (z *DirectoryEntries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Entries.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entries")
@@ -2262,6 +2280,10 @@ func (z *DirectoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.CompletePartCount)
 	o = msgp.AppendInt(o, z.NextOffset)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OutdatedGroups)))
+	for za0001 := range z.OutdatedGroups {
+		o = msgp.AppendUint32(o, uint32(z.OutdatedGroups[za0001]))
+	}
 	return
 }
 
@@ -2298,6 +2320,31 @@ func (z *DirectoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OutdatedGroups")
+			return
+		}
+		if cap(z.OutdatedGroups) >= int(zb0002) {
+			z.OutdatedGroups = (z.OutdatedGroups)[:zb0002]
+		} else {
+			z.OutdatedGroups = make([]GroupID, zb0002)
+		}
+		for za0001 := range z.OutdatedGroups {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OutdatedGroups", za0001)
+					return
+				}
+				z.OutdatedGroups[za0001] = GroupID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2312,7 +2359,7 @@ func (z *DirectoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirectoryPage) Msgsize() (s int) {
-	s = 1 + z.Entries.Msgsize() + msgp.IntSize + msgp.IntSize
+	s = 1 + z.Entries.Msgsize() + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OutdatedGroups) * (msgp.Uint32Size))
 	return
 }
 
@@ -9002,8 +9049,8 @@ func (z *ProcessCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PullDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
 	for za0001 := range z.Parts {
 		// array header, size 2
@@ -9013,6 +9060,10 @@ func (z *PullDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Offset)
 	o = msgp.AppendUint8(o, z.PartBits)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RoutePositions)))
+	for za0002 := range z.RoutePositions {
+		o = msgp.AppendUint64(o, uint64(z.RoutePositions[za0002]))
+	}
 	return
 }
 
@@ -9088,6 +9139,31 @@ func (z *PullDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoutePositions")
+			return
+		}
+		if cap(z.RoutePositions) >= int(zb0004) {
+			z.RoutePositions = (z.RoutePositions)[:zb0004]
+		} else {
+			z.RoutePositions = make([]Position, zb0004)
+		}
+		for za0002 := range z.RoutePositions {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RoutePositions", za0002)
+					return
+				}
+				z.RoutePositions[za0002] = Position(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9102,7 +9178,7 @@ func (z *PullDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PullDirectory) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Parts) * (13 + msgp.Uint16Size + msgp.Uint8Size)) + msgp.IntSize + msgp.Uint8Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Parts) * (13 + msgp.Uint16Size + msgp.Uint8Size)) + msgp.IntSize + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.RoutePositions) * (msgp.Uint64Size))
 	return
 }
 

@@ -96,6 +96,8 @@ type CompareDirectory struct {
 	Root uint64 // Digest of the caller's whole directory.
 	// Subscribe asks the peer to push its changes to the caller, which must be a peer, for the next minute.
 	Subscribe bool
+	// DigestModulus, unless zero, lets the reply have the remainder of each digest, which is shorter.
+	DigestModulus uint64
 }
 
 // DirectoryDigests has the digest of every bucket, or none if the root digests are equal.
@@ -108,13 +110,16 @@ type PullDirectory struct {
 	Parts    []BucketPart
 	Offset   int   // Number of entries to skip in the first part.
 	PartBits uint8 // A peer bucket has 2^PartBits parts.
+	// RoutePositions, unless empty, has the caller's position of each group of each route bucket in Parts. The reply omits routes that are not newer.
+	RoutePositions []Position
 }
 
 // DirectoryPage is one page of the reply to PullDirectory.
 type DirectoryPage struct {
 	Entries           DirectoryEntries
-	CompletePartCount int // Number of requested parts that this page finishes.
-	NextOffset        int // Offset of the next page in the first unfinished part.
+	CompletePartCount int       // Number of requested parts that this page finishes.
+	NextOffset        int       // Offset of the next page in the first unfinished part.
+	OutdatedGroups    []GroupID // Those whose routes are older than PullDirectory.RoutePositions.
 }
 
 // DirectoryEntries is a set of directory entries. As a request it is a push, whose reply is Done.

@@ -21,8 +21,9 @@ type ProbeResult struct {
 
 // CompareParts asks for the DirectoryDigests of the 2^PartBits parts of each of some peer buckets.
 type CompareParts struct {
-	Buckets  []uint16
-	PartBits uint8
+	Buckets       []uint16
+	PartBits      uint8
+	DigestModulus uint64 // As in CompareDirectory.
 }
 
 // BucketPart names one of the equal ranges of IDs in a peer bucket, or a whole bucket of another kind.

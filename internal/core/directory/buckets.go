@@ -178,3 +178,6 @@ func hashBytes(data []byte) digest {
 	sum := sha256.Sum256(data)
 	return binary.BigEndian.Uint64(sum[:])
 }
+
+// GetDigest returns a value that is equal for tables with the same entries.
+func (t *Table) GetDigest() uint64 { return t.rootDigest }

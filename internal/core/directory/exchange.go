@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	// callTimeout allows for a first packet that takes seconds.
 	callTimeout = 10 * time.Second
 	// A peer bucket is compared in up to 2^maxPartBits parts of at least minPartSize entries, so that one change does not transfer it whole.
-	minPartSize = 48
+	minPartSize = 2
 	maxPartBits = 8
 	// maxComparedPartCount bounds the work and the reply of one CompareParts.
 	maxComparedPartCount = 1024
@@ -39,14 +40,20 @@ type exchange struct {
 	merge    func(*protocol.DirectoryEntries) error
 	done     func(error)
 
+	digestModulus     uint64
 	partBits          uint8
 	uncomparedBuckets []uint16              // Peer buckets that differ in parts that are not yet known.
 	differingParts    []protocol.BucketPart // Those being pulled and pushed.
 	received          map[digest]struct{}
+	requestedRoutes   []entryKey
 }
 
 func (e *exchange) compareDigests() {
-	request := &protocol.CompareDirectory{Root: e.table.rootDigest, Subscribe: e.isGossip}
+	if e.isGossip {
+		// The next exchange has another modulus, and so finds the rare difference that this one misses.
+		e.digestModulus = math.MaxUint16 - uint64(e.reactor.GetNow())%(math.MaxUint16/2)
+	}
+	request := &protocol.CompareDirectory{Root: e.table.rootDigest, Subscribe: e.isGossip, DigestModulus: e.digestModulus}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
 		if err != nil || len(reply.Buckets) == 0 {
 			e.done(err)
@@ -60,7 +67,7 @@ func (e *exchange) compareDigests() {
 		var parts []protocol.BucketPart
 		for index, remoteDigest := range reply.Buckets {
 			switch {
-			case remoteDigest == e.table.buckets[index].digest:
+			case e.areDigestsEqual(remoteDigest, e.table.buckets[index].digest):
 			case e.partBits > 0 && getBucketKind(index) == ChangePeer:
 				e.uncomparedBuckets = append(e.uncomparedBuckets, uint16(index))
 			default:
@@ -71,13 +78,32 @@ func (e *exchange) compareDigests() {
 	})
 }
 
+func (e *exchange) areDigestsEqual(left, right digest) bool {
+	return reduceDigest(left, e.digestModulus) == reduceDigest(right, e.digestModulus)
+}
+
+func reduceDigest(value digest, modulus uint64) digest {
+	if modulus == 0 {
+		return value
+	}
+	return value % modulus
+}
+
+func newDigestsReply(digests []digest, modulus uint64) *protocol.DirectoryDigests {
+	for index := range digests {
+		digests[index] = reduceDigest(digests[index], modulus)
+	}
+	return &protocol.DirectoryDigests{Buckets: digests}
+}
+
 func (e *exchange) compareParts() {
 	buckets := e.uncomparedBuckets[:min(len(e.uncomparedBuckets), maxComparedPartCount>>e.partBits)]
 	if e.uncomparedBuckets = e.uncomparedBuckets[len(buckets):]; len(buckets) == 0 {
 		e.done(nil)
 		return
 	}
-	reactor.Call(e.reactor, e.peer, &protocol.CompareParts{Buckets: buckets, PartBits: e.partBits}, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
+	request := &protocol.CompareParts{Buckets: buckets, PartBits: e.partBits, DigestModulus: e.digestModulus}
+	reactor.Call(e.reactor, e.peer, request, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
 		if expectedCount := len(buckets) << e.partBits; err == nil && len(reply.Buckets) != expectedCount {
 			err = protocol.NewError(protocol.CodeInvalid, "peer %s sent %d part digests, expected %d", e.peer, len(reply.Buckets), expectedCount)
 		}
@@ -87,7 +113,7 @@ func (e *exchange) compareParts() {
 		}
 		var parts []protocol.BucketPart
 		for index, localDigest := range e.table.computePartDigests(buckets, e.partBits) {
-			if localDigest != reply.Buckets[index] {
+			if !e.areDigestsEqual(localDigest, reply.Buckets[index]) {
 				parts = append(parts, protocol.BucketPart{Bucket: buckets[index>>e.partBits], Part: uint8(index % (1 << e.partBits))})
 			}
 		}
@@ -96,16 +122,16 @@ func (e *exchange) compareParts() {
 }
 
 func (e *exchange) exchangeParts(parts []protocol.BucketPart) {
-	e.differingParts, e.received = parts, map[digest]struct{}{}
+	e.differingParts, e.received, e.requestedRoutes = parts, map[digest]struct{}{}, nil
 	e.pullPages(parts, 0)
 }
 
 func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 	if len(parts) == 0 {
-		e.pushPages(e.listUnreceivedEntries())
+		e.pushPages(append(e.listUnreceivedEntries(), e.requestedRoutes...))
 		return
 	}
-	request := &protocol.PullDirectory{Parts: parts, Offset: offset, PartBits: e.partBits}
+	request := &protocol.PullDirectory{Parts: parts, Offset: offset, PartBits: e.partBits, RoutePositions: e.table.listRoutePositions(parts)}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(page *protocol.DirectoryPage, err error) {
 		if err == nil {
 			err = e.checkProgress(request, page)
@@ -118,6 +144,11 @@ func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 			return
 		}
 		visitDigests(&page.Entries, func(entryDigest digest) { e.received[entryDigest] = struct{}{} })
+		for _, group := range page.OutdatedGroups {
+			if e.isGossip && len(e.table.GetRoute(group).Members) > 0 && len(e.requestedRoutes) < len(e.table.routes) {
+				e.requestedRoutes = append(e.requestedRoutes, entryKey{ChangeRoute, uint64(group)})
+			}
+		}
 		e.pullPages(parts[page.CompletePartCount:], page.NextOffset)
 	})
 }
@@ -135,7 +166,7 @@ func (e *exchange) checkProgress(request *protocol.PullDirectory, page *protocol
 
 func (e *exchange) listUnreceivedEntries() (keys []entryKey) {
 	for _, part := range e.differingParts {
-		if getBucketKind(int(part.Bucket)) != ChangeOrder && !e.isGossip {
+		if kind := getBucketKind(int(part.Bucket)); kind == ChangeRoute || kind == ChangePeer && !e.isGossip {
 			continue
 		}
 		for key := range e.table.iterateKeys(part.Bucket, part.Part, e.partBits) {
@@ -180,7 +211,7 @@ func (t *Table) answerCompare(request *protocol.CompareDirectory) *protocol.Dire
 	for index := range digests {
 		digests[index] = t.buckets[index].digest
 	}
-	return &protocol.DirectoryDigests{Buckets: digests}
+	return newDigestsReply(digests, request.DigestModulus)
 }
 
 // answerCompareParts returns the reply to CompareParts.
@@ -189,7 +220,7 @@ func (t *Table) answerCompareParts(request *protocol.CompareParts) protocol.Mess
 		slices.ContainsFunc(request.Buckets, func(index uint16) bool { return getBucketKind(int(index)) != ChangePeer }) {
 		return protocol.NewError(protocol.CodeInvalid, "comparison of %d buckets with PartBits %d is out of range", len(request.Buckets), request.PartBits)
 	}
-	return &protocol.DirectoryDigests{Buckets: t.computePartDigests(request.Buckets, request.PartBits)}
+	return newDigestsReply(t.computePartDigests(request.Buckets, request.PartBits), request.DigestModulus)
 }
 
 // answerPull returns the reply to PullDirectory. Only a revocation shrinks a part, so
@@ -198,7 +229,8 @@ func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
 	if request.Offset < 0 || len(request.Parts) > maxComparedPartCount || request.PartBits > maxPartBits {
 		return protocol.NewError(protocol.CodeInvalid, "pull of %d parts with PartBits %d at offset %d is out of range", len(request.Parts), request.PartBits, request.Offset)
 	}
-	page, size := &protocol.DirectoryPage{}, 0
+	isOmitted, outdated := t.compareRoutePositions(request)
+	page, size := &protocol.DirectoryPage{OutdatedGroups: outdated}, 0
 	for index, part := range request.Parts {
 		if part.Bucket >= bucketCount || part.Part>>request.PartBits != 0 {
 			return protocol.NewError(protocol.CodeInvalid, "pull names part %d of bucket %d, expected less than %d and %d", part.Part, part.Bucket, 1<<request.PartBits, bucketCount)
@@ -207,7 +239,8 @@ func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
 			if size >= pageSize {
 				return page
 			}
-			if page.NextOffset++; index > 0 || page.NextOffset > request.Offset {
+			isNeeded := key.kind != ChangeRoute || !isOmitted[protocol.GroupID(key.index)]
+			if page.NextOffset++; isNeeded && (index > 0 || page.NextOffset > request.Offset) {
 				size += t.appendEntry(&page.Entries, key)
 			}
 		}

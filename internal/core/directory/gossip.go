@@ -8,7 +8,7 @@ import (
 )
 
 // Gossip keeps a peer's Table consistent with those of the other peers, and answers administrators' pulls.
-// Changes are pushed over a sparse random overlay; periodic anti-entropy repairs lost pushes.
+// Changes are pushed over a sparse random overlay; anti-entropy exchanges deliver those that are lost or exceed the budget.
 type Gossip struct {
 	table   *Table
 	self    protocol.PeerRecord
@@ -66,7 +66,6 @@ func (g *Gossip) UpdateSelf(update func(*protocol.PeerRecord)) {
 	update(&g.self)
 	g.self.Revision++
 	g.publishSelf()
-	g.pusher.expediteFlush()
 }
 
 // publishSelf makes g.self the table's record of this peer.

@@ -52,7 +52,7 @@ func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 	if order.Signer == protocol.SignerAuthority {
 		t.discardVoidOrders()
 	}
-	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, uint64(index)}, true)
+	t.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, uint64(index)}, pushAlways)
 	return true, nil
 }
 

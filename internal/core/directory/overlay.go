@@ -15,6 +15,8 @@ const (
 	maxSubscriberCount = 16
 	// subscriptionPeriod exceeds the longest time between two exchanges with one neighbor.
 	subscriptionPeriod = time.Minute
+	// backlogInterval is the delay of the exchange that follows a change that was not pushed. Changes of one entry within it travel as one.
+	backlogInterval = 3 * time.Second
 
 	// A round also probes a random peer with probability minProbeProbability, or more often if the archive
 	// would otherwise make fewer than minProbesPerRound probes. Probes are what reconnects a split overlay.
@@ -44,6 +46,7 @@ type overlay struct {
 	subscribers []subscriber      // Oldest first.
 
 	roundTimer         *reactor.Timer
+	backlogTimer       *reactor.Timer
 	roundCount         int
 	refillTimer        *reactor.Timer
 	refillFailureCount int
@@ -57,6 +60,7 @@ type subscriber struct {
 func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
 	o := &overlay{reactor: r, table: t, runExchange: runExchange, reportDenial: func(protocol.PeerID) {}}
 	o.roundTimer = r.RunAfter(r.AddJitter(roundBackoff.Min), o.runRound)
+	o.backlogTimer = r.NewTimer(o.synchronizeNextNeighbor)
 	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
 	r.ObserveDisconnects(o.dropLinks)
 	return o
@@ -65,9 +69,7 @@ func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, 
 func (o *overlay) runRound() {
 	o.roundCount++
 	o.roundTimer.Reset(o.reactor.AddJitter(roundBackoff.GetDelay(o.roundCount)))
-	if len(o.neighbors) > 0 {
-		o.synchronizePeer(o.neighbors[0])
-	}
+	o.synchronizeNextNeighbor()
 	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.GetEligibleCount())) {
 		if peer, found := o.chooseCandidate(true); found {
 			o.synchronizePeer(peer)
@@ -107,9 +109,16 @@ func (o *overlay) chooseCandidate(allowsUnresponsive bool) (protocol.PeerID, boo
 	return 0, false
 }
 
-func (o *overlay) synchronizeNeighbors() {
-	for _, peer := range o.neighbors {
-		o.synchronizePeer(peer)
+func (o *overlay) synchronizeNextNeighbor() {
+	if len(o.neighbors) > 0 {
+		o.synchronizePeer(o.neighbors[0])
+	}
+}
+
+// expediteExchange shortens the interval of exchanges for as long as changes exceed the budget of pushes.
+func (o *overlay) expediteExchange() {
+	if !o.backlogTimer.IsRunning() {
+		o.backlogTimer.Reset(o.reactor.AddJitter(backlogInterval))
 	}
 }
 

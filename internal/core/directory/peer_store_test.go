@@ -71,15 +71,21 @@ func TestStaleRecordRevivesNeitherExpiredNorRemovedPeer(t *testing.T) {
 	}
 }
 
-func TestMonitorsIncludeThoseThatWereReportedAbsent(t *testing.T) {
+func suspectNobody(protocol.PeerID) bool { return false }
+
+func TestMonitorsIncludeThoseThatAreSuspectOrAbsent(t *testing.T) {
 	table := createFullTable(700)
-	original := table.GetMonitors(0, 5, 5)
+	original := table.GetMonitors(0, 5, 5, suspectNobody)
+	expected := slices.Concat(original[2:], original[:2])
+	if actual := table.GetMonitors(0, 3, 3, func(id protocol.PeerID) bool { return slices.Contains(original[:2], id) }); !slices.Equal(actual, expected) {
+		t.Errorf("GetMonitors with two suspects = %v, expected %v", actual, expected)
+	}
 	for _, id := range original[:2] {
 		record, _ := table.GetPeer(id)
 		record.AbsentSince = 1
 		table.MergePeer(record)
 	}
-	if actual, expected := table.GetMonitors(0, 3, 3), slices.Concat(original[2:], original[:2]); !slices.Equal(actual, expected) {
+	if actual := table.GetMonitors(0, 3, 3, suspectNobody); !slices.Equal(actual, expected) {
 		t.Errorf("GetMonitors = %v, expected %v", actual, expected)
 	}
 }

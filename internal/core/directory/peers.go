@@ -95,10 +95,19 @@ func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 	isDelayed := t.delaysAbsences && isKnown && !t.IsAbsent(record.ID)
 	t.storePeer(&record, record.AbsentSince != 0 && !isDelayed)
 	t.replaceDigest(t.getPeerBucket(record.ID), previousDigest, nextDigest)
-	isUrgent := isKnown && (record.State != previous.State || record.Address != previous.Address || record.Reachability != previous.Reachability ||
-		record.Fault != previous.Fault || record.AbsentSince < previous.AbsentSince)
-	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, uint64(record.ID)}, isUrgent)
+	class := pushBatched
+	if record.ID == t.owner {
+		class = pushAlways
+	} else if isKnown && isChangeUrgent(&previous, &record) {
+		class = pushUrgent
+	}
+	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, uint64(record.ID)}, class)
 	return true
+}
+
+func isChangeUrgent(previous, next *protocol.PeerRecord) bool {
+	return next.State != previous.State || next.Address != previous.Address || next.Reachability != previous.Reachability ||
+		next.Fault != previous.Fault || next.AbsentSince < previous.AbsentSince
 }
 
 // storePeer also derives the peer's eligibility.

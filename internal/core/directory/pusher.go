@@ -10,23 +10,35 @@ import (
 const (
 	// batchDelay is how long a change waits for others before it is pushed.
 	batchDelay = time.Second
-	// urgentDelay replaces batchDelay for orders and for changes of a peer's state or address.
-	urgentDelay = 50 * time.Millisecond
-	// maxQueueLength bounds the changes that wait for a push. Beyond it anti-entropy is cheaper.
-	maxQueueLength = 2048
+	// urgentDelay replaces batchDelay for orders, and for urgent records while at most maxUrgentTokenCount tokens are in use.
+	urgentDelay         = 50 * time.Millisecond
+	maxUrgentTokenCount = 16
+	// maxKnownCount bounds pusher.known.
+	maxKnownCount = 4096
 )
 
-// pusher relays each change of a table once to each link that has not sent it.
+// pushClass tells how a change is spread. Exchanges deliver whatever is not pushed.
+type pushClass uint8
+
+const (
+	pushNever   pushClass = iota
+	pushBatched           // Within the budget of its kind.
+	pushUrgent            // Like pushBatched, but after urgentDelay.
+	pushAlways            // After urgentDelay, and outside the budgets.
+)
+
+// pusher relays the changes of a table, within a budget, to each link that has not sent them.
 type pusher struct {
 	reactor *reactor.Reactor
 	table   *Table
 	overlay *overlay
 	timer   *reactor.Timer
 
-	queue         []entryKey
-	isQueued      map[entryKey]bool
-	hasOverflowed bool
-	known         map[knownEntry]bool // Entries that links have sent since the last flush.
+	recordBudget, routeBudget pushBudget
+
+	queue    []entryKey
+	isQueued map[entryKey]bool
+	known    map[knownEntry]bool // Entries that links have sent since the last flush.
 }
 
 type knownEntry struct {
@@ -35,7 +47,7 @@ type knownEntry struct {
 }
 
 func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
-	p := &pusher{reactor: r, table: t, overlay: links}
+	p := &pusher{reactor: r, table: t, overlay: links, recordBudget: recordBudget, routeBudget: routeBudget}
 	p.timer = r.NewTimer(p.flushQueue)
 	p.resetQueue()
 	t.entryObserver = p.enqueueChange
@@ -43,32 +55,37 @@ func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
 }
 
 func (p *pusher) resetQueue() {
-	p.queue, p.isQueued, p.hasOverflowed, p.known = nil, map[entryKey]bool{}, false, map[knownEntry]bool{}
+	p.queue, p.isQueued, p.known = nil, map[entryKey]bool{}, map[knownEntry]bool{}
 }
 
-func (p *pusher) enqueueChange(key entryKey, isUrgent bool) {
-	switch {
-	case p.isQueued[key]:
-	case len(p.queue) == maxQueueLength:
-		p.hasOverflowed = true
-	default:
-		p.queue, p.isQueued[key] = append(p.queue, key), true
+func (p *pusher) enqueueChange(key entryKey, class pushClass) {
+	now, budget := p.reactor.GetNow(), &p.recordBudget
+	if key.kind == ChangeRoute {
+		budget = &p.routeBudget
 	}
-	if isUrgent {
-		p.expediteFlush()
+	switch {
+	case class == pushNever:
+		return
+	case p.isQueued[key]:
+	case class == pushAlways || budget.takeToken(now):
+		p.queue, p.isQueued[key] = append(p.queue, key), true
+	default:
+		p.overlay.expediteExchange()
+		return
+	}
+	if class == pushAlways || class == pushUrgent && budget.countUsedTokens(now) <= maxUrgentTokenCount {
+		p.timer.RunWithin(urgentDelay)
 	} else if !p.timer.IsRunning() {
 		p.timer.Reset(p.reactor.AddJitter(batchDelay))
 	}
 }
-
-func (p *pusher) expediteFlush() { p.timer.RunWithin(urgentDelay) }
 
 // mergeFrom merges entries, and remembers that source needs none of them.
 func (p *pusher) mergeFrom(source protocol.PeerID, entries *protocol.DirectoryEntries) error {
 	err := p.table.mergeEntries(entries)
 	if len(p.queue) > 0 {
 		visitDigests(entries, func(entryDigest digest) {
-			if len(p.known) < 4*maxQueueLength {
+			if len(p.known) < maxKnownCount {
 				p.known[knownEntry{source, entryDigest}] = true
 			}
 		})
@@ -78,10 +95,6 @@ func (p *pusher) mergeFrom(source protocol.PeerID, entries *protocol.DirectoryEn
 
 func (p *pusher) flushQueue() {
 	defer p.resetQueue()
-	if p.hasOverflowed {
-		p.overlay.synchronizeNeighbors()
-		return
-	}
 	digests := make([]digest, len(p.queue))
 	for index, key := range p.queue {
 		digests[index] = p.table.getEntryDigest(key)

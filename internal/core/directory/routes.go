@@ -52,8 +52,19 @@ func (t *Table) MergeRoute(route protocol.Route) bool {
 	t.replaceDigest(b, previousDigest, nextDigest)
 	t.addReplicas(route, 1)
 	t.addReplicas(previous, -1)
-	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, uint64(route.Group)}, false)
+	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, uint64(route.Group)}, classifyRouteChange(previous, route))
 	return true
+}
+
+func classifyRouteChange(previous, next protocol.Route) pushClass {
+	switch {
+	case next.Position.GetGeneration() > previous.Position.GetGeneration():
+		return pushAlways
+	case next.CountVoters() < len(next.Members):
+		return pushNever // The learner's promotion or removal follows within seconds.
+	default:
+		return pushBatched
+	}
 }
 
 func (t *Table) isRouteValid(route protocol.Route) bool {
@@ -70,22 +81,25 @@ func (t *Table) addReplicas(route protocol.Route, delta int32) {
 
 // GetMonitors returns up to count peers that keep a group's watermarks: the first eligible peers outside its route on the
 // ring of peer IDs, from a hash of the group. It adds up to formerCount peers before the last of them that only their absence
-// or a fault excludes, because the table of an earlier leader may have lacked that report. Equal tables give equal results.
-func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int) []protocol.PeerID {
+// or a fault excludes, because the table of an earlier leader may have lacked that report.
+// Most absences in a split are never reported, so up to formerCount peers that isSuspect selects are included but not counted.
+func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int, isSuspect func(protocol.PeerID) bool) []protocol.PeerID {
 	route := t.GetRoute(group)
-	var monitors, former []protocol.PeerID
+	var monitors, suspects, former []protocol.PeerID
 	for id := range t.IterateRing(getRingStart(group)) {
 		switch {
 		case len(monitors) >= count:
-			return append(monitors, former...)
+			return slices.Concat(monitors, suspects, former)
 		case route.HasPeer(id):
+		case t.IsEligible(id) && len(suspects) < formerCount && isSuspect(id):
+			suspects = append(suspects, id)
 		case t.IsEligible(id):
 			monitors = append(monitors, id)
 		case len(former) < formerCount && !t.IsEvacuating(id) && !t.IsRevoked(id):
 			former = append(former, id)
 		}
 	}
-	return append(monitors, former...)
+	return slices.Concat(monitors, suspects, former)
 }
 
 func getRingStart(group protocol.GroupID) protocol.PeerID {

@@ -67,8 +67,8 @@ type Table struct {
 	rootDigest digest
 
 	observers []func(Change)
-	// entryObserver is the gossip's view of each change. An urgent change is relayed without batching.
-	entryObserver func(key entryKey, isUrgent bool)
+	// entryObserver is the gossip's view of each change.
+	entryObserver func(key entryKey, class pushClass)
 }
 
 // NewTable returns a table without entries.
@@ -78,7 +78,7 @@ func NewTable(archive Archive) *Table {
 		routes:        make([]protocol.Route, archive.GroupCount),
 		replicaCounts: map[protocol.PeerID]int32{},
 		effects:       newOrderEffects(Settings{Epoch: archive.Epoch}),
-		entryObserver: func(entryKey, bool) {},
+		entryObserver: func(entryKey, pushClass) {},
 	}
 	for group := range t.routes {
 		t.routes[group].Group = protocol.GroupID(group)
@@ -95,8 +95,8 @@ func (t *Table) GetSettings() Settings { return t.effects.settings }
 // Observe registers a callback that runs synchronously after each change. It may modify the table.
 func (t *Table) Observe(observer func(Change)) { t.observers = append(t.observers, observer) }
 
-func (t *Table) publishChange(change Change, key entryKey, isUrgent bool) {
-	t.entryObserver(key, isUrgent)
+func (t *Table) publishChange(change Change, key entryKey, class pushClass) {
+	t.entryObserver(key, class)
 	t.notifyObservers(change)
 }
 

@@ -134,7 +134,7 @@ func TestMonitorsAreFirstEligibleNonMembersOnRing(t *testing.T) {
 			return isMember || !table.IsEligible(id)
 		})
 		for _, count := range []int{0, 3, 1000} {
-			if actual := table.GetMonitors(group, count, count); !slices.Equal(actual, expected[:min(count, len(expected))]) {
+			if actual := table.GetMonitors(group, count, count, suspectNobody); !slices.Equal(actual, expected[:min(count, len(expected))]) {
 				t.Fatalf("GetMonitors(%d, %d) = %v, expected a prefix of %v", group, count, actual, expected)
 			}
 		}

@@ -4,94 +4,111 @@ import (
 	"slices"
 	"time"
 
-	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
 const (
-	probeInterval = 10 * time.Second
+	// The interval of a peer's rounds grows with the archive, so that all peers together start at most 10 a second.
+	// Gossip then spreads the first reports of a mass failure before many more are made.
+	minProbeInterval     = 10 * time.Second
+	probeIntervalPerPeer = 100 * time.Millisecond
 	// reconnectDelay follows a broken connection to the successor. It lets a peer restart without a report.
 	reconnectDelay = 2 * time.Second
-	// While every ping of a round fails, the next follows at once with windowGrowth times as many, up to maxWindowSize.
+	// While every ping of a round fails, it goes on with windowGrowth times as many, up to maxWindowSize.
 	windowGrowth  = 4
 	maxWindowSize = 32
 	// maxSuccessorCount bounds the reports of one peer, and so those of a few that are cut off together.
 	maxSuccessorCount = 128
 	helperCount       = 2
-	// refutationTimeout delays the effect of a report. When a split heals, each side has reports about all of the other.
-	refutationTimeout = 8 * time.Second
+	// reportDeferral is the time for which a peer that is found unresponsive in a mass failure is not reported.
+	reportDeferral = 48 * time.Hour
 )
 
 // detector watches the next peer on the ring of IDs. If neither it nor its helpers get an answer, it adds AbsentSince
 // to that peer's record, and moves on to the one after. A peer that finds such a report about itself raises its revision.
 type detector struct {
 	peerContext
-	timer      *reactor.Timer
-	windowSize int
-	successor  protocol.PeerID // It answered in the last round. Zero during a round.
+	timer     *reactor.Timer
+	successor protocol.PeerID // It answered in the last round. Zero during a round.
 
-	reports     []pendingReport // Oldest first.
-	reportTimer *reactor.Timer
-}
-
-type pendingReport struct {
-	peer     protocol.PeerID
-	revision uint64
-	dueAt    reactor.Instant
+	reports *reportLog
+	// deferrals has the time from which each unresponsive peer before successor may be reported.
+	deferrals map[protocol.PeerID]reactor.Instant
 }
 
 func startDetector(shared peerContext) {
-	d := &detector{peerContext: shared, windowSize: 1}
-	d.timer, d.reportTimer = d.reactor.RunAfter(d.reactor.AddJitter(probeInterval), d.runRound), d.reactor.NewTimer(d.confirmReports)
-	d.table.DelayAbsences()
-	d.table.Observe(d.enqueueReport)
+	d := &detector{peerContext: shared, reports: startReportLog(shared)}
+	d.timer = d.reactor.RunAfter(d.reactor.AddJitter(minProbeInterval)+d.getPhase(), d.runRound)
 	reactor.Handle(d.reactor, d.handleProbe)
 	d.reactor.ObserveDisconnects(func(peer protocol.PeerID) {
 		if peer == d.successor {
-			d.timer.RunWithin(reconnectDelay)
+			d.timer.RunWithin(reconnectDelay + d.getPhase())
 		}
 	})
+}
+
+func (d *detector) getProbeInterval() time.Duration {
+	return max(minProbeInterval, time.Duration(d.table.GetEligibleCount())*probeIntervalPerPeer)
+}
+
+// getPhase spreads the rounds of the peers that start together, or lose their connections together, over the probe interval.
+func (d *detector) getPhase() time.Duration {
+	return time.Duration(uint64(d.reactor.Self) % uint64(d.getProbeInterval()-minProbeInterval+1))
 }
 
 func (d *detector) listSuccessors() (successors []protocol.PeerID) {
-	visitedCount := 0
 	for id := range d.table.IterateRing(d.reactor.Self + 1) {
-		if visitedCount++; id == d.reactor.Self || len(successors) == d.windowSize || visitedCount > maxSuccessorCount {
+		if id == d.reactor.Self || len(successors) == maxSuccessorCount {
 			break
 		}
-		if !d.table.IsReportedAbsent(id) {
-			successors = append(successors, id)
-		}
+		successors = append(successors, id)
 	}
-	return successors
+	return slices.DeleteFunc(successors, d.table.IsReportedAbsent)
 }
 
 func (d *detector) runRound() {
-	if d.isRevoked() {
+	if d.successor = 0; !d.isRevoked() {
+		d.findSuccessor(d.listSuccessors(), 0, len(d.deferrals)+1)
+	}
+}
+
+// findSuccessor pings windowSize candidates after the first failedCount, and then further ones until one answers.
+func (d *detector) findSuccessor(candidates []protocol.PeerID, failedCount, windowSize int) {
+	if len(d.chooseHelpers()) == 0 {
+		d.timer.Reset(d.reactor.AddJitter(minProbeInterval))
 		return
 	}
-	d.successor = 0
-	successors := d.listSuccessors()
-	collectResults(successors, d.pingPeer, func(areAlive []bool) {
-		if index := slices.Index(areAlive, true); index >= 0 {
-			d.successor, successors = successors[index], successors[:index]
+	windowSize = min(windowSize, d.reactor.ScaleConcurrency(maxWindowSize), len(candidates)-failedCount)
+	collectResults(candidates[failedCount:][:windowSize], d.pingPeer, func(areAlive []bool) {
+		switch index := slices.Index(areAlive, true); {
+		case index >= 0:
+			d.successor = candidates[failedCount+index]
+			d.reportPeers(candidates[:failedCount+index])
+		case failedCount+windowSize == len(candidates):
+			d.reportPeers(candidates)
+		default:
+			d.findSuccessor(candidates, failedCount+windowSize, windowSize*windowGrowth)
 		}
-		helpers := d.chooseHelpers()
-		if d.successor != 0 || len(successors) == 0 || len(helpers) == 0 {
-			d.windowSize = 1
-		} else {
-			d.windowSize = min(d.windowSize*windowGrowth, d.reactor.ScaleConcurrency(maxWindowSize))
-		}
-		verifyPeer := func(peer protocol.PeerID, done func(bool)) { d.verifyAbsence(peer, helpers, done) }
-		collectResults(successors, verifyPeer, func(areReported []bool) {
-			if d.windowSize > 1 && slices.Contains(areReported, true) {
-				d.timer.Reset(0)
-			} else {
-				d.timer.Reset(d.reactor.AddJitter(probeInterval))
-			}
-		})
 	})
+}
+
+// reportPeers ends a round. It defers the reports if the budget was exhausted at any time since the previous round.
+func (d *detector) reportPeers(unresponsive []protocol.PeerID) {
+	now, isMassFailure, previous := d.reactor.GetNow(), d.reports.takeExhaustion(), d.deferrals
+	d.deferrals = map[protocol.PeerID]reactor.Instant{}
+	var due []protocol.PeerID
+	for _, peer := range unresponsive {
+		switch {
+		case previous[peer] > now:
+			d.deferrals[peer] = previous[peer]
+		case isMassFailure:
+			d.deferrals[peer] = now + d.reactor.AddJitter(reportDeferral)
+		default:
+			due = append(due, peer)
+		}
+	}
+	collectResults(due, d.verifyAbsence, func([]bool) { d.timer.Reset(d.reactor.AddJitter(d.getProbeInterval())) })
 }
 
 // chooseHelpers returns gossip neighbors, to which there is a connection. A peer that is cut off has none, and so reports nobody.
@@ -101,13 +118,13 @@ func (d *detector) chooseHelpers() []protocol.PeerID {
 }
 
 // verifyAbsence reports a peer if some helper that knows the same record gets no answer either, and no helper gets one.
-func (d *detector) verifyAbsence(peer protocol.PeerID, helpers []protocol.PeerID, done func(isReported bool)) {
+func (d *detector) verifyAbsence(peer protocol.PeerID, done func(isReported bool)) {
 	record, _ := d.table.GetPeer(peer)
 	askHelper := func(helper protocol.PeerID, done func(*protocol.ProbeResult)) {
 		reactor.Call(d.reactor, helper, &protocol.ProbePeer{Peer: peer}, d.reactor.ScalePeerTimeout(helper, 3*pingTimeout/2),
 			func(result *protocol.ProbeResult, _ error) { done(result) })
 	}
-	collectResults(helpers, askHelper, func(results []*protocol.ProbeResult) {
+	collectResults(d.chooseHelpers(), askHelper, func(results []*protocol.ProbeResult) {
 		isAlive := !d.reactor.IsSuspect(peer) && !d.table.IsRevoked(peer)
 		for _, result := range results {
 			isAlive = isAlive || result != nil && result.IsAlive
@@ -125,29 +142,4 @@ func (d *detector) handleProbe(request reactor.Request, probe *protocol.ProbePee
 	d.pingPeer(probe.Peer, func(isAlive bool) {
 		request.Reply(&protocol.ProbeResult{IsAlive: isAlive, Revision: record.Revision, Time: d.reactor.Clock.GetWallTime()})
 	})
-}
-
-func (d *detector) enqueueReport(change directory.Change) {
-	if change.Kind != directory.ChangePeer || !d.table.IsReportedAbsent(change.Peer) || d.table.IsAbsent(change.Peer) {
-		return
-	}
-	record, _ := d.table.GetPeer(change.Peer)
-	if len(d.reports) == directory.MaxPeerCount {
-		d.table.ConfirmAbsence(record.ID, record.Revision)
-		return
-	}
-	d.reports = append(d.reports, pendingReport{record.ID, record.Revision, d.reactor.GetNow() + refutationTimeout})
-	d.reportTimer.RunWithin(refutationTimeout)
-}
-
-func (d *detector) confirmReports() {
-	for ; len(d.reports) > 0; d.reports = d.reports[1:] {
-		report := d.reports[0]
-		if delay := report.dueAt - d.reactor.GetNow(); delay > 0 {
-			d.reportTimer.Reset(delay)
-			return
-		}
-		d.table.ConfirmAbsence(report.peer, report.revision)
-	}
-	d.reports = nil
 }

@@ -27,7 +27,7 @@ func startRejoiner(shared peerContext) {
 func (r *rejoiner) runRound() {
 	if len(r.gossip.ListNeighbors()) > 0 || r.isRevoked() {
 		r.windowSize = 1
-		r.timer.Reset(r.reactor.AddJitter(probeInterval))
+		r.timer.Reset(r.reactor.AddJitter(minProbeInterval))
 		return
 	}
 	r.windowSize = min(r.windowSize*windowGrowth, r.reactor.ScaleConcurrency(maxWindowSize))

@@ -55,7 +55,7 @@ func (r *Replica) startPoll() {
 	r.askMembers(round, r.host.table.GetRoute(r.group))
 	// Only such a poll can admit the replica or lower its floor, so it must find any evidence of a rollback.
 	if r.isCheckingRestart() || r.getTail().isBehind(r.floor) {
-		for _, monitor := range r.host.table.GetMonitors(r.group, polledMonitorCount, polledMonitorCount) {
+		for _, monitor := range r.host.table.GetMonitors(r.group, polledMonitorCount, polledMonitorCount, r.host.reactor.IsSuspect) {
 			r.askPeer(round, monitor)
 		}
 	}

@@ -100,7 +100,7 @@ func (l *Leader) reportWatermarks() {
 	if !isDegraded {
 		return
 	}
-	marks, monitors := l.replica.getWatermarks(), l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount, reportedMonitorCount)
+	marks, monitors := l.replica.getWatermarks(), l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount, reportedMonitorCount, l.reactor.IsSuspect)
 	if slices.Equal(marks, l.reportedWatermarks) && slices.Equal(monitors, l.reportedMonitors) {
 		return
 	}
