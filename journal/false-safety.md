@@ -13,7 +13,8 @@ A paused virtual machine stops both clocks. Revoked witnesses resumed with valid
 | Confirm the lease for each group request | Not built: one more round trip and 16 calls for each read. |
 | **Confirm it for each comparison** | Chosen. The contact runs a check that begins after the request. |
 
-A comparison takes one more round trip, beside the first `Locate`. By calculation it causes at most 5 x 16 more calls, every 10 s for a running client.
+A comparison takes one more round trip, beside the first `Locate`. In one run each of `bench --links home --round-trip 100ms --sizes 4k`,
+a one-off `get` took 8.2 round trips both before and after, and a read from a new holder 4.3. By calculation it causes at most 5 x 16 more calls, every 10 s for a running client.
 Concurrent comparisons share a check, and each check renews the lease. A contact whose check takes over 0.5 s, or 1 s under load, answers as unconnected.
 
 That alone left a client that had been cut off with the resumed peers: it believed a witness's lease until its next comparison.

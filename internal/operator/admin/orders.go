@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -18,6 +19,8 @@ const (
 	orderConfirmationCount = 3
 	// orderTimeoutFactor extends the reply timeout of those pushes, because a confirmation waits for the peer's disk.
 	orderTimeoutFactor = 5
+	// orderRetryDelay outlasts the transport's backoff after a failed dial, during which a call fails at once.
+	orderRetryDelay = time.Second
 )
 
 // publishOrder signs an order and returns once several peers have made it durable.
@@ -66,14 +69,13 @@ func (a *Admin) spreadOrder(ctx context.Context, order protocol.Order, signed pr
 // collectConfirmations pushes an order to one wave of candidates after another, until orderConfirmationCount have
 // confirmed it or all have failed. The next wave starts after one reply timeout, but later confirmations still count.
 func (a *Admin) collectConfirmations(ctx context.Context, candidates []Peer, signed protocol.SignedOrder) (confirmedCount int) {
-	pusher := a.copyWithTimeoutFactor(orderTimeoutFactor)
 	results := make(chan error, len(candidates))
 	var waveTimeout <-chan time.Time
 	for pendingCount, isWaveDue := 0, true; confirmedCount < orderConfirmationCount && pendingCount+len(candidates) > 0; {
 		if isWaveDue || pendingCount == 0 {
 			wave := candidates[:min(len(candidates), orderFanout)]
 			for _, peer := range wave {
-				go func() { results <- pusher.pushOrder(ctx, peer.ID, signed) }()
+				go func() { results <- a.awaitConfirmation(ctx, peer.ID, signed) }()
 			}
 			candidates, pendingCount = candidates[len(wave):], pendingCount+len(wave)
 			isWaveDue, waveTimeout = false, time.After(a.replyTimeout)
@@ -86,6 +88,21 @@ func (a *Admin) collectConfirmations(ctx context.Context, candidates []Peer, sig
 		}
 	}
 	return confirmedCount
+}
+
+// awaitConfirmation is pushOrder with the extended timeout. It repeats a push that failed
+// after more than a reply timeout, because the handshake with a stalled peer expires before the extended one.
+func (a *Admin) awaitConfirmation(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
+	pusher := a.copyWithTimeoutFactor(orderTimeoutFactor)
+	ctx, cancel := context.WithTimeout(ctx, pusher.replyTimeout)
+	defer cancel()
+	for {
+		startedAt := time.Now()
+		err := pusher.pushOrder(ctx, peer, signed)
+		if err == nil || time.Since(startedAt) < a.replyTimeout || concurrency.SleepFor(ctx, orderRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
