@@ -1,20 +1,18 @@
 #!/usr/bin/env bash
 # Runs the scenarios on emulated home links side by side, and prints one row for each.
-# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 4.5 minutes.
+# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 5 minutes.
 #
 # Usage: scripts/bench-home-links.sh CUSTODY [BENCH_FLAG...]
 #
 #   SCENARIOS         names from the list below (default: all)
-#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch, and just over three on mixed links
-#   EPOCH_COUNT       measured epochs of the scenarios on home links without a storm (default 2)
+#   EPOCH_SECONDS     default 60; the warm-up lasts one epoch
+#   EPOCH_COUNT       measured epochs of the scenarios without a storm (default 2)
 #   OUTPUT_DIRECTORY  receives each report and progress log (default: a new temporary one)
 set -euo pipefail
 custody=${1:?the custody executable is missing}
 shift
 epoch=${EPOCH_SECONDS:-60}
 duration=$((epoch * ${EPOCH_COUNT:-2}))
-# The load precedes the links, so a home of 5 Mbit/s starts with a share that it needs over two epochs to send.
-mixed_warmup=$((epoch * 19 / 6))
 output_directory=${OUTPUT_DIRECTORY:-$(mktemp -d)}
 mkdir -p "$output_directory"
 
@@ -23,16 +21,17 @@ declare -A scenario_flags=(
   [full]="--links home --duration ${duration}s --objects $((epoch * 250))"
   [household]="--links home --duration ${duration}s --household-upload 0.25 --household-download 0.125"
   [hot]="--links home --duration ${duration}s --hot-reads 180"
-  [mixed]="--links mixed --warmup ${mixed_warmup}s --duration $((epoch * 2 / 3))s"
+  [mixed]="--links mixed --duration ${duration}s"
+  [symmetric]="--links symmetric --duration ${duration}s"
   [storm]="--links home --scenario storm"
   [hot-storm]="--links home --scenario storm --hot-reads 180"
-  [mixed-storm]="--links mixed --warmup ${mixed_warmup}s --scenario storm"
+  [mixed-storm]="--links mixed --scenario storm"
 )
-read -ra scenarios <<<"${SCENARIOS:-home full household hot mixed storm hot-storm mixed-storm}"
+read -ra scenarios <<<"${SCENARIOS:-home full household hot mixed symmetric storm hot-storm mixed-storm}"
 
 for name in "${scenarios[@]}"; do
   read -ra flags <<<"${scenario_flags[$name]}"
-  timeout --signal INT --kill-after 10 $((mixed_warmup + duration + 30)) \
+  timeout --signal INT --kill-after 10 $((3 * epoch + duration + 120)) \
     "$custody" bench --json --seed 1 --epoch "${epoch}s" --interval 2s "${flags[@]}" "$@" \
     >"$output_directory/$name.json" 2>"$output_directory/$name.log" &
 done
@@ -43,7 +42,7 @@ row_filter='
   def format($scale): if . == null then "-" else . * $scale | round / $scale end;
   def divide($dividend; $divisor): if $dividend and $divisor and $divisor > 0 then $dividend / $divisor else null end;
   (.figures // [] | from_entries) as $figures | .run as $run | ($run.series.read_not_evacuated // $run.reads) as $reads |
-  [ ($run.longest_sampled_tenure_seconds | format(10)),
+  [ ([.warmup, $run | .longest_sampled_tenure_seconds] | max | format(10)),
     ($run.links.rotation_percent_of_goodput | format(10)),
     ($figures.storm_max_excess_seconds | format(10)),
     (divide($reads.p50_milliseconds; $run.series.plain_get.p50_milliseconds) | format(100)),

@@ -50,6 +50,9 @@ func (b *benchmark) loadObjects(ctx context.Context) error {
 	for _, index := range remaining {
 		load.ByteCount += b.Dataset.GetSize(int(index))
 	}
+	if b.hasHomes() {
+		b.local.Homes.SetShaping(true)
+	}
 	load.Start = time.Now()
 	for progressTime := load.Start; len(remaining) > 0; {
 		var round loadRound
@@ -108,9 +111,15 @@ func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *
 	}
 	// A random order keeps the shards from loading the same groups at the same time.
 	groups := rand.Perm(len(indexesByGroup))
-	writer := b.client.NewBulkWriter(ctx)
-	defer writer.Flush()
+	sharedWriter := b.client.NewBulkWriter(ctx)
+	defer sharedWriter.Flush()
 	concurrency.VisitIndexes(ctx, len(groups), runtime.GOMAXPROCS(0), func(position int) {
+		writer := sharedWriter
+		if b.hasHomes() {
+			// The few streams of one writer would need longer than an epoch.
+			writer = b.client.NewBulkWriter(ctx)
+			defer writer.Flush()
+		}
 		for _, index := range indexesByGroup[groups[position]] {
 			if ctx.Err() != nil {
 				return

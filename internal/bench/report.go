@@ -10,6 +10,7 @@ type Report struct {
 	Dataset Dataset      `json:"dataset"`
 	Load    *LoadSummary `json:"load,omitempty"`
 	Links   *Links       `json:"links,omitempty"`
+	Warmup  *Summary     `json:"warmup,omitempty"`
 	// Run covers every Interval after the warm-up.
 	Run      *Summary           `json:"run,omitempty"`
 	Ranges   []Summary          `json:"ranges,omitempty"`
@@ -53,6 +54,7 @@ func NewReport(result *Result) *Report {
 			ObjectRate: computeRatio(load.ObjectCount, seconds), ByteRate: computeRatio(load.ByteCount, seconds),
 		}
 	}
+	report.Warmup = summarizeMatching(result, "warm-up", func(interval *Interval) bool { return interval.IsWarmup })
 	report.Run = summarizeMatching(result, "run", func(interval *Interval) bool { return !interval.IsWarmup })
 	for _, timeRange := range result.Ranges {
 		if summary := summarizeMatching(result, timeRange.Name, timeRange.overlapsInterval); summary != nil {

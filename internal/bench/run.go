@@ -23,7 +23,7 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if b.local == nil || b.local.Homes == nil {
+	if !b.hasHomes() {
 		return b.sampleWorkload(ctx, workload)
 	}
 	peers := b.local.GetPeers()
@@ -36,6 +36,8 @@ func (b *benchmark) runWorkload(ctx context.Context) error {
 	b.result.Links = workload.links.describeLinks(peers)
 	return err
 }
+
+func (b *benchmark) hasHomes() bool { return b.local != nil && b.local.Homes != nil }
 
 func (b *benchmark) sampleWorkload(ctx context.Context, workload *traffic) error {
 	plannedStart := roundUp(cmp.Or(b.Start, time.Now()), b.SamplingPeriod)

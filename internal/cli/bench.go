@@ -39,9 +39,10 @@ Scenarios inject faults into a local archive after the warm-up:
 
 --links puts each peer behind its own emulated router, at packet level, on Linux. It changes the defaults to 24 peers
 that each hand off 8.9 Mbit/s of lognormal documents at a 60 s epoch, and serve 0.25 reads a second:
-  home     20 Mbit/s up, 100 Mbit/s down, a 250 ms queue, and round trips of 40 to 160 ms
-  mixed    the same, with uplinks of 5, 20 and 100 Mbit/s, half the homes outbound-only, and 0.1% loss in a fifth
-  regions  no rate limit, three regions 40, 90 and 150 ms apart, and 0.2% loss
+  home       20 Mbit/s up, 100 Mbit/s down, a 250 ms queue, and round trips of 40 to 160 ms
+  symmetric  the same, with 20 Mbit/s down
+  mixed      home, with uplinks of 5, 20 and 100 Mbit/s, half the homes outbound-only, and 0.1% loss in a fifth
+  regions    no rate limit, three regions 40, 90 and 150 ms apart, and 0.2% loss
 
 Without it, cuts and limits pass through a proxy, which needs about 200 file descriptors for each of 100 peers.
 On Linux, --packet-filter cuts with nft instead, in a network namespace that this prefix creates:

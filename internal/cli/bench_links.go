@@ -27,7 +27,7 @@ const (
 var homeNetworkFlags = []string{"links", "outbound-only", "symmetric-nat", "round-trip", "all-uplinks"}
 
 func (o *benchOptions) addLinkFlags(flags *pflag.FlagSet) {
-	flags.StringVar((*string)(&o.homes.Profile), "links", "", "home, mixed or regions: put each peer behind its own emulated router; see above")
+	flags.StringVar((*string)(&o.homes.Profile), "links", "", "home, symmetric, mixed or regions: put each peer behind its own emulated router; see above")
 	flags.Float64Var(&o.homes.OutboundOnlyShare, "outbound-only", 0, "`share` of the homes, 0 to 1, that cannot be dialled (default 0.5 with mixed links)")
 	flags.Float64Var(&o.homes.SymmetricShare, "symmetric-nat", 0.2, "`share` of the outbound-only homes whose router changes source ports")
 	flags.DurationVar(&o.homes.RoundTrip, "round-trip", 0, "between any two homes, the client's too")
@@ -40,7 +40,7 @@ func (o *benchOptions) completeLinks(flags *pflag.FlagSet) error {
 	if o.homes.Profile != "" && o.homes.Profile != homenet.ProfileUnlimited {
 		o.applyHomeDefaults(flags)
 	} else if o.config.HouseholdUploadShare > 0 || o.config.HouseholdDownloadShare > 0 {
-		return errors.New("--household-upload and --household-download need --links home or mixed")
+		return errors.New("--household-upload and --household-download need --links home, symmetric or mixed")
 	}
 	if !slices.ContainsFunc(homeNetworkFlags, flags.Changed) {
 		return nil

@@ -18,6 +18,7 @@ import (
 
 	"custody/internal/base/fsutil"
 	"custody/internal/base/version"
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
 	"custody/internal/core/node"
 	"custody/internal/core/reactor"
@@ -76,6 +77,7 @@ type Peer struct {
 	tableSaver             *tableSaver
 	holdDuration, overlap  protocol.Histogram
 	backgroundRequestCount int
+	savedEstimate          bandwidth.Estimate
 	isEvacuationLogged     bool
 	evacuationTimer        *reactor.Timer
 
@@ -169,11 +171,12 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 	if err != nil {
 		return nil, err
 	}
+	p.savedEstimate = p.disk.ReadUplinkEstimate()
 	config := node.Config{
 		Reactor: p.host.Reactor, Table: p.table, Self: self,
 		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords,
 		Store: copyStore{p}, Batches: contents.batches, RecoveryDisk: recoveryDisk{p}, Generations: generations,
-		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload),
+		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload), UplinkEstimate: p.savedEstimate,
 	}
 	created, err := node.New(config)
 	if err != nil {
@@ -197,6 +200,7 @@ func (p *Peer) updateConnectionLimit() {
 func (p *Peer) scheduleMaintenance(heap *heapTuner, processors *processorTuner) {
 	p.host.Reactor.RunAfter(maintenanceInterval, func() {
 		processors.releaseIdleProcessors()
+		p.saveUplinkEstimate()
 		p.runInBackground(func() error {
 			heap.adjustGCPercent()
 			if err := p.applyRecordedState(); err != nil {

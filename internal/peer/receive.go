@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -96,15 +97,19 @@ func (t *incomingTransfer) Finish(reply protocol.Message) {
 }
 
 func (t *incomingTransfer) receiveObjects() (verified []protocol.Label, err error) {
-	if t.writer, err = t.peer.disk.store.CreateBatch(t.header.Group, t.header.Transfer, t.header.Labels); err != nil {
-		return nil, err
-	}
-	var byteCount int64
+	byteCount := max(t.header.PaddingSize, 0)
 	for index := range t.header.Labels {
 		byteCount += t.header.Labels[index].Size
 	}
 	t.exchange.ExpectBytes(byteCount)
 	defer t.exchange.ExpectBytes(0)
+	if t.header.PaddingSize > 0 {
+		_, err := io.Copy(io.Discard, t.input.NextObject())
+		return nil, err
+	}
+	if t.writer, err = t.peer.disk.store.CreateBatch(t.header.Group, t.header.Transfer, t.header.Labels); err != nil {
+		return nil, err
+	}
 	for index := range t.header.Labels {
 		writeErr := t.writer.WriteObject(index, t.input.NextObject())
 		if errors.Is(writeErr, blobstore.ErrDigestMismatch) {

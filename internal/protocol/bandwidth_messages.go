@@ -2,10 +2,10 @@ package protocol
 
 import "time"
 
-// ProbeDelay measures the queues of the caller's link. The reply is ProbeArrival.
+// ProbeDelay is sent only by older peers, and is refused.
 type ProbeDelay struct{}
 
-// ProbeArrival tells when a ProbeDelay arrived. The clock's origin is arbitrary, so only differences have a meaning.
+// ProbeArrival was the reply to ProbeDelay. It keeps its message kind reserved.
 type ProbeArrival struct {
 	Time time.Duration
 }

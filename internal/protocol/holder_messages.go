@@ -39,7 +39,8 @@ type LoadReport struct {
 	ObjectCount int // The copies that the peer holds or expects.
 	ByteCount   int64
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
-	IsDeclined  bool  // The offer exceeds its ShareLimit, and nothing is reserved.
+	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
+	IsBehind    bool  // Its own handoffs are late.
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.
@@ -67,6 +68,8 @@ type StreamHeader struct {
 	Purpose  Purpose
 	Labels   []Label // Each has the header's Transfer.
 	Leader   PeerID  // The group's leader as the sender knows it, or zero. It is only a hint.
+	// PaddingSize, if positive, replaces the transfer by one body of that size, which the receiver discards.
+	PaddingSize int64
 }
 
 // ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.

@@ -15,6 +15,8 @@ const (
 	MaxBatchCount = 1024
 	// MaxBatchSize is the largest transfer of more than one object, in bytes.
 	MaxBatchSize = 16 << 20
+	// MaxPaddingSize is the largest StreamHeader.PaddingSize.
+	MaxPaddingSize = 12 << 20
 	// MaxReadBatchCount is the largest number of objects in one ReadBatchRequest.
 	MaxReadBatchCount = 128
 	// MaxCopyRefCount is the largest number of copies that one message may name.

@@ -13,9 +13,6 @@ const (
 	homeDocumentSize = 500_000
 	// toleratedLateness is the time past the epoch within which rotation on home links must end.
 	toleratedLateness = 10 * time.Second
-	// stressedLateness guards against regressions in the two cases that miss toleratedLateness:
-	// beside household traffic, and on unequal uplinks at a load of 85%.
-	stressedLateness = 20 * time.Second
 )
 
 // createHomeShape returns an archive whose rotation needs loadShare of each uplink.
@@ -88,12 +85,12 @@ func (c *cluster) measureRotation(duration time.Duration) (figures rotationFigur
 	return figures
 }
 
-func (c *cluster) assertTimelyRotation(t *testing.T, duration, maxLateness time.Duration) rotationFigures {
+func (c *cluster) assertTimelyRotation(t *testing.T, duration time.Duration) rotationFigures {
 	figures := c.measureRotation(duration)
 	t.Logf("longest hold duration %s, %.1f%% of the uplinks, queue p90 %s, %d failed handoffs",
 		figures.longestHoldDuration, 100*figures.uplinkShare, figures.queueDelayP90, figures.failedCount)
-	c.assertTrue(figures.longestHoldDuration <= c.epoch+maxLateness,
-		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+maxLateness)
+	c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness,
+		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+toleratedLateness)
 	c.assertTrue(int(figures.failedCount) <= figures.streamCount/200, "%d of %d handoffs failed, expected at most 0.5%%", figures.failedCount, figures.streamCount)
 	return figures
 }
@@ -102,7 +99,7 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
-		figures := c.assertTimelyRotation(t, c.epoch, toleratedLateness)
+		figures := c.assertTimelyRotation(t, c.epoch)
 		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 		c.assertTrue(figures.queueDelayP90 <= 50*time.Millisecond, "the p90 of the queue delay is %s, expected at most 50ms", figures.queueDelayP90)
 		c.assertTrue(figures.uplinkShare <= 0.56, "handoffs use %.2f of the uplinks, expected at most 0.56", figures.uplinkShare)
@@ -117,7 +114,7 @@ func TestRotationSustainsMostOfTheUplink(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.85), func(c *cluster) {
 		c.loadHomes()
-		c.assertTimelyRotation(t, c.epoch, toleratedLateness)
+		c.assertTimelyRotation(t, c.epoch)
 	})
 }
 
@@ -134,7 +131,7 @@ func TestRotationIsTimelyBesideHouseholdTraffic(t *testing.T) {
 		for _, h := range c.hosts[5:8] {
 			c.startHouseholdFlow(&direction{}, &h.downlink)
 		}
-		c.assertTimelyRotation(t, 2*c.epoch, stressedLateness)
+		c.assertTimelyRotation(t, 2*c.epoch)
 	})
 }
 
@@ -143,7 +140,7 @@ func TestJitterDoesNotSlowRotation(t *testing.T) {
 	runScript(t, createHomeShape(0.6), func(c *cluster) {
 		c.Conditions.DelayProbability, c.Conditions.MaxDelay = 1, 200*time.Millisecond
 		c.loadHomes()
-		c.assertTimelyRotation(t, c.epoch, toleratedLateness)
+		c.assertTimelyRotation(t, c.epoch)
 	})
 }
 
@@ -157,7 +154,7 @@ func TestRotationFollowsAnUplinkThatSlowsDown(t *testing.T) {
 		for _, h := range c.hosts {
 			h.uplink.rate, h.downlink.rate = defaultLinkRate, defaultLinkRate
 		}
-		c.assertTimelyRotation(t, 2*c.epoch, toleratedLateness)
+		c.assertTimelyRotation(t, 2*c.epoch)
 	})
 }
 
@@ -193,7 +190,7 @@ func TestLargestDocumentLeavesASlowLinkWithinItsEpoch(t *testing.T) {
 			h.uplink.rate = 5e6 / 8
 		}
 		c.loadLargeObjects(protocol.MaxDocumentSize)
-		figures := c.assertTimelyRotation(t, 3*c.epoch, toleratedLateness)
+		figures := c.assertTimelyRotation(t, 3*c.epoch)
 		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 	})
 }

@@ -34,16 +34,15 @@ func TestSharesFollowUplinks(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		loadShare     float64
 		uplinkFactors []float64
-		maxLateness   time.Duration
 	}{
-		"few slow peers":   {0.6, []float64{0.2, 10, 10, 10, 10, 10}, toleratedLateness},
-		"mixed, high load": {0.85, mixedUplinkFactors, stressedLateness},
+		"few slow peers":   {0.6, []float64{0.2, 10, 10, 10, 10, 10}},
+		"mixed, high load": {0.85, mixedUplinkFactors},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runScript(t, createHomeShape(testCase.loadShare), func(c *cluster) {
 				c.loadUnequalHomes(testCase.uplinkFactors)
-				c.assertTimelyRotation(t, 2*c.epoch, testCase.maxLateness)
+				c.assertTimelyRotation(t, 2*c.epoch)
 				share := c.getFullestShare()
 				t.Logf("the fullest peer has %.2f times the mean", share)
 				c.assertTrue(share <= placement.MaxShareFactor, "the fullest peer has %.2f times the mean, expected at most %d", share, placement.MaxShareFactor)

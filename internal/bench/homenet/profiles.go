@@ -16,6 +16,8 @@ const (
 	ProfileUnlimited Profile = "unlimited"
 	// ProfileHome has 20 Mbit/s up, 100 Mbit/s down, and round trips of 40 to 160 ms.
 	ProfileHome Profile = "home"
+	// ProfileSymmetric is ProfileHome with 20 Mbit/s each way.
+	ProfileSymmetric Profile = "symmetric"
 	// ProfileMixed is ProfileHome, but a fifth of the uplinks have 5 Mbit/s, a fifth have
 	// 100 Mbit/s, and a fifth of the homes lose 0.1% of their packets.
 	ProfileMixed Profile = "mixed"
@@ -49,8 +51,9 @@ type Population struct {
 // Validate reports the first field that is out of range.
 func (p *Population) Validate() error {
 	switch {
-	case !slices.Contains([]Profile{ProfileUnlimited, ProfileHome, ProfileMixed, ProfileRegions}, p.Profile):
-		return fmt.Errorf("invalid link profile %q: expected %s, %s, %s or %s", p.Profile, ProfileHome, ProfileMixed, ProfileRegions, ProfileUnlimited)
+	case !slices.Contains([]Profile{ProfileUnlimited, ProfileHome, ProfileSymmetric, ProfileMixed, ProfileRegions}, p.Profile):
+		return fmt.Errorf("invalid link profile %q: expected %s, %s, %s, %s or %s",
+			p.Profile, ProfileHome, ProfileSymmetric, ProfileMixed, ProfileRegions, ProfileUnlimited)
 	case !isShare(p.OutboundOnlyShare) || !isShare(p.SymmetricShare):
 		return fmt.Errorf("the outbound-only and symmetric shares are %g and %g, expected 0 to 1", p.OutboundOnlyShare, p.SymmetricShare)
 	case p.RoundTrip < 0:
@@ -72,6 +75,9 @@ func (p *Population) GetSpec(index, initialCount int) (spec Spec) {
 		_, fraction := math.Modf(float64(rank) * math.Phi)
 		roundTrip := minHomeRoundTrip + time.Duration(fraction*float64(maxHomeRoundTrip-minHomeRoundTrip))
 		spec.Link = Link{UplinkRate: 20 * Megabit, DownlinkRate: 100 * Megabit, RoundTrip: roundTrip}
+	}
+	if p.Profile == ProfileSymmetric {
+		spec.DownlinkRate = spec.UplinkRate
 	}
 	if p.Profile == ProfileMixed {
 		spec.UplinkRate = [...]int64{20, 5, 20, 100, 20}[rank%5] * Megabit

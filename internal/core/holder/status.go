@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/protocol"
 )
 
@@ -50,7 +51,7 @@ func (h *Holder) GetStatus() Status {
 	status, now := h.counters, h.reactor.GetNow()
 	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
 	status.ActiveHandoffCount, status.BlockedGroupCount = h.link.GetTransferCount(), h.countBlockedGroups()
-	status.UploadRate, status.DownloadRate, status.HandoffPace = h.link.GetUploadRate(), h.link.GetDownlink(), h.link.GetPace()
+	status.UploadRate, status.DownloadRate, status.HandoffPace = h.link.GetEstimate().Uplink, h.link.GetDownlink(), h.link.GetPace()
 	status.UplinkLimit = h.link.GetUplink()
 	status.DamagedLabelCount = h.damage.labelCount
 	for _, b := range h.inventory.batches {
@@ -72,6 +73,9 @@ func (h *Holder) GetStatus() Status {
 	}
 	return status
 }
+
+// GetUplinkEstimate returns what the peer has measured of its uplink.
+func (h *Holder) GetUplinkEstimate() bandwidth.Estimate { return h.link.GetEstimate() }
 
 // IsEmpty reports whether the peer has no copy and no damaged label, has lost none, and is receiving none.
 func (h *Holder) IsEmpty() bool {

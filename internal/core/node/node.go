@@ -5,6 +5,7 @@ package node
 import (
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
 	"custody/internal/core/membership"
@@ -38,7 +39,8 @@ type Config struct {
 	Generations  protocol.SavedGenerations
 
 	// MaxUploadRate is in bytes per second, or 0 for no limit.
-	MaxUploadRate int64
+	MaxUploadRate  int64
+	UplinkEstimate bandwidth.Estimate
 }
 
 // Node is one peer. Its methods must run inside the driver of its Reactor.
@@ -68,7 +70,7 @@ func New(config Config) (*Node, error) {
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Health: membership.NewHealth(config.Reactor, config.Table, n.Gossip, config.Store, config.Streamer),
-		Store:  config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate,
+		Store:  config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate, UplinkEstimate: config.UplinkEstimate,
 	}, config.Batches)
 	recovery.StartService(recovery.ServiceConfig{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,

@@ -45,8 +45,13 @@ func (s Scale) getCapacity(report protocol.LoadReport) float64 {
 	return min(s.getByteCap(), float64(report.Uplink)*s.GetUploadBudget().Seconds())
 }
 
+// getUtilization counts a peer that is behind as full.
 func (s Scale) getUtilization(report protocol.LoadReport) float64 {
-	return float64(report.ByteCount+s.TransferSize) / s.getCapacity(report)
+	utilization := float64(report.ByteCount+s.TransferSize) / s.getCapacity(report)
+	if report.IsBehind {
+		return max(utilization, 1)
+	}
+	return utilization
 }
 
 // getLateness returns the seconds by which the peer would exceed its upload budget.

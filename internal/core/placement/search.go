@@ -87,7 +87,7 @@ func (s *runningSearch) isLimitLifted() bool {
 		return s.offerCount >= limitedOfferCount
 	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
 		return true
-	case s.Scale.getUtilization(s.declined[0].Load) > 1:
+	case s.Scale.getUtilization(s.declined[0].Load) >= 1:
 		return s.offerCount >= CandidateCount
 	default:
 		return s.offerCount >= limitedOfferCount

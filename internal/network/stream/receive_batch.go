@@ -15,7 +15,7 @@ type BatchReader struct {
 
 // ReceiveBatch begins to read the transfer that header opened. The caller must call Finish.
 func ReceiveBatch(exchange Exchange, header *protocol.StreamHeader) *BatchReader {
-	return &BatchReader{exchange: exchange, labels: header.Labels}
+	return &BatchReader{exchange: exchange, labels: listBodies(header)}
 }
 
 // NextObject returns the bytes of the next label, and must be called at most once per label. The

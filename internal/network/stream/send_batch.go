@@ -36,10 +36,10 @@ func SendBatch(exchange Exchange, batch Batch) (result BatchResult, err error) {
 	if err := exchange.WriteMessage(batch.Header); err != nil {
 		return result, err
 	}
-	writer := bodyWriter{output: exchange, onWrite: batch.OnWrite}
-	for index := 0; index < len(batch.Header.Labels) && writer.err == nil; index++ {
+	writer, bodies := bodyWriter{output: exchange, onWrite: batch.OnWrite}, listBodies(batch.Header)
+	for index := 0; index < len(bodies) && writer.err == nil; index++ {
 		source := func(destination io.Writer) error { return batch.WriteObject(destination, index) }
-		if err := writer.writeBody(batch.Header.Labels[index].Size, source); err != nil {
+		if err := writer.writeBody(bodies[index].Size, source); err != nil {
 			result.Skipped = append(result.Skipped, SkippedObject{Index: index, Err: err})
 		}
 	}

@@ -33,3 +33,11 @@ func Reply(exchange Exchange, message protocol.Message) {
 		exchange.Release()
 	}
 }
+
+// listBodies returns a label with the size of each body that follows header.
+func listBodies(header *protocol.StreamHeader) []protocol.Label {
+	if header.PaddingSize > 0 {
+		return []protocol.Label{{Size: header.PaddingSize}}
+	}
+	return header.Labels
+}

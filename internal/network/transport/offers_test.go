@@ -38,8 +38,8 @@ func TestOfferAndStreamShareOneHandshake(t *testing.T) {
 
 func TestOfferIgnoresTheUploadLimit(t *testing.T) {
 	archive, exhausted := newTestArchive(t), Options{Shaper: NewShaper()}
-	exhausted.Shaper.SetRates(1, 1)
-	reserveBytes(exhausted.Shaper.ceiling, time.Now(), bulkSize)
+	exhausted.Shaper.SetRate(1)
+	exhausted.Shaper.limiter.ReserveN(time.Now(), burstChunkCount*minChunkSize)
 	archive.startPeer(2, exhausted)
 	expectOfferReply(t, archive.startPeer(1, exhausted), 2)
 }

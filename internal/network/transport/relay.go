@@ -195,7 +195,7 @@ func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connec
 			break
 		}
 		e.traffic.relayedByteCount.Add(uint64(length))
-		if e.config.Shaper.waitForBytes(ctx, length, false) != nil {
+		if e.config.Shaper.waitForBytes(ctx, length) != nil {
 			break
 		}
 		_ = destination.socket.SetWriteDeadline(time.Now().Add(2 * e.config.StallTimeout)) // If the socket is closed, the write fails too.

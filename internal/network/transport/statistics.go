@@ -13,9 +13,11 @@ type Statistics struct {
 	SentByteCount     uint64 // TCP payload, including TLS overhead.
 	ReceivedByteCount uint64
 	RelayedByteCount  uint64 // Forwarded for other peers.
+	ServedByteCount   uint64 // Sent by streams without a Pacer.
 }
 
 type trafficCounters struct {
+	servedByteCount   atomic.Uint64
 	sentByteCount     atomic.Uint64
 	receivedByteCount atomic.Uint64
 	relayedByteCount  atomic.Uint64
@@ -29,5 +31,6 @@ func (e *Endpoint) GetStatistics() Statistics {
 	statistics.SentByteCount = e.traffic.sentByteCount.Load()
 	statistics.ReceivedByteCount = e.traffic.receivedByteCount.Load()
 	statistics.RelayedByteCount = e.traffic.relayedByteCount.Load()
+	statistics.ServedByteCount = e.traffic.servedByteCount.Load()
 	return statistics
 }

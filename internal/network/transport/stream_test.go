@@ -129,14 +129,14 @@ func TestUploadLimiterCountsEveryByte(t *testing.T) {
 	archive := newTestArchive(t)
 	archive.startPeer(1, Options{})
 	shaper := NewShaper()
-	shaper.SetRates(1, 0)
+	shaper.SetRate(1)
 	limiter, start := rate.NewLimiter(1, burst), time.Now()
-	shaper.ceiling = limiter
+	shaper.limiter = limiter
 	testassert.RequireCode(t, archive.createClient(Options{Shaper: shaper}).exchangeEcho(t, 1, size), protocol.CodeOK)
 	if usedCount := burst - limiter.Tokens() + time.Since(start).Seconds(); usedCount < size {
 		t.Errorf("the limiter counted %.0f bytes, expected at least %d", usedCount, size)
 	}
-	shaper.ceiling = rate.NewLimiter(1e9, minChunkSize)
+	shaper.limiter = rate.NewLimiter(1e9, minChunkSize)
 	smallBurst := archive.createClient(Options{Shaper: shaper})
 	testassert.RequireCode(t, smallBurst.exchangeEcho(t, 1, size), protocol.CodeOK)
 }

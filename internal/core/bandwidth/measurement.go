@@ -1,0 +1,235 @@
+package bandwidth
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// A peer needs no measurement to hold what assumedUplink sends in an epoch, or minUnmeasuredLimit bytes.
+	assumedUplink      = 1e6 / 8
+	minUnmeasuredLimit = 8 << 20
+	// A measurement sends trialSize bytes to each of paddingStreamCount peers. Only if the network limits one of
+	// those streams does it go on, for measurementDuration or protocol.MaxPaddingSize bytes in all.
+	paddingStreamCount  = 4
+	trialSize           = 256 << 10
+	measurementDuration = 3 * time.Second
+	trialTimeout        = 8 * time.Second
+	samplingInterval    = 100 * time.Millisecond
+	minSampleCount      = 3
+	// A result within unchangedShare of the previous one confirms it, and is valid for estimateLifetime.
+	unchangedShare   = 0.8
+	estimateLifetime = time.Hour
+	// A rate below an earlier one needs confirmationCount confirmations, because its cause may end.
+	confirmationCount = 8
+	// The acknowledgements of a large store use the uplink for about storeDuration.
+	storeDuration = 5 * time.Second
+)
+
+// measurementBackoff is the least pause after a measurement, by the number of those since the last change.
+var measurementBackoff = reactor.Backoff{Min: 8 * time.Second, Max: 2 * time.Minute}
+
+// Estimate is what a peer knows about its uplink.
+type Estimate struct {
+	IsMeasured bool
+	Uplink     int64 // The goodput, or 0 if the network was not the limit.
+}
+
+// estimator decides when to measure the uplink. Only a measurement lowers its Estimate.
+type estimator struct {
+	Estimate
+	link    *Link
+	timer   *reactor.Timer
+	running *measurement
+
+	allowedAt, dueAt reactor.Instant
+	repeatCount      int
+	usualRate        float64 // The highest result since the last confirmed one.
+}
+
+func (e *estimator) restoreEstimate(l *Link, saved Estimate) {
+	e.Estimate, e.link, e.timer = saved, l, l.reactor.NewTimer(e.renewEstimate)
+	if saved.IsMeasured {
+		e.usualRate = getRateOrInfinity(saved.Uplink)
+		e.scheduleRenewal(estimateLifetime)
+	}
+}
+
+func getRateOrInfinity(uplink int64) float64 {
+	if uplink == 0 {
+		return math.Inf(1)
+	}
+	return float64(uplink)
+}
+
+func (l *Link) getUnmeasuredLimit() int64 {
+	return max(int64(assumedUplink*l.epoch.Seconds()), minUnmeasuredLimit)
+}
+
+func (l *Link) needsMeasurement(byteCount int64) bool {
+	return byteCount > l.getUnmeasuredLimit() && (l.ceiling == 0 || l.ceiling > assumedUplink)
+}
+
+// RecordStore postpones the renewal of the estimate while a store of size bytes arrives.
+func (l *Link) RecordStore(size int64) {
+	if e := &l.estimator; size >= defaultBatchSize && e.timer.IsRunning() && e.dueAt < l.reactor.GetNow()+storeDuration {
+		e.scheduleRenewal(storeDuration)
+	}
+}
+
+func (e *estimator) scheduleRenewal(delay time.Duration) {
+	delay = e.link.reactor.AddJitter(delay)
+	e.dueAt = e.link.reactor.GetNow() + delay
+	e.timer.Reset(delay)
+}
+
+// renewEstimate measures again, or forgets an estimate that the load does not need.
+func (e *estimator) renewEstimate() {
+	if l := e.link; l.needsMeasurement(l.heldBytes) || e.Uplink > 0 && e.repeatCount < confirmationCount {
+		e.allowedAt = 0
+		e.scheduleRenewal(measurementBackoff.Max)
+		e.requestMeasurement()
+	} else {
+		e.Estimate, e.usualRate = Estimate{}, 0
+	}
+}
+
+func (e *estimator) requestMeasurement() {
+	if l := e.link; e.running == nil && l.urgency == UrgencyRotation && l.reactor.GetNow() >= e.allowedAt {
+		e.running = &measurement{link: l}
+		e.running.timer = l.reactor.RunAfter(samplingInterval, e.running.takeSample)
+		e.running.sendPadding(trialSize)
+	}
+}
+
+func (e *estimator) raiseEstimate(provenRate float64) {
+	// Acknowledgements arrive in bursts, so a window's rate can exceed the link's.
+	const maxWindowError = 1.05
+	if e.Uplink > 0 {
+		e.Uplink = max(e.Uplink, int64(provenRate/maxWindowError))
+	}
+}
+
+// recordResult takes the result of a measurement, which has failed unless result.IsMeasured.
+func (e *estimator) recordResult(result Estimate) {
+	e.running = nil
+	e.repeatCount++
+	if result.IsMeasured {
+		previous, rate := getRateOrInfinity(e.Uplink), getRateOrInfinity(result.Uplink)
+		if min(previous, rate) < unchangedShare*max(previous, rate) {
+			e.repeatCount = 0
+		} else {
+			// Most disturbances lower a result.
+			result.Uplink = max(result.Uplink, (result.Uplink+3*e.Uplink)/4)
+		}
+		if e.Estimate = result; rate > e.usualRate || e.repeatCount >= confirmationCount {
+			e.usualRate = rate
+		}
+		e.link.reactor.Logger.Info("uplink measured", "bytes_per_second", result.Uplink)
+	}
+	pause := measurementBackoff.GetDelay(e.repeatCount)
+	e.allowedAt = e.link.reactor.GetNow() + pause
+	if result.IsMeasured && e.repeatCount > 0 && getRateOrInfinity(e.Uplink) >= unchangedShare*e.usualRate {
+		pause = estimateLifetime
+	}
+	e.scheduleRenewal(pause)
+	e.link.updateStreamRates()
+	e.link.config.OnChange()
+}
+
+// measurement fills the uplink with padding to several peers. The kernel tells whether the network limits
+// a stream, so a busy processor on either side cannot pass for a slow link.
+type measurement struct {
+	link  *Link
+	timer *reactor.Timer
+
+	streams                    []streamProgress
+	pendingCount, successCount int
+	isPastTrial                bool
+	startedAt                  reactor.Instant // Of the trial, and then of the rest.
+	samples                    []sample
+}
+
+type sample struct {
+	time             reactor.Instant
+	sentBytes        int64
+	isNetworkLimited bool
+}
+
+func (m *measurement) sendPadding(size int64) {
+	m.startedAt = m.link.reactor.GetNow()
+	streams := m.link.config.SendPadding(paddingStreamCount, size, func(err error) {
+		if m.pendingCount--; err == nil {
+			m.successCount++
+		}
+		if m.pendingCount == 0 && m.timer.IsRunning() {
+			m.timer.Reset(0)
+		}
+	})
+	for _, stream := range streams {
+		m.streams, m.pendingCount = append(m.streams, streamProgress{stream: stream}), m.pendingCount+1
+	}
+}
+
+func (m *measurement) takeSample() {
+	l, limitedCount := m.link, 0
+	l.pollTransfers()
+	for index := range m.streams {
+		if l.pollStream(&m.streams[index]); m.streams[index].isNetworkLimited {
+			limitedCount++
+		}
+	}
+	latest := sample{l.reactor.GetNow(), l.deliveredBytes + int64(l.config.Shaper.GetByteCounts().Served), limitedCount > 0 && 2*limitedCount >= m.pendingCount}
+	if limitedCount > 0 && !m.isPastTrial {
+		m.isPastTrial, m.samples = true, nil
+		m.sendPadding(protocol.MaxPaddingSize)
+	}
+	m.samples = append(m.samples, latest)
+	timeout := trialTimeout
+	if m.isPastTrial {
+		timeout = measurementDuration
+	}
+	switch {
+	case l.urgency != UrgencyRotation:
+		m.finishMeasurement(Estimate{})
+	case m.pendingCount == 0 || latest.time-m.startedAt >= timeout || latest.sentBytes-m.samples[0].sentBytes >= protocol.MaxPaddingSize:
+		m.finishMeasurement(m.computeResult())
+	default:
+		m.timer.Reset(samplingInterval)
+	}
+}
+
+func (m *measurement) finishMeasurement(result Estimate) {
+	for _, padding := range m.streams {
+		padding.stream.Cancel()
+	}
+	m.link.estimator.recordResult(result)
+}
+
+// computeResult judges the second half of the samples, because the first has the handshakes and TCP's slow start.
+func (m *measurement) computeResult() Estimate {
+	samples := m.samples[len(m.samples)/2:]
+	first, middle, last := samples[0], samples[len(samples)/2], samples[len(samples)-1]
+	limitedCount := len(slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !s.isNetworkLimited }))
+	switch {
+	case limitedCount < max(minSampleCount, len(samples)*2/3):
+		return Estimate{IsMeasured: m.successCount > 0}
+	case middle.sentBytes == first.sentBytes || middle.sentBytes == last.sentBytes:
+		return Estimate{} // A stall is no rate.
+	default:
+		return Estimate{IsMeasured: true, Uplink: int64(m.findPeakRate(len(samples) - 1))}
+	}
+}
+
+// findPeakRate returns the highest rate over intervalCount consecutive intervals between samples.
+func (m *measurement) findPeakRate(intervalCount int) (peakRate float64) {
+	for index, last := range m.samples[intervalCount:] {
+		first := m.samples[index]
+		peakRate = max(peakRate, float64(last.sentBytes-first.sentBytes)/(last.time-first.time).Seconds())
+	}
+	return peakRate
+}

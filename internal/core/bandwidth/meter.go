@@ -1,0 +1,70 @@
+package bandwidth
+
+import (
+	"math"
+	"time"
+
+	"custody/internal/core/reactor"
+)
+
+const (
+	// windowDuration is the shortest time over which a rate is taken.
+	windowDuration = 2 * time.Second
+	peakHalfLife   = 20 * time.Minute
+	relayHalfLife  = 4 * time.Second
+	// The uplink is measured again after the network has held most streams, and their sum, below slowShare of the expected rate for slowDuration.
+	slowShare    = 0.75
+	slowDuration = 3 * time.Second
+)
+
+// meter holds the rates of the peer's traffic.
+type meter struct {
+	sendRate                      float64 // In the last window.
+	relayRate                     float64 // A moving average.
+	peakSendRate, peakReceiveRate float64
+
+	windowStart         reactor.Instant
+	startCounts         ByteCounts
+	startDeliveredBytes int64
+	slowTickCount       int
+}
+
+// closeWindow updates the rates if windowDuration has passed. A rate above the estimate of the uplink replaces it.
+func (l *Link) closeWindow() {
+	m, now := &l.meter, l.reactor.GetNow()
+	if now-m.windowStart < windowDuration {
+		return
+	}
+	l.pollTransfers()
+	counts, seconds := l.config.Shaper.GetByteCounts(), (now - m.windowStart).Seconds()
+	// Served bytes may still be in the kernel's buffers, so they prove no rate.
+	deliveryRate, peakDecay := float64(l.deliveredBytes-m.startDeliveredBytes)/seconds, math.Exp2(-seconds/peakHalfLife.Seconds())
+	m.sendRate = deliveryRate + float64(counts.Served-m.startCounts.Served)/seconds
+	m.relayRate += (float64(counts.Relayed-m.startCounts.Relayed)/seconds - m.relayRate) * (1 - math.Exp2(-seconds/relayHalfLife.Seconds()))
+	m.peakSendRate = max(m.peakSendRate*peakDecay, deliveryRate)
+	m.peakReceiveRate = max(m.peakReceiveRate*peakDecay, float64(counts.Received-m.startCounts.Received)/seconds)
+	m.windowStart, m.startCounts, m.startDeliveredBytes = now, counts, l.deliveredBytes
+	l.estimator.raiseEstimate(deliveryRate)
+}
+
+// checkEstimate requests a measurement if the streams contradict the estimate. Their receivers may be the cause, so they never lower it.
+func (l *Link) checkEstimate() {
+	l.closeWindow()
+	var slowCount, otherCount int
+	for _, t := range l.transfers {
+		switch {
+		case !t.hasRate():
+		case t.isNetworkLimited && t.rate > 0 && t.rate < slowShare*l.getStreamRate():
+			slowCount++
+		default:
+			otherCount++
+		}
+	}
+	uplink := float64(l.GetUplink())
+	if l.meter.slowTickCount++; slowCount <= otherCount || uplink > 0 && l.meter.sendRate >= slowShare*uplink {
+		l.meter.slowTickCount = 0
+	}
+	if l.meter.slowTickCount >= int(slowDuration/tickInterval) {
+		l.estimator.requestMeasurement()
+	}
+}

@@ -1,0 +1,93 @@
+package transport
+
+import "sync"
+
+// Pacer limits and observes the output of one Stream. It is safe for concurrent use, also before and after that stream.
+type Pacer struct {
+	mutex  sync.Mutex
+	rate   int64
+	socket *socket // Nil unless the stream has bulk output.
+	// fallback enforces the rate where the kernel cannot.
+	fallback *Shaper
+	// Where the kernel reports no deliveries, writtenCount and isWriting stand in for them.
+	writtenCount, deliveredBase int64
+	isWriting                   bool
+}
+
+// Delivery is the progress of a stream's output.
+type Delivery struct {
+	ByteCount int64
+	// IsNetworkLimited tells that further bytes wait for the network, and not for the sending or the receiving process.
+	IsNetworkLimited bool
+}
+
+// SetPacer must precede the first write. The stream's bytes then do not count as served.
+func (s *Stream) SetPacer(pacer *Pacer) { s.pacer = pacer }
+
+// SetRate sets the limit in bytes per second. Zero removes it.
+func (p *Pacer) SetRate(rate int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if rate != p.rate {
+		p.rate = rate
+		p.applyRateLocked()
+	}
+}
+
+func (p *Pacer) applyRateLocked() {
+	if p.socket == nil || p.socket.setMaxPacingRate(p.rate) {
+		return
+	}
+	if p.fallback == nil {
+		p.fallback = NewShaper()
+	}
+	p.fallback.SetRate(p.rate)
+}
+
+// GetDelivery returns the current progress.
+func (p *Pacer) GetDelivery() Delivery {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.socket != nil {
+		if delivery, isKnown := p.socket.getDelivery(); isKnown {
+			delivery.ByteCount -= p.deliveredBase
+			return delivery
+		}
+	}
+	return Delivery{ByteCount: p.writtenCount, IsNetworkLimited: p.isWriting}
+}
+
+// setSocket moves the limit to the socket next, which may be nil. p may be nil.
+func (p *Pacer) setSocket(next *socket) {
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.socket != nil && p.rate != 0 {
+		p.socket.setMaxPacingRate(0)
+	}
+	if p.socket = next; next == nil {
+		return
+	}
+	delivery, _ := next.getDelivery()
+	if p.deliveredBase = delivery.ByteCount - p.writtenCount; p.rate != 0 {
+		p.applyRateLocked()
+	}
+}
+
+// getFallback returns nil unless the process must enforce the rate. p may be nil.
+func (p *Pacer) getFallback() *Shaper {
+	if p == nil {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fallback
+}
+
+func (p *Pacer) recordWrite(isWriting bool, byteCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isWriting, p.writtenCount = isWriting, p.writtenCount+int64(byteCount)
+}
