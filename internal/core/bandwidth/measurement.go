@@ -74,11 +74,18 @@ func (l *Link) needsMeasurement(byteCount int64) bool {
 	return byteCount > l.getUnmeasuredLimit() && (l.ceiling == 0 || l.ceiling > assumedUplink)
 }
 
-// RecordStore postpones the renewal of the estimate while a store of size bytes arrives.
-func (l *Link) RecordStore(size int64) {
-	if e := &l.estimator; size >= defaultBatchSize && e.timer.IsRunning() && e.dueAt < l.reactor.GetNow()+storeDuration {
+// ScheduleStore runs receive when a store of size bytes may arrive. That waits briefly for the first
+// measurement, or a fast import would be placed before any share is known. A later measurement waits for the store.
+func (l *Link) ScheduleStore(size int64, receive func()) {
+	e := &l.estimator
+	if e.running != nil && !e.IsMeasured && e.repeatCount == 0 {
+		e.running.waitingStores = append(e.running.waitingStores, l.reactor.RunAfter(measurementDuration, receive))
+		return
+	}
+	if size >= defaultBatchSize && e.IsMeasured && e.dueAt < l.reactor.GetNow()+storeDuration {
 		e.scheduleRenewal(storeDuration)
 	}
+	receive()
 }
 
 func (e *estimator) scheduleRenewal(delay time.Duration) {
@@ -94,7 +101,7 @@ func (e *estimator) renewEstimate() {
 		e.scheduleRenewal(measurementBackoff.Max)
 		e.requestMeasurement()
 	} else {
-		e.Estimate, e.usualRate = Estimate{}, 0
+		e.Estimate, e.usualRate, e.repeatCount = Estimate{}, 0, 0
 	}
 }
 
@@ -152,6 +159,7 @@ type measurement struct {
 	isPastTrial                bool
 	startedAt                  reactor.Instant // Of the trial, and then of the rest.
 	samples                    []sample
+	waitingStores              []*reactor.Timer
 }
 
 type sample struct {
@@ -206,6 +214,11 @@ func (m *measurement) takeSample() {
 func (m *measurement) finishMeasurement(result Estimate) {
 	for _, padding := range m.streams {
 		padding.stream.Cancel()
+	}
+	for _, timer := range m.waitingStores {
+		if timer.IsRunning() {
+			timer.Reset(0)
+		}
 	}
 	m.link.estimator.recordResult(result)
 }
