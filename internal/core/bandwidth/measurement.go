@@ -21,6 +21,8 @@ const (
 	trialTimeout        = 8 * time.Second
 	samplingInterval    = 100 * time.Millisecond
 	minSampleCount      = 3
+	// Any rate limit keeps the kernel's queue short, so that little padding follows the end of a measurement.
+	maxPaddingRate = 10e9 / 8
 	// A result within unchangedShare of the previous one confirms it, and is valid for estimateLifetime.
 	unchangedShare   = 0.8
 	estimateLifetime = time.Hour
@@ -179,6 +181,7 @@ func (m *measurement) sendPadding(size int64) {
 		}
 	})
 	for _, stream := range streams {
+		stream.SetRate(maxPaddingRate)
 		m.streams, m.pendingCount = append(m.streams, streamProgress{stream: stream}), m.pendingCount+1
 	}
 }

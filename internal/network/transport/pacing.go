@@ -64,6 +64,9 @@ func (p *Pacer) setSocket(next *socket) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.socket == next {
+		return
+	}
 	if p.socket != nil && p.rate != 0 {
 		p.socket.setMaxPacingRate(0)
 	}
@@ -74,6 +77,16 @@ func (p *Pacer) setSocket(next *socket) {
 	if p.deliveredBase = delivery.ByteCount - p.writtenCount; p.rate != 0 {
 		p.applyRateLocked()
 	}
+}
+
+// isLimited reports whether there is a limit. p may be nil.
+func (p *Pacer) isLimited() bool {
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.rate != 0
 }
 
 // getFallback returns nil unless the process must enforce the rate. p may be nil.
