@@ -46,8 +46,8 @@ var mutations = []mutation{
 		original: " || len(g.UnreachableWitnesses) > 0 }", replacement: " }",
 	},
 	{
-		name: "resumed peer answers before its check", file: "core/standing/requests.go", tests: "ResumedLeaderAnswersNobody",
-		original: "case !m.isAdmitted:", replacement: "case false:",
+		name: "resumed peer answers before its check", file: "core/standing/monitor.go", tests: "ResumedLeaderAnswersNobody",
+		original: "= false, true, nil, 0", replacement: "= true, false, nil, 0",
 	},
 	{
 		name: "rebuilt group opens before the leases expire", file: "core/recovery/adoption.go", tests: "TrustsNoComparison",

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 )
@@ -110,5 +112,47 @@ func TestWitnessMarksItsAnswersOnceItsLeaseHasExpired(t *testing.T) {
 		}
 		c.assertFirstObjectIs(1)
 		c.assertTrue(responseCounts[true] > 0 && responseCounts[false] == 0, "%d answers are marked and %d are not", responseCounts[true], responseCounts[false])
+	})
+}
+
+func TestOnlyWitnessesRenewTheirLeasesAndAskOnlyAMajority(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 100, groupCount: 8, witnessCount: 5, objectCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.RunFor(2 * time.Minute)
+		askedPeers := map[protocol.PeerID]map[protocol.PeerID]bool{}
+		for _, h := range c.hosts {
+			askedPeers[h.record.ID] = map[protocol.PeerID]bool{}
+		}
+		c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, _ int) {
+			switch message := envelope.Body.Message.(type) {
+			case *protocol.GetView:
+				askedPeers[sender.Caller.ID][to] = true
+			case *protocol.View:
+				c.assertTrue(message.IsConnected, "peer %s is not connected", sender.Caller.ID)
+			}
+		}
+		c.RunFor(time.Minute)
+		for _, h := range c.hosts {
+			actual, expected := len(askedPeers[h.record.ID]), min(h.table.GetReplicaCount(h.record.ID), 1)*(directory.SampleSize/2+1)
+			c.assertTrue(actual == expected, "peer %s asked %d peers, expected %d", h, actual, expected)
+		}
+	})
+}
+
+func TestStarvedWitnessAnswersAfterItsCheckInsteadOfRefusing(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		_, followers := c.getRoles()
+		starved, caller := followers[0], c.getHolder(c.objects[0]).process
+		starved.process.Pause()
+		c.RunFor(5 * time.Second)
+		var results []error
+		caller.Run(func() {
+			request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ReadReplica{}}}
+			reactor.Call(caller.Reactor, starved.record.ID, request, time.Second, func(_ *protocol.GroupResponse, err error) { results = append(results, err) })
+		})
+		starved.process.Resume()
+		c.RunFor(2 * time.Second)
+		c.assertTrue(slices.Equal(results, []error{nil}), "the request ended with %v, expected an answer", results)
 	})
 }

@@ -31,6 +31,9 @@ func (t *Table) GetRoute(group protocol.GroupID) protocol.Route {
 // GetReplicaCount returns the number of known routes' members that run on a peer.
 func (t *Table) GetReplicaCount(peer protocol.PeerID) int { return int(t.replicaCounts[peer]) }
 
+// GetWitnessCount returns the number of peers with a replica in a known route.
+func (t *Table) GetWitnessCount() int { return len(t.replicaCounts) }
+
 // MergeRoute stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
 // Between different routes at one position, which concurrent recoveries can produce, the higher digest wins.
 func (t *Table) MergeRoute(route protocol.Route) bool {

@@ -21,14 +21,18 @@ type confirmation struct {
 // confirmLease passes to done whether most of the sample answered a check that began after this call.
 // No clock shows the pause of a virtual machine, so the lease alone may predate a revocation. Concurrent calls share a check.
 func (m *Monitor) confirmLease(done func(isConnected bool)) {
-	if !m.isConnected() {
+	if !m.isConnected() && (m.needsLease() || m.retryCount > 0) {
 		done(false)
 		return
 	}
-	timer := m.reactor.RunAfter(min(m.reactor.ScaleTimeout(confirmationTimeout), maxConfirmationTimeout), func() { done(false) })
+	timer := m.reactor.RunAfter(m.getConfirmationTimeout(), func() { done(false) })
 	if m.confirmations = append(m.confirmations, &confirmation{timer, done}); m.current.hasEnded {
 		m.startCheck()
 	}
+}
+
+func (m *Monitor) getConfirmationTimeout() time.Duration {
+	return min(m.reactor.ScaleTimeout(confirmationTimeout), maxConfirmationTimeout)
 }
 
 func (m *Monitor) finishConfirmations(round *check) {

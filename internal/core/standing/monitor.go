@@ -19,6 +19,8 @@ import (
 const (
 	// checkPeriod is how long a check waits for the peers that neither answer nor fail.
 	checkPeriod = 2 * time.Second
+	// hedgeDelay is how long a check waits for a majority of its sample before it also asks the rest.
+	hedgeDelay = time.Second
 	// callTimeout allows for a first packet that takes seconds. An answer after checkPeriod still counts.
 	callTimeout = 10 * time.Second
 	// A peer renews its lease between minRenewalAge and maxRenewalAge, by its ID, so that peers that start together drift apart.
@@ -52,12 +54,18 @@ type Monitor struct {
 	isAdmitted bool
 	// lease is the last check that most of the sample answered, or nil.
 	lease *check
+	// lastConnected is check.connected of the last check that has ended, or nil after a pause that outlasted a lease.
+	lastConnected []protocol.PeerID
 
 	tickedAt         reactor.Instant
 	tickedAtWallTime protocol.Timestamp
 
 	// confirmations wait for a check that has not started.
 	confirmations []*confirmation
+
+	// heldRequests are the group requests that wait for the first check after a pause, during which isResuming is set.
+	heldRequests []func()
+	isResuming   bool
 
 	proxiedCount int
 }
@@ -69,9 +77,10 @@ type check struct {
 	timer             *reactor.Timer
 	hasEnded          bool
 	sample            []protocol.PeerID
+	unasked           []protocol.PeerID
 	pendingCount      int
 	answeredCount     int
-	connectedCount    int
+	connected         []protocol.PeerID // Those that answered as connected.
 	unresponsive      []protocol.PeerID
 	confirmations     []*confirmation
 	proxies           []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
@@ -88,6 +97,11 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 	})
 	// A peer that denies an exchange may be the only reachable one that knows why.
 	gossip.ObserveDenials(func(peer protocol.PeerID) { m.askPeer(peer, func(protocol.Message) {}) })
+	table.Observe(func(change directory.Change) {
+		if change.Kind == directory.ChangeRoute && m.isIdle() && m.needsLease() {
+			m.checkTimer.Reset(0)
+		}
+	})
 	reactor.Handle(r, m.handleGetView)
 	reactor.Intercept(r, m.interceptGroupRequest)
 	m.startCheck()
@@ -97,9 +111,15 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 // detectPause also reads the wall clock, because the monotonic one may stop while the machine is suspended.
 func (m *Monitor) detectPause() {
 	now, wallTime := m.reactor.GetNow(), m.reactor.Clock.GetWallTime()
-	if max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime)) >= minPauseDuration {
-		m.isAdmitted, m.lease, m.retryCount = false, nil, 0
-		m.startCheck()
+	pause := max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime))
+	if pause >= timing.StandingLease {
+		m.lastConnected = nil
+	}
+	if pause >= minPauseDuration {
+		m.isAdmitted, m.isResuming, m.lease, m.retryCount = false, true, nil, 0
+		if !m.isIdle() {
+			m.startCheck()
+		}
 	}
 	m.tickedAt, m.tickedAtWallTime = now, wallTime
 }
@@ -109,11 +129,19 @@ func (m *Monitor) isConnected() bool {
 	return m.lease != nil && max(m.reactor.GetNow()-m.lease.startedAt, m.reactor.Clock.GetWallTime().Sub(m.lease.startedAtWallTime)) < timing.StandingLease
 }
 
+// needsLease reports whether this peer is a witness, or the checks of others depend on it for lack of witnesses.
+func (m *Monitor) needsLease() bool {
+	self := m.reactor.Self
+	return m.table.GetReplicaCount(self) > 0 || m.table.GetWitnessCount() < directory.SampleSize && !m.table.IsOutboundOnly(self)
+}
+
+// isIdle reports whether no check is running or scheduled. Only a request or a new replica then starts one.
+func (m *Monitor) isIdle() bool { return m.current.hasEnded && !m.checkTimer.IsRunning() }
+
 // repeatCheck spares the smaller side of a lasting split most of its calls. The first answer from the other side starts a full check.
 func (m *Monitor) repeatCheck() {
 	round := m.current
-	if self := m.reactor.Self; m.retryCount == 0 && m.table.IsOutboundOnly(self) && m.table.GetReplicaCount(self) == 0 {
-		m.checkTimer.Reset(checkBackoff.Max) // Only witnesses and the contacts of clients need a lease.
+	if m.retryCount == 0 && !m.needsLease() {
 		return
 	}
 	if m.retryCount < fullCheckCount || !m.isAdmitted || m.isRevoked() || len(round.unresponsive) == 0 ||
@@ -148,15 +176,50 @@ func (m *Monitor) startCheck() {
 	round := &check{startedAt: m.reactor.GetNow(), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
 	round.startedAtWallTime = m.reactor.Clock.GetWallTime()
 	round.confirmations, m.confirmations = m.confirmations, nil
-	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.finishCheck)
+	first := m.selectMajority(sample)
+	round.unasked = slices.DeleteFunc(slices.Clone(sample), func(peer protocol.PeerID) bool { return slices.Contains(first, peer) })
+	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.continueCheck)
+	if len(round.unasked) > 0 && len(round.confirmations) > 0 {
+		round.timer.Reset(m.getConfirmationTimeout() / 2)
+	} else if len(round.unasked) > 0 {
+		round.timer.Reset(min(m.reactor.ScaleTimeout(hedgeDelay), 2*checkPeriod))
+	}
 	m.checkTimer.Stop()
-	for _, peer := range sample {
+	m.askSample(first)
+}
+
+// selectMajority returns the peers that a check asks first. A majority that answers as connected ends a check, so it
+// returns the one that did so last time, with substitutes for those that have left the sample. Without one it returns the sample.
+func (m *Monitor) selectMajority(sample []protocol.PeerID) []protocol.PeerID {
+	if m.isRevoked() || 2*len(m.lastConnected) <= len(sample) {
+		return sample
+	}
+	kept := slices.DeleteFunc(slices.Clone(m.lastConnected), func(peer protocol.PeerID) bool { return !slices.Contains(sample, peer) })
+	substitutes := slices.DeleteFunc(slices.Clone(sample), func(peer protocol.PeerID) bool { return slices.Contains(kept, peer) })
+	return append(kept, substitutes...)[:min(len(sample)/2+1, len(sample))]
+}
+
+func (m *Monitor) askSample(peers []protocol.PeerID) {
+	round := m.current
+	for _, peer := range peers {
 		m.askPeer(peer, func(reply protocol.Message) {
 			if m.current == round {
 				m.recordReply(peer, reply)
 			}
 		})
 	}
+}
+
+// continueCheck asks the rest of the sample, which gets a whole checkPeriod, or else ends the check.
+func (m *Monitor) continueCheck() {
+	round := m.current
+	if len(round.unasked) == 0 {
+		m.finishCheck()
+		return
+	}
+	round.timer.Reset(checkPeriod)
+	m.askSample(round.unasked)
+	round.unasked = nil
 }
 
 // askPeer merges what the peer knows about this one and its groups. It passes the reply to done, or nil.
@@ -206,7 +269,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 	case *protocol.View:
 		round.unresponsive = slices.DeleteFunc(round.unresponsive, func(other protocol.PeerID) bool { return other == peer })
 		if round.answeredCount++; reply.IsConnected {
-			round.connectedCount++
+			round.connected = append(round.connected, peer)
 		}
 	case *protocol.Revocation:
 		if reply.IsProxy {
@@ -215,8 +278,10 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 		}
 	}
 	// Peers that have only just returned may answer first, so their answers alone do not end a check early.
-	if round.pendingCount == 0 || round.hasEnded || 2*round.connectedCount > len(round.sample) {
+	if round.pendingCount == 0 || round.hasEnded || 2*len(round.connected) > len(round.sample) {
 		m.finishCheck()
+	} else if len(round.unasked) > 0 && !slices.Contains(round.connected, peer) {
+		m.continueCheck()
 	}
 }
 
@@ -224,7 +289,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 func (m *Monitor) finishCheck() {
 	round := m.current
 	isFirstEnd := !round.hasEnded
-	round.hasEnded = true
+	round.hasEnded, m.lastConnected = true, round.connected
 	round.timer.Stop()
 	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
 	if 2*round.answeredCount > len(round.sample) && !m.isRevoked() {
@@ -235,6 +300,7 @@ func (m *Monitor) finishCheck() {
 		m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
 		m.retryCount++
 	}
+	m.releaseRequests()
 	m.finishConfirmations(round)
 }
 

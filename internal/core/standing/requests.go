@@ -11,6 +11,7 @@ const (
 	// proxyCount is the number of peers with which a revoked peer stays in contact.
 	proxyCount      = 3
 	maxProxiedCount = 256
+	maxHeldCount    = 1024
 	maxProxyTimeout = 8 * time.Second
 )
 
@@ -54,11 +55,19 @@ func (m *Monitor) getRevocation(caller protocol.Caller) protocol.Message {
 }
 
 func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {
-	m.detectPause()
+	if m.detectPause(); m.isResuming && len(m.heldRequests) < maxHeldCount {
+		// A refusal would send the caller to further witnesses, and so add to the overload that may have caused the pause.
+		if m.heldRequests = append(m.heldRequests, func() { m.interceptGroupRequest(request, message, next) }); m.current.hasEnded {
+			m.startCheck()
+		}
+		return
+	}
 	if needsContacts(request.Caller) || needsContacts(message.Origin) {
 		request = request.MapReply(func(reply protocol.Message) protocol.Message { return m.addContacts(message, reply) })
 	}
 	switch {
+	case m.isRevoked(): // The request was held during the check that showed it.
+		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is revoked", m.reactor.Self))
 	case request.Caller.IsRestricted():
 		m.proxyRevokedRequest(request, message)
 	case !m.isAdmitted:
@@ -69,6 +78,14 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		next(request.MapReply(markIsolated), message)
 	default:
 		next(request, message)
+	}
+}
+
+func (m *Monitor) releaseRequests() {
+	held := m.heldRequests
+	m.heldRequests, m.isResuming = nil, false
+	for _, resumeRequest := range held {
+		m.reactor.Defer(resumeRequest)
 	}
 }
 
