@@ -80,8 +80,8 @@ func TestEmptyPeerInDangerKeepsFewAddressesAndRejoins(t *testing.T) {
 		return findSurveyedPeer(survey, endangered.ID).State == admin.StateActive
 	})
 	cluster.WaitUntil("the cleared peer has saved every address", func(context.Context) error {
-		if table, _ := opened.ReadTable(); table.GetPeerCount() != peerCount {
-			return fmt.Errorf("its directory file has %d peers", table.GetPeerCount())
+		if table, _ := opened.ReadTable(); table.GetIDCount() != peerCount {
+			return fmt.Errorf("its directory file has %d peers", table.GetIDCount())
 		}
 		return nil
 	})

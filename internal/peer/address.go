@@ -38,7 +38,7 @@ func chooseAddress(settings datadir.Config, bound *net.TCPAddr, table *directory
 func findSourceHost(table *directory.Table) string {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	for index := range min(table.GetPeerCount(), routeLookupCount) {
+	for index := range min(table.GetUnexpiredCount(), routeLookupCount) {
 		// Connecting a UDP socket selects a route and sends nothing.
 		if conn, err := new(net.Dialer).DialContext(ctx, "udp", table.GetPeerAt(index).Address); err == nil {
 			defer conn.Close()

@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/access/identity"
 	"custody/internal/core/directory"
+	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -56,9 +57,14 @@ func (p *Peer) maintainCertificate() {
 
 func (p *Peer) announceRecord() {
 	r := p.host.Reactor
-	for range ownRecordFanout {
-		if record := p.table.GetPeerAt(r.Random.IntN(p.table.GetPeerCount())); record.ID != p.GetID() {
-			r.Notify(record.ID, &protocol.AnnounceRecord{Record: p.node.Gossip.GetSelf()})
+	sentCount := 0
+	for id := range membership.DrawPeers(r.Random, p.table) {
+		if sentCount == ownRecordFanout {
+			break
+		}
+		if id != p.GetID() && !p.table.IsAbsent(id) {
+			r.Notify(id, &protocol.AnnounceRecord{Record: p.node.Gossip.GetSelf()})
+			sentCount++
 		}
 	}
 }

@@ -15,8 +15,9 @@ const (
 	urgentSaveDelay = 50 * time.Millisecond
 	// Other changes are hints. Their delay grows with the table, which bounds the write rate at about 2 KB/s,
 	// and as much again for the erasure of the replaced file.
-	minSaveDelay     = 5 * time.Second
-	saveDelayPerPeer = 50 * time.Millisecond
+	minSaveDelay       = 5 * time.Second
+	saveDelayPerRecord = 42 * time.Millisecond
+	saveDelayPerID     = 8 * time.Millisecond
 )
 
 // tableSaver writes the directory table to the disk after it changes. Orders go to a small file of their own first.
@@ -65,7 +66,8 @@ func (s *tableSaver) handleChange(change directory.Change) {
 	if isUrgent || s.retention != datadir.RetainAll && s.getDueRetention() != s.retention {
 		s.timer.RunWithin(urgentSaveDelay)
 	} else if !s.timer.IsRunning() {
-		delay := max(minSaveDelay, time.Duration(s.peer.table.GetPeerCount())*saveDelayPerPeer)
+		table := s.peer.table
+		delay := max(minSaveDelay, time.Duration(table.GetUnexpiredCount())*saveDelayPerRecord+time.Duration(table.GetIDCount())*saveDelayPerID)
 		s.timer.Reset(s.peer.host.Reactor.AddJitter(delay))
 	}
 }

@@ -45,8 +45,8 @@ func (t *Table) GetFault(id protocol.PeerID) protocol.RefusalReason {
 
 // ListAbsentPeers returns the peers that are not retired, and whose absence began no later than latestStart.
 func (t *Table) ListAbsentPeers(latestStart protocol.Timestamp) (ids []protocol.PeerID) {
-	for index := range t.GetPeerCount() {
-		if record := t.GetPeerAt(index); record.AbsentSince != 0 && record.AbsentSince <= latestStart && !t.IsRetired(record.ID) {
+	for record := range t.IterateAllRecords {
+		if record.AbsentSince != 0 && record.AbsentSince <= latestStart && !t.IsRetired(record.ID) {
 			ids = append(ids, record.ID)
 		}
 	}
@@ -71,12 +71,9 @@ func (t *Table) removePeer(id protocol.PeerID) {
 	}
 }
 
-// CountRecentAbsences counts the peers that are not retired, and whose absence began after earliestStart.
-func (t *Table) CountRecentAbsences(earliestStart protocol.Timestamp) (count int) {
-	for index := range t.GetUnexpiredCount() {
-		if id := t.GetPeerIDAt(index); t.IsAbsent(id) && !t.IsRetired(id) && t.GetPeerAt(index).AbsentSince > earliestStart {
-			count++
-		}
-	}
-	return count
+// CountRecentAbsences estimates the number of peers that are not retired, and whose absence began after earliestStart.
+func (t *Table) CountRecentAbsences(earliestStart protocol.Timestamp) int {
+	return t.EstimateCount(func(record protocol.PeerRecord) bool {
+		return record.AbsentSince > earliestStart && t.IsAbsent(record.ID) && !t.IsRetired(record.ID)
+	})
 }

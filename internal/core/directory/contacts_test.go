@@ -15,7 +15,7 @@ func TestRetainedContactsDoNotChangeWithTheirState(t *testing.T) {
 	testassert.RequireNoError(t, union.MergeEncoded(table.EncodeWithContacts(100, 2)))
 	table.MergePeer(protocol.PeerRecord{ID: union.GetPeerIDAt(0), Address: "host:1", Revision: 1, State: protocol.PeerDanger})
 	testassert.RequireNoError(t, union.MergeEncoded(table.EncodeWithContacts(100, 2)))
-	if count := union.GetPeerCount(); count != 2 {
+	if count := union.GetIDCount(); count != 2 {
 		t.Errorf("two files together have %d addresses, expected 2", count)
 	}
 }

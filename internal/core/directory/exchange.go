@@ -63,7 +63,7 @@ func (e *exchange) compareDigests() {
 			e.done(protocol.NewError(protocol.CodeInvalid, "peer %s sent %d bucket digests, expected %d", e.peer, len(reply.Buckets), bucketCount))
 			return
 		}
-		e.partBits = uint8(min(bits.Len(uint(e.table.GetPeerCount()/peerBucketCount/minPartSize/2)), maxPartBits))
+		e.partBits = uint8(min(bits.Len(uint(e.table.GetIDCount()/peerBucketCount/minPartSize/2)), maxPartBits))
 		var parts []protocol.BucketPart
 		for index, remoteDigest := range reply.Buckets {
 			switch {
@@ -142,6 +142,9 @@ func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 		if err != nil {
 			e.done(err)
 			return
+		}
+		if !e.isGossip {
+			page.Entries.Peers = nil // None is pushed, and there may be millions.
 		}
 		visitDigests(&page.Entries, func(entryDigest digest) { e.received[entryDigest] = struct{}{} })
 		for _, group := range page.OutdatedGroups {

@@ -57,7 +57,7 @@ func (e *expiredPeer) getRecord(highByte int) protocol.PeerRecord {
 
 // encodeExpiredPeers returns DirectorySnapshot.ExpiredPeers.
 func (t *Table) encodeExpiredPeers() []byte {
-	encoded := make([]byte, 0, (t.GetPeerCount()-t.GetUnexpiredCount())*(1+expiredPeerSize))
+	encoded := make([]byte, 0, (t.GetIDCount()-t.GetUnexpiredCount())*(1+expiredPeerSize))
 	for highByte := range t.peers.buckets {
 		for _, expired := range t.peers.buckets[highByte].expired {
 			encoded = append(append(encoded, byte(highByte)), expired[:]...)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 
 	"custody/internal/protocol"
 )
@@ -40,7 +39,7 @@ func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte
 		}
 	}
 	snapshot.Entries.Orders = t.listSignedOrders(0)
-	return frameFile(protocol.Encode(&snapshot))
+	return encodeFile(&snapshot)
 }
 
 // GetOrderCount returns the number of orders that the table has ever accepted.
@@ -49,7 +48,7 @@ func (t *Table) GetOrderCount() int { return len(t.orders) }
 // EncodeOrders is like Encode for only the orders that arrived after the first skippedCount.
 func (t *Table) EncodeOrders(skippedCount int) []byte {
 	entries := protocol.DirectoryEntries{Orders: t.listSignedOrders(skippedCount)}
-	return frameFile(protocol.Encode(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries}))
+	return encodeFile(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries})
 }
 
 func (t *Table) listSignedOrders(skippedCount int) (orders []protocol.SignedOrder) {
@@ -61,9 +60,16 @@ func (t *Table) listSignedOrders(skippedCount int) (orders []protocol.SignedOrde
 	return orders
 }
 
-func frameFile(body []byte) []byte {
-	header := binary.BigEndian.AppendUint32(append([]byte(fileMagic), fileVersion), crc32.ChecksumIEEE(body))
-	return slices.Concat(header, body)
+func encodeFile(snapshot *protocol.DirectorySnapshot) []byte {
+	file, _ := snapshot.MarshalMsg(make([]byte, fileHeaderSize, fileHeaderSize+snapshot.Msgsize())) // It fails only for a Payload.
+	return fillFileHeader(file)
+}
+
+func fillFileHeader(file []byte) []byte {
+	copy(file, fileMagic)
+	file[versionOffset] = fileVersion
+	binary.BigEndian.PutUint32(file[checksumOffset:], crc32.ChecksumIEEE(file[fileHeaderSize:]))
+	return file
 }
 
 // MergeEncoded merges the result of Encode. A file that is damaged, or belongs to another archive, changes nothing.

@@ -199,8 +199,8 @@ func TestBulkChangeIsPagedAndOverflowsIntoAntiEntropy(t *testing.T) {
 	c.peers[3].process.Run(func() { _ = c.peers[3].table.mergeEntries(&protocol.DirectoryEntries{Peers: records}) })
 	c.waitForConvergence("bulk change", 15*time.Second)
 	administrator := c.startClient(protocol.RoleAdministrator)
-	if c.synchronizeClient(administrator); administrator.table.GetPeerCount() != 12000 {
-		t.Errorf("client has %d peers, expected 12000", administrator.table.GetPeerCount())
+	if c.synchronizeClient(administrator); administrator.table.GetIDCount() != 12000 {
+		t.Errorf("client has %d peers, expected 12000", administrator.table.GetIDCount())
 	}
 }
 

@@ -13,8 +13,9 @@ import (
 type peerStore struct {
 	codec   recordCodec
 	buckets [peerBucketCount]peerBucket
-	// Element i counts the entries in the buckets up to and including i.
-	recordCounts, expiredCounts cumulativeCounts
+	// Element i counts the unexpired records in the buckets up to and including i.
+	recordCounts cumulativeCounts
+	expiredCount int
 }
 
 // peerBucket has the peers whose IDs share their high byte, in ID order. An ID is in ids or in expired, never in both.
@@ -100,14 +101,10 @@ func (s *peerStore) getRecord(id protocol.PeerID) (protocol.PeerRecord, bool) {
 	return protocol.PeerRecord{}, false
 }
 
-// getIDAt numbers the unexpired peers in ID order, and then the expired ones.
+// getIDAt numbers the unexpired peers in ID order.
 func (s *peerStore) getIDAt(index int) protocol.PeerID {
-	if index < s.recordCounts.getTotal() {
-		highByte, index := s.recordCounts.splitIndex(index)
-		return s.buckets[highByte].ids[index]
-	}
-	highByte, index := s.expiredCounts.splitIndex(index - s.recordCounts.getTotal())
-	return s.buckets[highByte].expired[index].getID(highByte)
+	highByte, localIndex := s.recordCounts.splitIndex(index)
+	return s.buckets[highByte].ids[localIndex]
 }
 
 func (s *peerStore) putRecord(record *protocol.PeerRecord, flags peerFlags) {
@@ -117,7 +114,7 @@ func (s *peerStore) putRecord(record *protocol.PeerRecord, flags peerFlags) {
 		s.removeRecord(record.ID)
 		index, _ := b.searchExpired(record.ID)
 		b.expired = replaceElements(b.expired, index, index, newExpiredPeer(record))
-		s.expiredCounts.addToBucket(highByte, 1)
+		s.expiredCount++
 		return
 	}
 	index, found := slices.BinarySearch(b.ids, record.ID)
@@ -137,7 +134,7 @@ func (s *peerStore) removeRecord(id protocol.PeerID) {
 		s.recordCounts.addToBucket(getHighByte(id), -1)
 	} else if index, found := b.searchExpired(id); found {
 		b.expired = replaceElements(b.expired, index, index+1)
-		s.expiredCounts.addToBucket(getHighByte(id), -1)
+		s.expiredCount--
 	}
 }
 
@@ -158,6 +155,17 @@ func (s *peerStore) iterateRange(first, last protocol.PeerID) iter.Seq[protocol.
 				index++
 			}
 			if record.ID > last || !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+// IterateAllRecords yields every record in ID order, including the expired ones. The table must not change meanwhile.
+func (t *Table) IterateAllRecords(yield func(protocol.PeerRecord) bool) {
+	for highByte := range uint16(peerBucketCount) {
+		for record := range t.iteratePart(firstPeerBucket+highByte, 0, 0) {
+			if !yield(record) {
 				return
 			}
 		}

@@ -41,14 +41,13 @@ func TestTableAgreesWithMapOfRecords(t *testing.T) {
 	}
 	for _, table := range []*Table{table, loaded} {
 		actual, eligibleCount := map[protocol.PeerID]protocol.PeerRecord{}, 0
-		for index := range table.GetPeerCount() {
-			record := table.GetPeerAt(index)
+		for record := range table.IterateAllRecords {
 			if actual[record.ID] = record; record.AbsentSince == 0 && table.IsEligibleIfPresent(&record) {
 				eligibleCount++
 			}
 		}
-		if !maps.Equal(actual, expected) || table.GetPeerCount() != len(expected) || table.GetEligibleCount() != eligibleCount {
-			t.Errorf("table has %d records and %d eligible peers, expected the %d records of the map and %d", table.GetPeerCount(), table.GetEligibleCount(), len(expected), eligibleCount)
+		if !maps.Equal(actual, expected) || table.GetIDCount() != len(expected) || table.GetEligibleCount() != eligibleCount {
+			t.Errorf("table has %d records and %d eligible peers, expected the %d records of the map and %d", table.GetIDCount(), table.GetEligibleCount(), len(expected), eligibleCount)
 		}
 	}
 }
@@ -60,14 +59,14 @@ func TestStaleRecordRevivesNeitherExpiredNorRemovedPeer(t *testing.T) {
 	table.MergePeer(report)
 	table.ExpirePeer(stale.ID)
 	if table.MergePeer(stale) || table.MergePeer(report) || table.GetUnexpiredCount() != 0 || len(table.ListAbsentPeers(simnet.WallClockOrigin)) != 0 {
-		t.Errorf("record = %+v, expected an expired one whose absence is no longer than reported", table.GetPeerAt(0))
+		t.Errorf("record = %+v, expected an expired one whose absence is no longer than reported", slices.Collect(table.IterateAllRecords))
 	}
 	other := NewTable(testArchive)
 	for _, table := range []*Table{table, other} {
 		mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{stale.ID}, RemovesRecords: true})
 	}
-	if table.MergePeer(stale) || table.GetPeerCount() != 0 || table.rootDigest != other.rootDigest || !slices.Equal(table.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
-		t.Errorf("table has %d records and the removed peers %v, expected only the removed peer %s", table.GetPeerCount(), table.ListRemovedPeers(), stale.ID)
+	if table.MergePeer(stale) || table.GetIDCount() != 0 || table.rootDigest != other.rootDigest || !slices.Equal(table.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
+		t.Errorf("table has %d records and the removed peers %v, expected only the removed peer %s", table.GetIDCount(), table.ListRemovedPeers(), stale.ID)
 	}
 }
 

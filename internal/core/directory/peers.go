@@ -10,6 +10,8 @@ import (
 const (
 	// MaxPeerCount is the largest number of unexpired peer records in a table.
 	MaxPeerCount = 1 << 18
+	// MaxScanLength bounds the records that one choice of peers examines. IDs are random, so any range of them is a uniform sample.
+	MaxScanLength = 1024
 	// maxIDCount also counts expired peers. It is 12 years of 12,000 peers that lose 5% an hour, without any revocation.
 	maxIDCount   = 1 << 26
 	maxFaultSize = 32
@@ -52,13 +54,13 @@ func ValidatePeer(record protocol.PeerRecord) error {
 // GetPeer returns the newest known record of a peer, which may be expired.
 func (t *Table) GetPeer(id protocol.PeerID) (protocol.PeerRecord, bool) { return t.peers.getRecord(id) }
 
-// GetPeerCount returns the number of records, including those of absent, expired and retired peers.
-func (t *Table) GetPeerCount() int { return t.GetUnexpiredCount() + t.peers.expiredCounts.getTotal() }
+// GetIDCount returns the number of records, including the expired ones, of which there can be millions.
+func (t *Table) GetIDCount() int { return t.GetUnexpiredCount() + t.peers.expiredCount }
 
-// GetUnexpiredCount returns the number of records that have not expired. They have the lowest indexes.
+// GetUnexpiredCount returns the number of records that have not expired.
 func (t *Table) GetUnexpiredCount() int { return t.peers.recordCounts.getTotal() }
 
-// GetPeerIDAt returns the ID at an index below GetPeerCount. Any change of the table may change the indexes.
+// GetPeerIDAt returns the ID at an index below GetUnexpiredCount. Any change of the table may change the indexes.
 func (t *Table) GetPeerIDAt(index int) protocol.PeerID { return t.peers.getIDAt(index) }
 
 // GetPeerAt returns the record of GetPeerIDAt(index).
@@ -67,11 +69,22 @@ func (t *Table) GetPeerAt(index int) protocol.PeerRecord {
 	return record
 }
 
+// EstimateCount returns the number of unexpired records that isCounted accepts. It is exact for up to MaxScanLength records.
+func (t *Table) EstimateCount(isCounted func(protocol.PeerRecord) bool) int {
+	count, sampleSize := 0, min(t.GetUnexpiredCount(), MaxScanLength)
+	for index := range sampleSize {
+		if isCounted(t.GetPeerAt(index)) {
+			count++
+		}
+	}
+	return count * t.GetUnexpiredCount() / max(sampleSize, 1)
+}
+
 // MergePeer stores a record if it is valid and newer than the known one, and reports whether it did. At one revision
 // a report of absence is newer. Between other records of one revision, which a rolled-back disk can produce, the higher digest wins.
 func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 	previous, isKnown := t.GetPeer(record.ID)
-	isFull := t.GetPeerCount() >= maxIDCount || t.GetUnexpiredCount() >= MaxPeerCount && !record.IsExpired()
+	isFull := t.GetIDCount() >= maxIDCount || t.GetUnexpiredCount() >= MaxPeerCount && !record.IsExpired()
 	if record.Revision < previous.Revision || record == previous || !isKnown && (isFull || record.ID != t.owner && t.effects.revoked.isRemoved(record.ID)) || ValidatePeer(record) != nil {
 		return false
 	}

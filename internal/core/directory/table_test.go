@@ -122,7 +122,7 @@ func TestReplicaCountsFollowNewestRoutes(t *testing.T) {
 func TestMonitorsAreFirstEligibleNonMembersOnRing(t *testing.T) {
 	table := createFullTable(700)
 	var ids []protocol.PeerID
-	for index := range table.GetPeerCount() {
+	for index := range table.GetIDCount() {
 		ids = append(ids, table.GetPeerAt(index).ID)
 	}
 	mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Peers: ids[:200]})
@@ -249,8 +249,8 @@ func TestDamagedOrForeignFileChangesNothing(t *testing.T) {
 	}
 	for _, file := range files {
 		loaded := NewTable(testArchive)
-		if err := loaded.MergeEncoded(file); err == nil || loaded.GetPeerCount() > 0 {
-			t.Fatalf("MergeEncoded(%x) = %v with %d peers, expected an error and 0", file, err, loaded.GetPeerCount())
+		if err := loaded.MergeEncoded(file); err == nil || loaded.GetIDCount() > 0 {
+			t.Fatalf("MergeEncoded(%x) = %v with %d peers, expected an error and 0", file, err, loaded.GetIDCount())
 		}
 	}
 }
@@ -265,7 +265,7 @@ func FuzzMergeEncoded(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		loaded, reloaded := NewTable(testArchive), NewTable(testArchive)
 		_ = loaded.MergeEncoded(body)
-		_ = loaded.MergeEncoded(frameFile(body))
+		_ = loaded.MergeEncoded(fillFileHeader(append(make([]byte, fileHeaderSize), body...)))
 		if err := reloaded.MergeEncoded(loaded.Encode()); err != nil || reloaded.rootDigest != loaded.rootDigest {
 			t.Errorf("round trip error = %v, root digest = %x; expected nil and %x", err, reloaded.rootDigest, loaded.rootDigest)
 		}

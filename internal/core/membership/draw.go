@@ -8,13 +8,13 @@ import (
 	"custody/internal/protocol"
 )
 
-// DrawPeers yields every unexpired peer once, in uniformly random order. Each step takes constant time.
+// DrawPeers yields up to directory.MaxScanLength distinct unexpired peers, uniformly at random. Each step takes constant time.
 // The table must not change meanwhile.
 func DrawPeers(random *rand.Rand, table *directory.Table) iter.Seq[protocol.PeerID] {
 	return func(yield func(protocol.PeerID) bool) {
 		// This is a Fisher-Yates shuffle that stores only the displacement of the elements that it has moved.
 		displacements := map[int]int{}
-		for last := table.GetUnexpiredCount() - 1; last >= 0; last-- {
+		for last := table.GetUnexpiredCount() - 1; last >= max(0, table.GetUnexpiredCount()-directory.MaxScanLength); last-- {
 			index := random.IntN(last + 1)
 			if !yield(table.GetPeerIDAt(index + displacements[index])) {
 				return

@@ -29,7 +29,7 @@ type HolderLister func(protocol.GroupID) []protocol.HolderLoad
 func scheduleExpiry(c peerContext, listHolders HolderLister) {
 	c.reactor.RunAfter(c.reactor.AddJitter(expiryInterval), func() {
 		retainRecordedHolders(c, listHolders)
-		expireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
+		ExpireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
 		c.reactor.ForgetSuspects()
 		scheduleExpiry(c, listHolders)
 	})
@@ -59,8 +59,8 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister) {
 	c.table.SetRecordedHolders(holders)
 }
 
-// expireAddresses also keeps the addresses of witnesses, whose groups may be waiting for them.
-func expireAddresses(table *directory.Table, self protocol.PeerID, now protocol.Timestamp) {
+// ExpireAddresses drops the addresses of the peers that have been absent for long. It keeps those of witnesses, whose groups may be waiting for them.
+func ExpireAddresses(table *directory.Table, self protocol.PeerID, now protocol.Timestamp) {
 	type absence struct {
 		peer     protocol.PeerID
 		duration time.Duration

@@ -39,11 +39,13 @@ func TestSplitThatOutlastsAddressesHeals(t *testing.T) {
 	c.skipDays(8)
 	for _, peer := range c.peers {
 		table := peer.table
-		if expected := table.GetEligibleCount() + retainedAddressCount; table.GetUnexpiredCount() != expected || table.GetPeerCount() != 100 {
-			t.Fatalf("table has %d addresses and %d IDs, expected %d and 100", table.GetUnexpiredCount(), table.GetPeerCount(), expected)
+		if expected := table.GetEligibleCount() + retainedAddressCount; table.GetUnexpiredCount() != expected || table.GetIDCount() != 100 {
+			t.Fatalf("table has %d addresses and %d IDs, expected %d and 100", table.GetUnexpiredCount(), table.GetIDCount(), expected)
 		}
-		if expired := table.GetPeerAt(99); expired.Address != "" || expired.Domain != "" || table.IsRetired(expired.ID) {
-			t.Fatalf("expired record = %+v, expected an unretired ID without address and domain", expired)
+		for record := range table.IterateAllRecords {
+			if record.IsExpired() && (record.Domain != "" || table.IsRetired(record.ID)) {
+				t.Fatalf("expired record = %+v, expected an unretired ID without address and domain", record)
+			}
 		}
 	}
 	c.splitNetwork(0)
@@ -55,7 +57,7 @@ func TestExpiredPeerReturnsWhenNearlyAllItsContactsAreGone(t *testing.T) {
 	c := startCluster(t, 10)
 	stale, self := directory.NewTable(testArchive), createRecord(c.Random)
 	stale.MergePeer(c.peers[0].gossip.GetSelf())
-	for record := self; stale.GetPeerCount() < 1000; record = createRecord(c.Random) {
+	for record := self; stale.GetIDCount() < 1000; record = createRecord(c.Random) {
 		stale.MergePeer(record)
 		c.peers[0].process.Run(func() {
 			c.peers[0].table.MergePeer(protocol.PeerRecord{ID: record.ID, Revision: record.Revision, AbsentSince: simnet.WallClockOrigin})
@@ -65,8 +67,8 @@ func TestExpiredPeerReturnsWhenNearlyAllItsContactsAreGone(t *testing.T) {
 	self.Address = "moved:7420" // Its revision does not rise, as after a rollback without a clock.
 	c.peers = append(c.peers, c.startPeer(self, stale.Encode()))
 	t.Log("return with 1 of 999 contacts:", c.waitForEligiblePeers(3*time.Minute, c.peers))
-	if table := c.peers[5].table; table.GetUnexpiredCount() != 11 || table.GetPeerCount() != 1009 {
-		t.Errorf("table has %d addresses and %d IDs after the return, expected 11 and 1009", table.GetUnexpiredCount(), table.GetPeerCount())
+	if table := c.peers[5].table; table.GetUnexpiredCount() != 11 || table.GetIDCount() != 1009 {
+		t.Errorf("table has %d addresses and %d IDs after the return, expected 11 and 1009", table.GetUnexpiredCount(), table.GetIDCount())
 	}
 }
 
@@ -78,9 +80,9 @@ func TestWitnessAddressDoesNotExpire(t *testing.T) {
 		table.MergePeer(protocol.PeerRecord{ID: id + 1, Address: "host:1", AbsentSince: 1})
 	}
 	table.MergeRoute(protocol.Route{Position: 1, Members: []protocol.Member{{Peer: witness, Replica: 1}}})
-	expireAddresses(table, 0, simnet.WallClockOrigin)
-	if expired := table.GetPeerAt(int(witness) - 1); table.GetUnexpiredCount() != int(witness)-1 || expired.ID != witness-1 {
-		t.Errorf("%d addresses remain and the last record is %+v, expected only peer %d to expire", table.GetUnexpiredCount(), expired, witness-1)
+	ExpireAddresses(table, 0, simnet.WallClockOrigin)
+	if expired, _ := table.GetPeer(witness - 1); table.GetUnexpiredCount() != int(witness)-1 || !expired.IsExpired() {
+		t.Errorf("%d addresses remain and a record is %+v, expected only peer %d to expire", table.GetUnexpiredCount(), expired, witness-1)
 	}
 }
 
@@ -134,7 +136,7 @@ func (c *churningTable) joinPeer() protocol.PeerID {
 		record.Domain = fmt.Sprintf("region-%d", c.random.IntN(500))
 	}
 	if !c.MergePeer(record) {
-		panic(fmt.Sprintf("the table is full at %d IDs", c.GetPeerCount()))
+		panic(fmt.Sprintf("the table is full at %d IDs", c.GetIDCount()))
 	}
 	return record.ID
 }
@@ -154,7 +156,7 @@ func runChurn(peerCount int, duration, sweepInterval time.Duration) *churningTab
 			c.MergePeer(record)
 			c.live[index] = c.joinPeer()
 		}
-		expireAddresses(c.Table, 1, c.now)
+		ExpireAddresses(c.Table, 1, c.now)
 	}
 	for group := range testArchive.GroupCount {
 		route := protocol.Route{Group: protocol.GroupID(group), Position: 1}
@@ -181,7 +183,7 @@ func TestTableOf100000LivePeersFitsIn6MB(t *testing.T) {
 	baseline := measureHeap()
 	table := runChurn(100_000, 3*time.Hour, expiryInterval)
 	size := measureHeap() - baseline
-	t.Logf("%.2f MB for %d addresses and %d IDs", size/1e6, table.GetUnexpiredCount(), table.GetPeerCount())
+	t.Logf("%.2f MB for %d addresses and %d IDs", size/1e6, table.GetUnexpiredCount(), table.GetIDCount())
 	if size > 6e6 || table.GetEligibleCount() != 100_000 {
 		t.Errorf("%d eligible peers take %.0f bytes, expected 100000 in at most 6 MB", table.GetEligibleCount(), size)
 	}
@@ -190,13 +192,13 @@ func TestTableOf100000LivePeersFitsIn6MB(t *testing.T) {
 func TestYearOfChurn(t *testing.T) {
 	baseline := measureHeap()
 	month := runChurn(*yearPeerCount, 30*day, 3*day)
-	monthSize, monthCount := measureHeap()-baseline, month.GetPeerCount()
+	monthSize, monthCount := measureHeap()-baseline, month.GetIDCount()
 	table := runChurn(*yearPeerCount, 366*day, 3*day)
-	addedCount := table.GetPeerCount() - monthCount
+	addedCount := table.GetIDCount() - monthCount
 	checkSize := func(kind string) {
 		size := measureHeap() - baseline
 		sizePerID := (size - monthSize) / float64(addedCount)
-		t.Logf("%.1f MB with %d addresses and %d IDs; %.2f bytes for each further %s ID", size/1e6, table.GetUnexpiredCount(), table.GetPeerCount(), sizePerID, kind)
+		t.Logf("%.1f MB with %d addresses and %d IDs; %.2f bytes for each further %s ID", size/1e6, table.GetUnexpiredCount(), table.GetIDCount(), sizePerID, kind)
 		if sizePerID > 16 || table.GetEligibleCount() != *yearPeerCount {
 			t.Errorf("%d peers are eligible, expected %d and at most 16 bytes for each %s ID", table.GetEligibleCount(), *yearPeerCount, kind)
 		}

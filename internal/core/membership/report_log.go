@@ -48,7 +48,7 @@ func startReportLog(shared peerContext) *reportLog {
 func (l *reportLog) appendReport(change directory.Change) {
 	if change.Kind == directory.ChangePeer && l.table.IsReportedAbsent(change.Peer) && !l.table.IsAbsent(change.Peer) {
 		record, _ := l.table.GetPeer(change.Peer)
-		l.reports = append(l.reports, report{record.ID, record.Revision, l.reactor.GetNow(), l.table.GetPeerCount()})
+		l.reports = append(l.reports, report{record.ID, record.Revision, l.reactor.GetNow(), l.table.GetIDCount()})
 		l.timer.RunWithin(refutationTimeout)
 	}
 }
@@ -81,7 +81,7 @@ func (l *reportLog) takeExhaustion() (wasExhausted bool) {
 }
 
 func (l *reportLog) isBudgetExhausted() bool {
-	joinedCount := max(0, l.table.GetPeerCount()-l.reports[0].idCount)
+	joinedCount := max(0, l.table.GetIDCount()-l.reports[0].idCount)
 	if len(l.reports) >= maxReportedPeerCount+joinedCount {
 		return true
 	}

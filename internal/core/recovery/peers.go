@@ -22,12 +22,11 @@ const (
 // listPeers returns the sorted IDs of the known peers whose record isSelected accepts.
 func (r *Run) listPeers(isSelected func(protocol.PeerRecord) bool) []protocol.PeerID {
 	peers := []protocol.PeerID{}
-	for index := range r.config.Table.GetPeerCount() {
-		if record := r.config.Table.GetPeerAt(index); isSelected(record) {
+	for record := range r.config.Table.IterateAllRecords {
+		if isSelected(record) {
 			peers = append(peers, record.ID)
 		}
 	}
-	slices.Sort(peers)
 	return peers
 }
 

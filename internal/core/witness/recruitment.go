@@ -60,13 +60,10 @@ func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
 }
 
 // countOutboundOnlyHolders counts the peers that can take no replica, but can rotate the group's objects among themselves.
-func (r *repairer) countOutboundOnlyHolders() (count int) {
-	for index := range r.table.GetUnexpiredCount() {
-		if record := r.table.GetPeerAt(index); record.Reachability.KeepsPorts && r.table.IsEligible(record.ID) && !r.leader.GetRoute().HasPeer(record.ID) {
-			count++
-		}
-	}
-	return count
+func (r *repairer) countOutboundOnlyHolders() int {
+	return r.table.EstimateCount(func(record protocol.PeerRecord) bool {
+		return record.Reachability.KeepsPorts && r.table.IsEligible(record.ID) && !r.leader.GetRoute().HasPeer(record.ID)
+	})
 }
 
 // recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
+	"custody/internal/core/membership"
 	"custody/internal/protocol"
 )
 
@@ -56,7 +58,7 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 func (c *cache) loadContacts(self protocol.PeerID) []protocol.PeerRecord {
 	learned, whole := directory.NewTable(c.table.GetArchive()), directory.NewTable(c.table.GetArchive())
 	mergeFile(learned, c.contactsPath)
-	for index := range learned.GetPeerCount() {
+	for index := range learned.GetUnexpiredCount() {
 		c.contacts = append(c.contacts, learned.GetPeerAt(index))
 	}
 	if c.isAdministrator {
@@ -108,6 +110,9 @@ func (c *cache) saveContacts(contacts []protocol.PeerRecord) {
 	}
 	if !c.hasChanges || c.isSaving.Swap(true) {
 		return
+	}
+	if c.isAdministrator {
+		membership.ExpireAddresses(c.table, 0, protocol.NewTimestamp(time.Now()))
 	}
 	c.hasChanges = false
 	encoded := c.encodeFile()

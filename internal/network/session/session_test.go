@@ -247,3 +247,24 @@ func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 		t.Fatal("100 refreshes did not find the revocation")
 	}
 }
+
+// Without expiry, the cache of an administrator who connects daily would reach directory.MaxPeerCount.
+func TestAdministratorExpiresTheAddressesOfAbsentPeers(t *testing.T) {
+	const absentCount = 100
+	archive := newTestArchive(t)
+	archive.clientRole = protocol.RoleAdministrator
+	peer := archive.startPeer(1)
+	archive.updateTables(func(table *directory.Table) {
+		for index := range protocol.PeerID(absentCount) {
+			table.MergePeer(protocol.PeerRecord{ID: 1000 + index, Address: peer.record.Address, AbsentSince: 1})
+		}
+	})
+	opened := testassert.RequireValue(archive.openSession(peer.record))
+	defer opened.Close()
+	testassert.RequireNoError(t, opened.Refresh(t.Context()))
+	opened.AccessTable(func(table *directory.Table) {
+		if table.GetIDCount() != absentCount+1 || table.GetUnexpiredCount() > absentCount/10 {
+			t.Errorf("the table has %d IDs and %d addresses, expected %d and at most %d", table.GetIDCount(), table.GetUnexpiredCount(), absentCount+1, absentCount/10)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
 	"custody/internal/operator/roster"
 	"custody/internal/protocol"
 )
@@ -29,7 +30,6 @@ func (a *Admin) ResolvePeers(references []roster.PeerReference) ([]protocol.Peer
 	}
 	matches := map[roster.PeerReference][]protocol.PeerID{}
 	for _, peer := range a.ListKnownPeers() {
-		matches[roster.PeerReference{ID: peer.ID}] = []protocol.PeerID{peer.ID}
 		if address, _, err := roster.ParseAddress(peer.Address); err == nil && !peer.State.IsRetired() {
 			byAddress := roster.PeerReference{Address: address}
 			matches[byAddress] = append(matches[byAddress], peer.ID)
@@ -37,13 +37,22 @@ func (a *Admin) ResolvePeers(references []roster.PeerReference) ([]protocol.Peer
 	}
 	var ids []protocol.PeerID
 	for _, reference := range references {
-		if len(matches[reference]) == 0 {
+		if a.isKnownPeer(reference.ID) {
+			ids = append(ids, reference.ID)
+		} else if len(matches[reference]) == 0 {
 			return nil, protocol.NewError(protocol.CodeInvalid, "%s is not a peer of the archive: 'custody peers' lists them", reference)
 		}
 		ids = append(ids, matches[reference]...)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil
+}
+
+func (a *Admin) isKnownPeer(id protocol.PeerID) bool {
+	return readTable(a, func(table *directory.Table) bool {
+		_, isKnown := table.GetPeer(id)
+		return isKnown
+	})
 }
 
 // RaiseAlert puts peers in danger. It publishes the order, and also sends it to each of them directly.
@@ -91,17 +100,21 @@ func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, 
 
 // listPeersInScope returns sorted IDs of peers that are not retired. expired has the others whose domain is unknown, if scope has a domain.
 func (a *Admin) listPeersInScope(scope AlertScope) (ids, expired []protocol.PeerID) {
-	listed := slices.Sorted(slices.Values(scope.Peers))
-	for _, peer := range a.ListKnownPeers() {
-		switch _, isListed := slices.BinarySearch(listed, peer.ID); {
-		case peer.State.IsRetired():
-		case isListed || scope.Domain != "" && peer.Domain == scope.Domain:
-			ids = append(ids, peer.ID)
-		case scope.Domain != "" && peer.Address == "":
-			expired = append(expired, peer.ID)
+	ids = slices.DeleteFunc(slices.Clone(scope.Peers), func(id protocol.PeerID) bool { return !a.isKnownPeer(id) || a.isRetiredPeer(id) })
+	if scope.Domain != "" {
+		expired = slices.DeleteFunc(a.listExpiredPeers(), func(id protocol.PeerID) bool { return slices.Contains(ids, id) })
+		for _, peer := range a.ListKnownPeers() {
+			if peer.Domain == scope.Domain && !peer.State.IsRetired() {
+				ids = append(ids, peer.ID)
+			}
 		}
 	}
-	return ids, expired
+	slices.Sort(ids)
+	return slices.Compact(ids), expired
+}
+
+func (a *Admin) isRetiredPeer(id protocol.PeerID) bool {
+	return readTable(a, func(table *directory.Table) bool { return table.IsRetired(id) })
 }
 
 // selectExpiredHolders returns those of the expired peers that hold objects, and that no group knows to be outside domain.

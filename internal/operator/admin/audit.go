@@ -43,15 +43,19 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}, isRetired: map[protocol.PeerID]bool{}}
+	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
 	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
 	var peers []protocol.PeerID
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
-			run.isRetired[peer.ID] = true
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
 		} else if options.Shard.ContainsNumber(uint64(peer.ID)) {
 			peers = append(peers, peer.ID)
+		}
+	}
+	for _, id := range a.listExpiredPeers() {
+		if options.Shard.ContainsNumber(uint64(id)) {
+			run.unlistedPeers.addElement(id)
 		}
 	}
 	// Only the shard's peers are probed, because N shards that each dial every peer overload the archive.
@@ -76,9 +80,8 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 
 // audit is the state of one AuditArchive call.
 type audit struct {
-	admin     *Admin
-	options   AuditOptions
-	isRetired map[protocol.PeerID]bool
+	admin   *Admin
+	options AuditOptions
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
@@ -111,7 +114,7 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 }
 
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
-	if kind == FindingStranded && r.isRetired[peer] {
+	if kind == FindingStranded && r.admin.isRetiredPeer(peer) {
 		kind = FindingLost
 	}
 	r.mutex.Lock()

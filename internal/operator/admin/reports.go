@@ -41,6 +41,7 @@ type Status struct {
 	UnreachablePeerCount       int            `json:"unreachable_peer_count"`
 	UnpolledPeerCount          int            `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
 	EvacuatingPeerCount        int            `json:"fleeing_peer_count"`
+	ExpiredPeerCount           int            `json:"expired_peer_count"`     // Absent for so long that their addresses have expired, and without objects. Nothing else counts or lists them.
 	ShortestEpochSeconds       int64          `json:"shortest_epoch_seconds"` // That the uplinks can carry. Zero is unknown.
 	Settings                                  // In effect at Time.
 	Time                       time.Time      `json:"time"`

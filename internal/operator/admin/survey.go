@@ -76,6 +76,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
 		},
 	}
+	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
@@ -101,18 +102,46 @@ func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count
 	return count
 }
 
-// ListKnownPeers returns the peers of the local directory in ID order, without contacting any.
+// ListKnownPeers returns the peers of the local directory whose records have not expired, in ID order and without contacting any.
 // It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount and SoftwareVersion.
 func (a *Admin) ListKnownPeers() []Peer {
-	peers := readTable(a, func(table *directory.Table) []Peer {
-		peers := make([]Peer, table.GetPeerCount())
+	return readTable(a, func(table *directory.Table) []Peer {
+		peers := make([]Peer, table.GetUnexpiredCount())
 		for index := range peers {
 			peers[index] = describePeer(table, table.GetPeerAt(index))
 		}
 		return peers
 	})
-	slices.SortFunc(peers, func(left, right Peer) int { return cmp.Compare(left.ID, right.ID) })
-	return peers
+}
+
+// listExpiredPeers returns the sorted IDs of the peers that ListKnownPeers omits and that are not retired.
+func (a *Admin) listExpiredPeers() []protocol.PeerID {
+	return readTable(a, func(table *directory.Table) (ids []protocol.PeerID) {
+		for record := range table.IterateAllRecords {
+			if record.IsExpired() && record.State != protocol.PeerLeft && !table.IsRevoked(record.ID) {
+				ids = append(ids, record.ID)
+			}
+		}
+		return ids
+	})
+}
+
+// addExpiredHolders adds the expired peers that hold objects to a survey, and counts the other expired ones.
+func (a *Admin) addExpiredHolders(survey *Survey, loads map[protocol.PeerID]holderLoad) {
+	survey.Status.ExpiredPeerCount = readTable(a, func(table *directory.Table) int {
+		count := table.GetIDCount() - table.GetUnexpiredCount()
+		for id := range loads {
+			if record, _ := table.GetPeer(id); record.IsExpired() {
+				peer := describePeer(table, record)
+				peer.Reason = protocol.RefusalReason(peer.State)
+				survey.Peers = append(survey.Peers, peer)
+				count--
+			}
+		}
+		return count
+	})
+	slices.SortFunc(survey.Peers, func(left, right Peer) int { return cmp.Compare(left.ID, right.ID) })
+	survey.Peers = slices.CompactFunc(survey.Peers, func(left, right Peer) bool { return left.ID == right.ID })
 }
 
 func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {

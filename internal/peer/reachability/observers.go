@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
@@ -18,8 +19,6 @@ const (
 	// DialBackTimeout is how long an observer tries to connect.
 	DialBackTimeout    = 4 * time.Second
 	observationTimeout = 2 * DialBackTimeout
-	// scanLength bounds the records that one choice of peers examines.
-	scanLength = 1024
 )
 
 // Observation is what one other peer reports about this one.
@@ -120,18 +119,17 @@ func (m *Monitor) chooseObservers(count int, family transport.Family) []protocol
 func (m *Monitor) choosePeers(count int, isAllowed func(protocol.PeerRecord) bool) []protocol.PeerRecord {
 	var preferred, others []protocol.PeerRecord
 	m.Host.Run(func() {
-		r, peerCount, isVisited := m.Host.Reactor, m.Table.GetPeerCount(), map[int]bool{}
-		for len(isVisited) < min(peerCount, scanLength) && len(preferred) < count {
-			index := r.Random.IntN(peerCount)
-			record := m.Table.GetPeerAt(index)
-			switch {
-			case isVisited[index] || record.ID == r.Self || m.Table.IsRetired(record.ID) || !isAllowed(record):
+		r := m.Host.Reactor
+		for id := range membership.DrawPeers(r.Random, m.Table) {
+			switch record, _ := m.Table.GetPeer(id); {
+			case len(preferred) == count:
+				return
+			case record.ID == r.Self || m.Table.IsRetired(record.ID) || !isAllowed(record):
 			case m.Table.IsEligible(record.ID) && !r.IsSuspect(record.ID):
 				preferred = append(preferred, record)
 			default:
 				others = append(others, record)
 			}
-			isVisited[index] = true
 		}
 	})
 	chosen := slices.Concat(preferred, others)
