@@ -100,10 +100,11 @@ var accessRules = map[string]accessRule{
 	"Delete":       {roles: writerRoles, path: groupPath},
 
 	"RecoverGroup":     {roles: administratorRole, path: controlPath},
-	"ListCopies":       {roles: administratorRole, path: controlPath},
+	"ListCopies":       {roles: peerRole | administratorRole, path: controlPath},
 	"GetCertificate":   {roles: administratorRole, path: controlPath},
 	"RenewCertificate": {roles: administratorRole, path: controlPath},
 	"Adopt":            {roles: administratorRole, path: groupPath},
+	"DiscardVersions":  {roles: administratorRole, path: groupPath},
 	"Describe":         {roles: administratorRole, path: groupPath},
 	"PollGroups":       {roles: administratorRole, path: controlPath},
 	"ClaimGenerations": {roles: administratorRole, path: controlPath},
@@ -297,4 +298,14 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 		_, err := newRawCaller(t, createForeignIdentity(t)).sendRequest(target, path, &protocol.Ping{})
 		testassert.RequireErrorText(t, err, "tls: protocol version not supported")
 	}
+}
+
+func TestOnlyARecoveryListsCopiesAndReadsKeptVersions(t *testing.T) {
+	t.Parallel()
+	c := startAccessCluster(t)
+	target, witness := c.nonWitnesses[0], c.loadPeerCaller(c.witnesses[0])
+	for _, query := range []*protocol.ListCopies{{}, {Groups: []protocol.GroupID{0}, Fences: []protocol.Route{{}}}} {
+		witness.expectCode(target, controlPath, query, protocol.CodeNotWitness)
+	}
+	c.loadProfileCaller(c.GetClientProfilePath()).expectCode(target, dataPath, &protocol.ReadRequest{KeptVersion: 2}, protocol.CodeDenied)
 }

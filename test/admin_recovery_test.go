@@ -122,8 +122,8 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
 			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
-			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount {
-				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects", report, absentCount)
+			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != len(documents) {
+				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects", report, len(documents))
 			}
 			expectWorkingArchive(t, cluster, documents, destroyed...)
 		})
@@ -163,6 +163,15 @@ func loseGroupAfterOverwrite(cluster *testcluster.Cluster, documents testcluster
 	return stale, current, destroyed
 }
 
+// discardOverwrittenVersion expects that the group has kept only the version whose overwrite loseGroupAfterOverwrite lost.
+func discardOverwrittenVersion(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	output := cluster.RunCommand("recover-group", "0", "--discard-all", "--json").ExpectExitCode(0)
+	if discarded := testcluster.ParseJSONLines[admin.RecordedCopy](output); len(discarded) != 1 || discarded[0].Name != "papers/0" {
+		t.Fatalf("the discarded copies are %+v, expected one of papers/0", discarded)
+	}
+}
+
 func expectUnrecovered(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
 	t.Helper()
 	if code := cluster.RunCommand(append(arguments, "--json")...).ExpectExitCode(4).GetErrorCode(); code != "unrecovered" {
@@ -194,6 +203,7 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	if !report.IsFinished { // The names of the documents on that peer are still unread.
 		cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
 	}
+	discardOverwrittenVersion(t, cluster)
 	expectWorkingArchive(t, cluster, documents, destroyed...)
 }
 
@@ -208,6 +218,7 @@ func TestRecoverGroupThatAcceptsStaleCopiesAdoptsNewerOnesLater(t *testing.T) {
 	expectUnrecovered(t, cluster, "stat", "papers/absent")
 	cluster.StartPeer(current)
 	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	discardOverwrittenVersion(t, cluster)
 	expectWorkingArchive(t, cluster, documents, destroyed...)
 }
 

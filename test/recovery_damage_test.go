@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -74,17 +75,25 @@ func expectRescue(t *testing.T, cluster *testcluster.Cluster, documents testclus
 	cluster.WaitForSingleCopies(len(documents), destroyed...)
 }
 
-// expectOrphanedCopy expects that audit and danger list the only copy on a peer, and that it stays there.
-func expectOrphanedCopy(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer) {
+// expectOrphanedCopy expects that audit and recover-group list the only copy on a peer, that it evacuates, and that it has the contents expected.
+func expectOrphanedCopy(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer, expected []byte) (id string) {
 	t.Helper()
 	report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--recheck", "1s", "--json"))
 	if !slices.ContainsFunc(report.Findings, func(found admin.Finding) bool { return found.Kind == admin.FindingUndecided && found.Peer == peer.ID }) {
 		t.Errorf("the audit has the findings %+v, expected an undecided copy on %s", report.Findings, peer.ID)
 	}
-	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(1)
-	if count := len(listPeerCopies(t, peer)); count != 1 {
-		t.Fatalf("peer %s has %d copies, expected 1", peer.ID, count)
+	kept := runReportCommand[recoveryOutput](t, cluster, 0, "recover-group", "0", "--accept-loss").KeptCopies
+	index := slices.IndexFunc(kept, func(listed admin.RecordedCopy) bool { return listed.Holder == peer.ID })
+	if index < 0 {
+		t.Fatalf("the recovery lists %+v, expected a kept copy on %s", kept, peer.ID)
 	}
+	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(0)
+	path := filepath.Join(t.TempDir(), "document")
+	expectOutputText(t, cluster.RunCommand("recover-group", "0", "--save", kept[index].ID, "--output", path).ExpectExitCode(0).Stdout, "papers/0")
+	if actual := testassert.RequireValue(os.ReadFile(path)); !bytes.Equal(actual, expected) {
+		t.Fatalf("the saved copy is %.40q, expected %.40q", actual, expected)
+	}
+	return kept[index].ID
 }
 
 func TestReturningHolderRescuesCorruptDocument(t *testing.T) {
@@ -140,19 +149,28 @@ func TestRecordedCopyThatReturnsAfterRecoveryIsRescued(t *testing.T) {
 
 func TestUnrecordedCopyThatReturnsAfterRecoveryIsKept(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startPausedGroup(t, 1)
-	expectOrphanedCopy(t, cluster, recoverWithUnmountedHolder(t, cluster, cluster.GetWitnesses(0)))
+	cluster, documents := startPausedGroup(t, 1)
+	destroyed := cluster.GetWitnesses(0)
+	id := expectOrphanedCopy(t, cluster, recoverWithUnmountedHolder(t, cluster, destroyed), documents["papers/0"])
+	cluster.RunCommand("get", "papers/0", "-").ExpectExitCode(3)
+	holder := testassert.RequireValue(cluster.Admin.ListKeptCopies(t.Context(), 0))[0].Holder
+	cluster.RunCommand("revoke", holder.String()).ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--discard", id+"0").ExpectExitCode(3)
+	cluster.RunCommand("recover-group", "--all", "--discard-all").ExpectExitCode(2)
+	cluster.RunCommand("recover-group", "0", "--discard", id).ExpectExitCode(0)
+	cluster.WaitForSingleCopies(0, destroyed...)
 }
 
 func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
 	t.Parallel()
 	cluster, documents := startPausedGroup(t, 1)
+	first := documents["papers/0"]
 	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
 	testassert.RequireNoError(t, os.Truncate(listPeerCopies(t, current)[0].Path, 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
 	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
-	expectOrphanedCopy(t, cluster, stale)
+	expectOrphanedCopy(t, cluster, stale, first)
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.RunCommand("danger", "--wait", "--data-dir", current.DataDirectory).ExpectExitCode(1)
 

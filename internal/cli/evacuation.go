@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
 	"custody/internal/base/units"
-	"custody/internal/peer/control"
 	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
@@ -215,11 +213,8 @@ func (e *evacuation) reportDamage(progress volunteer.Progress) error {
 		e.listDamage("  ", progress)
 	}
 	advice := "What remains cannot be read. Waiting will not help, so you can switch off"
-	switch {
-	case progress.Obstacle == volunteer.ObstacleReadError:
+	if progress.Obstacle == volunteer.ObstacleReadError {
 		advice = "The disk keeps returning read errors. What remains may be intact, and leaves if the disk recovers while the peer runs"
-	case slices.ContainsFunc(progress.Damaged, func(damaged control.DamagedCopy) bool { return damaged.Damage == protocol.CodeUnrecovered }):
-		advice = "A rebuilt witness group cannot tell whether the unrecovered documents are current, so they stay here, and may be readable"
 	}
 	return newExitError(exitFailure, errorCode(code.String()),
 		"The disk is NOT EMPTY. %s. Give the list to the administrator. To erase it all, run `%s`", advice, e.flag.formatCommand("danger --discard-damaged"))

@@ -27,11 +27,13 @@ func newRecoverGroupCommand(app *application) *cobra.Command {
 the group's witnesses will never return, and revoke those first. During a network split, wait instead.
 
 Rotation and evacuation resume at once. The group refuses all reads and writes, and the exit code is 4, until every
-peer has answered one run of this command or is revoked. Repeating the command resumes the recovery.
+peer has been asked or is revoked. The group asks a returning peer, and opens, by itself. Until then the command
+prints the other choices. Repeating it resumes the recovery, and restores the names of documents that had no record.
 
 If any peer was revoked unasked, the command waits 32 s before it opens the group, until no client trusts that peer.
 The group then confirms no absence and no listing until a run has --accept-loss.
-After that run, 'custody salvage' cannot rescue a document that has no record.`,
+
+A copy that is not served, and not known to be refused, deleted or overwritten, is kept. The command lists those.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options recovery.Options
@@ -41,6 +43,8 @@ After that run, 'custody salvage' cannot rescue a document that has no record.`,
 		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false,
 		"let a rebuilt group answer \"not found\" again, also for the documents that were lost with revoked peers")
+	var keptOptions keptCopyOptions
+	keptOptions.addFlags(command)
 	var groups []protocol.GroupID
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		if *selectsAll == (len(arguments) == 1) {
@@ -56,6 +60,9 @@ After that run, 'custody salvage' cannot rescue a document that has no record.`,
 		return nil
 	}
 	return app.setAdminAction(command, defaultRecoveryTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
+		if slices.ContainsFunc([]string{"save", "discard", "discard-all"}, command.Flags().Changed) {
+			return keptOptions.runAction(ctx, app, archive, groups[0])
+		}
 		if *selectsAll {
 			groups = archive.GetArchive().ListGroupIDs()
 		}
@@ -63,11 +70,12 @@ After that run, 'custody salvage' cannot rescue a document that has no record.`,
 		case err != nil:
 			return err
 		case *selectsAll:
-			return app.printRecoverySummary(results)
+			return app.printRecoverySummary(archive, results)
 		case results[0].Err != nil:
 			return describeObstacle(results[0])
 		default:
-			return errors.Join(app.printObject(results[0].Report), describeObstacle(results[0]))
+			row, err := newGroupRecovery(archive, results[0])
+			return errors.Join(err, app.printObject(row), app.printRecoveryDetails(row), describeObstacle(results[0]))
 		}
 	})
 }
@@ -82,7 +90,7 @@ func describeObstacle(result recovery.Result) error {
 	case len(result.UnreachableWitnesses) > 0:
 		return newExitError(exitRefused, errorIncomplete,
 			"group %d rotates again, but refuses all reads and writes until it has the ledgers of the witnesses %v: "+
-				"repeat the command after each has returned or is revoked with 'custody revoke ID --force'", result.Group, result.UnreachableWitnesses)
+				"it opens once each has returned or is revoked with 'custody revoke ID --force'", result.Group, result.UnreachableWitnesses)
 	case len(result.DamagedPeers) > 0 && len(result.UnreachablePeers) > 0:
 		return newExitError(exitRefused, errorIncomplete,
 			"the recovery of group %d waits for %d peers. The peers %v have damaged labels, which may hide its newest copies: "+
@@ -100,7 +108,7 @@ func describeObstacle(result recovery.Result) error {
 	}
 	return newExitError(exitRefused, errorIncomplete,
 		"group %d %s, and its recovery is unfinished, with %d peers unreachable and %d objects nameless: "+
-			"repeat the command after each peer has returned or is revoked with 'custody revoke ID --force'",
+			"it asks each peer that returns, unless that is revoked with 'custody revoke ID --force'; repeat the command for the names",
 		result.Group, state, len(result.UnreachablePeers), result.NamelessCount)
 }
 
@@ -130,11 +138,22 @@ func getRecoveryState(result recovery.Result) recoveryState {
 	}
 }
 
-// groupRecovery is one group in the output of recover-group --all.
+// groupRecovery is one group in the output of recover-group.
 type groupRecovery struct {
 	recovery.Report
-	State  recoveryState `json:"state"`
-	Reason string        `json:"reason,omitempty"`
+	State      recoveryState        `json:"state"`
+	Reason     string               `json:"reason,omitempty" table:"-"`
+	KeptCopies []admin.RecordedCopy `json:"kept_copies" table:"-"`
+	Choices    []recoveryChoice     `json:"choices" table:"-"`
+}
+
+func newGroupRecovery(archive *admin.Admin, result recovery.Result) (row groupRecovery, err error) {
+	row = groupRecovery{Report: result.Report, State: getRecoveryState(result), Choices: listRecoveryChoices(result)}
+	if obstacle := describeObstacle(result); obstacle != nil {
+		row.Reason = obstacle.Error()
+	}
+	row.KeptCopies, err = archive.DescribeRecords(result.KeptRecords)
+	return row, err
 }
 
 // recoverySummary is the output of recover-group --all.
@@ -148,11 +167,13 @@ type recoverySummary struct {
 	Groups               []groupRecovery   `json:"groups" table:"-"`
 }
 
-func summarizeRecoveries(results []recovery.Result) recoverySummary {
+func summarizeRecoveries(archive *admin.Admin, results []recovery.Result) (recoverySummary, error) {
 	summary := recoverySummary{UnreachableWitnesses: []protocol.PeerID{}, Groups: []groupRecovery{}}
 	for _, result := range results {
-		row := groupRecovery{Report: result.Report, State: getRecoveryState(result)}
+		row, err := newGroupRecovery(archive, result)
 		switch {
+		case err != nil:
+			return summary, err
 		case result.HasMajority:
 			summary.HealthyCount++
 			continue
@@ -163,18 +184,19 @@ func summarizeRecoveries(results []recovery.Result) recoverySummary {
 		default:
 			summary.UnfinishedCount++
 		}
-		if obstacle := describeObstacle(result); obstacle != nil {
-			row.Reason = obstacle.Error()
-		}
 		summary.Groups, summary.UnreachableWitnesses = append(summary.Groups, row), append(summary.UnreachableWitnesses, result.UnreachableWitnesses...)
 	}
 	slices.Sort(summary.UnreachableWitnesses)
 	summary.UnreachableWitnesses = slices.Compact(summary.UnreachableWitnesses)
-	return summary
+	return summary, nil
 }
 
-func (a *application) printRecoverySummary(results []recovery.Result) error {
-	summary, obstacleCount := summarizeRecoveries(results), 0
+func (a *application) printRecoverySummary(archive *admin.Admin, results []recovery.Result) error {
+	summary, err := summarizeRecoveries(archive, results)
+	if err != nil {
+		return err
+	}
+	obstacleCount := 0
 	for _, row := range summary.Groups {
 		if row.Reason != "" {
 			obstacleCount++
@@ -184,6 +206,9 @@ func (a *application) printRecoverySummary(results []recovery.Result) error {
 		}
 		if err := a.printLine("Group %d is %s: %d survivors, %d objects found, %d adopted, %d unrecovered. %s",
 			row.Group, row.State, len(row.Survivors), row.FoundObjectCount, row.AdoptedCount, row.UnrecoveredCount, row.Reason); err != nil {
+			return err
+		}
+		if err := a.printRecoveryDetails(row); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,9 +23,9 @@ const (
 
 type revokeOptions struct {
 	issuerFlags
-	listPath             string
-	absenceDuration      time.Duration
-	isDraining, isForced bool
+	listPath                       string
+	absenceDuration                time.Duration
+	isDraining, isForced, isDryRun bool
 }
 
 func newRevokeCommand(app *application) *cobra.Command {
@@ -57,12 +60,16 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 	flags.DurationVar(&options.absenceDuration, "absent-for", 0, "revoke every peer that has been absent for this long, such as 720h")
 	flags.BoolVar(&options.isDraining, "drain", false, "first wait until the peers have handed off their objects and witness replicas")
 	flags.BoolVar(&options.isForced, "force", false, "revoke at once, also an unknown ID; a peer's objects become unreadable")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the peers and the documents that --force would give up, and change nothing")
 	command.MarkFlagsMutuallyExclusive("drain", "force")
 	command.MarkFlagsMutuallyExclusive("drain", "absent-for")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
 		ids, err := options.resolveIDs(app, archive, arguments)
 		if err != nil {
 			return err
+		}
+		if options.isDryRun {
+			return previewRevoke(ctx, app, archive, options.absenceDuration, ids)
 		}
 		return runRevoke(ctx, app, archive, &options, ids)
 	})
@@ -132,4 +139,32 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 		err = app.printResult(revocation, format, revocation.Role, revocation.ID, revocation.Name)
 	}
 	return explainOrderError(err)
+}
+
+func previewRevoke(ctx context.Context, app *application, archive *admin.Admin, absenceDuration time.Duration, ids []protocol.PeerID) (err error) {
+	if absenceDuration > 0 {
+		if ids, err = archive.ListAbsentPeers(ctx, absenceDuration); err != nil {
+			return err
+		}
+	}
+	previews, err := archive.PreviewRevocations(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for _, preview := range previews {
+		copies := slices.Concat(preview.Documents, preview.KeptCopies)
+		err = app.printResult(preview, "Would revoke %s %s, with %d documents and %d kept copies.",
+			cmp.Or(preview.Role, "the unknown ID"), strings.TrimSpace(preview.ID.String()+" "+preview.Name), len(preview.Documents), len(preview.KeptCopies))
+		for index := 0; err == nil && !app.isJSON && index < len(copies); index++ {
+			err = app.printLine("  %s", cmp.Or(copies[index].Name, copies[index].ID))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(previews) > 0 && len(previews[0].IncompleteGroups) > 0 {
+		app.printNotice("warning: the groups %v have no majority or are recovering, so a peer may hold further documents", previews[0].IncompleteGroups)
+	}
+	app.printNotice("This dry run selected %d IDs, and changed nothing.", len(previews))
+	return nil
 }

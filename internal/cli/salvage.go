@@ -19,7 +19,8 @@ func newSalvageCommand(app *application) *cobra.Command {
 
 Run it only once you know that the peer is in safe hands, because it learns the receiver's address. The peer must be running.
 Digests are checked, and no later write is replaced. The peer never votes, serves or receives again.
-The exit code is 1 if it keeps copies that are damaged, or that their groups cannot judge.`,
+The exit code is 1 if it keeps copies that are damaged.
+After a finished recovery, a copy without a record is kept and not served: see 'custody recover-group'.`,
 		Args: cobra.ExactArgs(1),
 	}
 	receiverText := command.Flags().String("receiver", "", "`ID` of the peer that gets the copies (default: a random one)")

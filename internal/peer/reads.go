@@ -30,6 +30,11 @@ func (p *Peer) announceRead(announcement protocol.ReadAnnouncement) {
 }
 
 func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadRequest) {
+	if role := exchange.GetRemote().Role; request.KeptVersion != 0 && role != protocol.RoleAdministrator {
+		// The connection closes whatever the result.
+		_ = exchange.WriteMessage(protocol.NewError(protocol.CodeDenied, "role %s may not read a kept version", role))
+		return
+	}
 	connection := p.newReadConnection(exchange)
 	p.host.Run(func() { p.node.Reads.ServeRead(request, connection.queueAnswer) })
 	connection.answerObject(exchange)

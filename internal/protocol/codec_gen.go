@@ -1068,9 +1068,10 @@ func (z Condition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmRead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Object)[:])
+	o = msgp.AppendUint64(o, uint64(z.KeptVersion))
 	return
 }
 
@@ -1091,6 +1092,18 @@ func (z *ConfirmRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptVersion")
+				return
+			}
+			z.KeptVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1105,7 +1118,7 @@ func (z *ConfirmRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmRead) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 
@@ -2459,6 +2472,112 @@ func (z *DirectorySnapshot) Msgsize() (s int) {
 		s += z.Claims[za0001].Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.ExpiredPeers)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DiscardVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, (z.Versions[za0001].Object)[:])
+		o = msgp.AppendUint64(o, uint64(z.Versions[za0001].Transfer))
+		o = msgp.AppendUint64(o, uint64(z.Versions[za0001].Version))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiscardVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]CopyRef, zb0002)
+		}
+		for za0001 := range z.Versions {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = msgp.ReadExactBytes(bts, (z.Versions[za0001].Object)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Versions", za0001, "Object")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Versions", za0001, "Transfer")
+						return
+					}
+					z.Versions[za0001].Transfer = TransferID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Versions", za0001, "Version")
+						return
+					}
+					z.Versions[za0001].Version = Version(zb0005)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiscardVersions) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Versions) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -3834,8 +3953,8 @@ func (z *GroupResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o, err = z.Replicas[za0001].MarshalMsg(o)
@@ -3852,6 +3971,7 @@ func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.SupportsKeptVersions)
 	return
 }
 
@@ -3906,6 +4026,14 @@ func (z *GroupStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsKeptVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3928,14 +4056,15 @@ func (z *GroupStates) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -3966,6 +4095,11 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.NamelessCount)
+	o = msgp.AppendBool(o, z.KeepsVersions)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptHolders)))
+	for za0003 := range z.KeptHolders {
+		o = msgp.AppendUint64(o, uint64(z.KeptHolders[za0003]))
+	}
 	return
 }
 
@@ -4140,6 +4274,39 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptHolders")
+			return
+		}
+		if cap(z.KeptHolders) >= int(zb0006) {
+			z.KeptHolders = (z.KeptHolders)[:zb0006]
+		} else {
+			z.KeptHolders = make([]PeerID, zb0006)
+		}
+		for za0003 := range z.KeptHolders {
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptHolders", za0003)
+					return
+				}
+				z.KeptHolders[za0003] = PeerID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4162,7 +4329,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size))
 	return
 }
 
@@ -4828,6 +4995,67 @@ func (z Introduction) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *KnownVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Verdict))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KnownVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdict")
+				return
+			}
+			z.Verdict = Verdict(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KnownVersion) Msgsize() (s int) {
+	s = 1 + z.Record.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Label) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -4918,8 +5146,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -5014,6 +5242,25 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.MergingReplica))
 	o = msgp.AppendBytes(o, (z.MergeCursor)[:])
+	o = msgp.AppendBool(o, z.KeepsVersions)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptVersions)))
+	for za0013 := range z.KeptVersions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.KeptVersions[za0013].Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptVersions", za0013, "Record")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.KeptVersions[za0013].Verdict))
+	}
+	o = msgp.AppendUint64(o, uint64(z.WithheldBelow))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0014 := range z.AwaitedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0014]))
+	}
+	o = msgp.AppendInt(o, z.AcceptedLossCount)
+	o = msgp.AppendBool(o, z.ConfirmsAbsence)
 	return
 }
 
@@ -5401,6 +5648,118 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0021 uint32
+		zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptVersions")
+			return
+		}
+		if cap(z.KeptVersions) >= int(zb0021) {
+			z.KeptVersions = (z.KeptVersions)[:zb0021]
+		} else {
+			z.KeptVersions = make([]KnownVersion, zb0021)
+		}
+		for za0013 := range z.KeptVersions {
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptVersions", za0013)
+				return
+			}
+			for zb0022 > 0 {
+				bts, err = z.KeptVersions[za0013].Record.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptVersions", za0013, "Record")
+					return
+				}
+				if zb0022--; zb0022 == 0 {
+					break
+				}
+				{
+					var zb0023 uint8
+					zb0023, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptVersions", za0013, "Verdict")
+						return
+					}
+					z.KeptVersions[za0013].Verdict = Verdict(zb0023)
+				}
+				if zb0022--; zb0022 == 0 {
+					break
+				}
+				for ; zb0022 > 0; zb0022-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0024 uint64
+			zb0024, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WithheldBelow")
+				return
+			}
+			z.WithheldBelow = Version(zb0024)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0025 uint32
+		zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedPeers")
+			return
+		}
+		if cap(z.AwaitedPeers) >= int(zb0025) {
+			z.AwaitedPeers = (z.AwaitedPeers)[:zb0025]
+		} else {
+			z.AwaitedPeers = make([]PeerID, zb0025)
+		}
+		for za0014 := range z.AwaitedPeers {
+			{
+				var zb0026 uint64
+				zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0014)
+					return
+				}
+				z.AwaitedPeers[za0014] = PeerID(zb0026)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptedLossCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedLossCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmsAbsence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmsAbsence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5447,7 +5806,11 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0011 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0011].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0013 := range z.KeptVersions {
+		s += 1 + z.KeptVersions[za0013].Record.Msgsize() + msgp.Uint8Size
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -5563,13 +5926,14 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendBytes(o, (z.Start)[:])
 	o = msgp.AppendBool(o, z.OmitDetails)
+	o = msgp.AppendBool(o, z.ListsKept)
 	return
 }
 
@@ -5630,6 +5994,14 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsKept, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsKept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5644,7 +6016,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -6264,8 +6636,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -6287,6 +6659,7 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.RecoveryHorizons[za0004]))
 	}
 	o = msgp.AppendBool(o, z.LacksSurvivor)
+	o = msgp.AppendUint64(o, uint64(z.WithheldBelow))
 	return
 }
 
@@ -6389,6 +6762,18 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WithheldBelow")
+				return
+			}
+			z.WithheldBelow = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6407,7 +6792,7 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 	for za0003 := range z.Objects {
 		s += z.Objects[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -7610,8 +7995,8 @@ func (z *PeerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint64(o, uint64(z.Sender))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
@@ -7640,6 +8025,14 @@ func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierVersions)))
 	for za0006 := range z.EarlierVersions {
 		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0006]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptLabels)))
+	for za0007 := range z.KeptLabels {
+		o, err = z.KeptLabels[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptLabels", za0007)
+			return
+		}
 	}
 	return
 }
@@ -7835,6 +8228,27 @@ func (z *PendingTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptLabels")
+			return
+		}
+		if cap(z.KeptLabels) >= int(zb0013) {
+			z.KeptLabels = (z.KeptLabels)[:zb0013]
+		} else {
+			z.KeptLabels = make([]Label, zb0013)
+		}
+		for za0007 := range z.KeptLabels {
+			bts, err = z.KeptLabels[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptLabels", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7853,7 +8267,10 @@ func (z *PendingTransfer) Msgsize() (s int) {
 	for za0005 := range z.Items {
 		s += z.Items[za0005].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.KeptLabels {
+		s += z.KeptLabels[za0007].Msgsize()
+	}
 	return
 }
 
@@ -8180,8 +8597,8 @@ func (z Precondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Attempt.Boot)
@@ -8196,6 +8613,14 @@ func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsRescue)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
+	for za0002 := range z.Labels {
+		o, err = z.Labels[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Labels", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -8283,6 +8708,27 @@ func (z *PrepareHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Labels")
+			return
+		}
+		if cap(z.Labels) >= int(zb0005) {
+			z.Labels = (z.Labels)[:zb0005]
+		} else {
+			z.Labels = make([]Label, zb0005)
+		}
+		for za0002 := range z.Labels {
+			bts, err = z.Labels[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Labels", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8301,7 +8747,10 @@ func (z *PrepareHandoff) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Labels {
+		s += z.Labels[za0002].Msgsize()
+	}
 	return
 }
 
@@ -9825,12 +10274,13 @@ func (z *ReadReplica) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.Length)
 	o = msgp.AppendBytes(o, (z.Announcement)[:])
+	o = msgp.AppendUint64(o, uint64(z.KeptVersion))
 	return
 }
 
@@ -9875,6 +10325,18 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptVersion")
+				return
+			}
+			z.KeptVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9889,7 +10351,7 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 
@@ -10241,8 +10703,8 @@ func (z *RecordPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
@@ -10258,6 +10720,13 @@ func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0003 := range z.AwaitedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0003]))
+	}
+	o = msgp.AppendInt(o, z.AcceptedLossCount)
+	o = msgp.AppendBool(o, z.ConfirmsAbsence)
+	o = msgp.AppendUint64(o, uint64(z.UpgradedRoute))
 	return
 }
 
@@ -10344,6 +10813,59 @@ func (z *RecordProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedPeers")
+			return
+		}
+		if cap(z.AwaitedPeers) >= int(zb0006) {
+			z.AwaitedPeers = (z.AwaitedPeers)[:zb0006]
+		} else {
+			z.AwaitedPeers = make([]PeerID, zb0006)
+		}
+		for za0003 := range z.AwaitedPeers {
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0003)
+					return
+				}
+				z.AwaitedPeers[za0003] = PeerID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptedLossCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedLossCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmsAbsence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmsAbsence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpgradedRoute")
+				return
+			}
+			z.UpgradedRoute = Position(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10362,6 +10884,7 @@ func (z *RecordProgress) Msgsize() (s int) {
 	for za0002 := range z.ReleasedWitnesses {
 		s += z.ReleasedWitnesses[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -10574,8 +11097,8 @@ func (z *RecoverGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
 		o = msgp.AppendUint64(o, uint64(z.AskedPeers[za0001]))
@@ -10596,6 +11119,13 @@ func (z *RecoveryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0004 := range z.AwaitedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0004]))
+	}
+	o = msgp.AppendInt(o, z.AcceptedLossCount)
+	o = msgp.AppendBool(o, z.ConfirmsAbsence)
+	o = msgp.AppendBool(o, z.IsComplete)
 	return
 }
 
@@ -10711,6 +11241,55 @@ func (z *RecoveryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedPeers")
+			return
+		}
+		if cap(z.AwaitedPeers) >= int(zb0007) {
+			z.AwaitedPeers = (z.AwaitedPeers)[:zb0007]
+		} else {
+			z.AwaitedPeers = make([]PeerID, zb0007)
+		}
+		for za0004 := range z.AwaitedPeers {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0004)
+					return
+				}
+				z.AwaitedPeers[za0004] = PeerID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptedLossCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedLossCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmsAbsence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmsAbsence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10729,6 +11308,7 @@ func (z *RecoveryProgress) Msgsize() (s int) {
 	for za0003 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -10902,9 +11482,10 @@ func (z *RenewCertificate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt(o, z.Count)
+	o = msgp.AppendBool(o, z.SupportsKeptVersions)
 	return
 }
 
@@ -10925,6 +11506,14 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsKeptVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10939,7 +11528,7 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReplicaCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize
+	s = 1 + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -11157,8 +11746,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -11178,6 +11767,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendBool(o, z.SupportsKeptVersions)
 	return
 }
 
@@ -11275,6 +11865,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsKeptVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11293,7 +11891,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -12825,8 +13423,8 @@ func (z *StreamHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -12836,6 +13434,17 @@ func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedTransfers)))
 	for za0001 := range z.UndecidedTransfers {
 		o = msgp.AppendUint64(o, uint64(z.UndecidedTransfers[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptVersions)))
+	for za0002 := range z.KeptVersions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.KeptVersions[za0002].Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptVersions", za0002, "Record")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.KeptVersions[za0002].Verdict))
 	}
 	return
 }
@@ -12894,6 +13503,57 @@ func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptVersions")
+			return
+		}
+		if cap(z.KeptVersions) >= int(zb0005) {
+			z.KeptVersions = (z.KeptVersions)[:zb0005]
+		} else {
+			z.KeptVersions = make([]KnownVersion, zb0005)
+		}
+		for za0002 := range z.KeptVersions {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptVersions", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.KeptVersions[za0002].Record.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptVersions", za0002, "Record")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				{
+					var zb0007 uint8
+					zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptVersions", za0002, "Verdict")
+						return
+					}
+					z.KeptVersions[za0002].Verdict = Verdict(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12908,7 +13568,10 @@ func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SurvivorObject) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.UndecidedTransfers) * (msgp.Uint64Size))
+	s = 1 + z.Record.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.UndecidedTransfers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.KeptVersions {
+		s += 1 + z.KeptVersions[za0002].Record.Msgsize() + msgp.Uint8Size
+	}
 	return
 }
 
@@ -13292,6 +13955,34 @@ func (z *UsageCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UsageCounter) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Resource) + msgp.StringPrefixSize + len(z.Cause) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Verdict(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Verdict) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -33,6 +33,8 @@ type PrepareHandoff struct {
 	Copies   []CopyRef
 	// IsRescue also admits the copies whose status is CopyStatusSpare or CopyStatusUnadopted.
 	IsRescue bool
+	// Labels is empty, or in a rescue has the label of each of Copies. It also admits the copies of a version that is neither recorded nor obsolete.
+	Labels []Label
 }
 
 // StoreItem is one object of a PrepareStore.
@@ -129,7 +131,7 @@ type Adopt struct {
 	Labels []Label
 	// Generation is the one for which Labels were listed. The leader of any other refuses the command.
 	Generation Generation
-	// LacksBytes marks copies that are unreadable. Each only proves that its version exists, so its record stays unrecovered.
+	// LacksBytes marks copies that are unreadable, or that nobody has read. Each only proves that its version exists, so its record stays unrecovered.
 	LacksBytes bool
 }
 
@@ -144,20 +146,31 @@ type RecordProgress struct {
 	IsComplete bool
 	// ReleasedWitnesses are awaited no longer, because their replicas are gone or given up.
 	ReleasedWitnesses []Member
+	// AwaitedPeers could not be asked. The leader asks each when it returns. At most MaxAskedPeerCount.
+	AwaitedPeers []PeerID
+	// AcceptedLossCount is the number of peers that were revoked unasked, and whose documents the administrator has given up.
+	AcceptedLossCount int
+	// ConfirmsAbsence makes the open group answer "not found" and complete its listings before the recovery has finished.
+	ConfirmsAbsence bool
+	// UpgradedRoute is the position of a route whose members all support kept versions. If that is the ledger's route,
+	// the command sets LedgerSnapshot.KeepsVersions. Only the leader may set it.
+	UpgradedRoute Position
 }
 
 // RecoveryProgress is the result of all RecordProgress commands of one generation.
 type RecoveryProgress struct {
 	AskedPeers       []PeerID // Sorted.
 	IsOpen           bool
-	UnrecoveredCount int64 // Records for which no copy was adopted.
-	IsFinished       bool  // The group has applied FinishRecovery, and has discarded AskedPeers.
-	// LacksSurvivor means that the group was rebuilt from labels alone, so it has no record of the objects on a revoked peer.
-	LacksSurvivor bool
-	// FormerWitnesses were the members of the generation that left no survivor. They held none of its objects.
-	FormerWitnesses []PeerID
-	// AwaitedWitnesses were unreachable when the generation started, and have not finished their MergeSurvivor.
-	AwaitedWitnesses []Member
+	UnrecoveredCount int64    // Records for which no copy was adopted.
+	IsFinished       bool     // The group has applied FinishRecovery, and has discarded AskedPeers.
+	LacksSurvivor    bool     // Unused.
+	FormerWitnesses  []PeerID // Unused.
+	// AwaitedWitnesses may have a replica of an earlier generation, and have not finished their MergeSurvivor.
+	AwaitedWitnesses  []Member
+	AwaitedPeers      []PeerID // Sorted, and disjoint from AskedPeers.
+	AcceptedLossCount int
+	ConfirmsAbsence   bool
+	IsComplete        bool
 }
 
 // Describe restores the name and attributes of an adopted object. The reply is Done.

@@ -79,6 +79,8 @@ type ReadRequest struct {
 	Length int64 // Negative means to the end; clamped likewise.
 	// Announcement is new for each request, and also travels in the ClientHello if the request needs a new connection.
 	Announcement ReadAnnouncement
+	// KeptVersion, if not zero, selects a version that a recovery has kept. Only an administrator may set it.
+	KeptVersion Version
 }
 
 // ReadHeader answers a ReadRequest with the majority-confirmed location.

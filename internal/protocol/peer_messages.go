@@ -6,7 +6,7 @@ import "time"
 var peerRegistrations = []registration{
 	register[GetPeerStatus](130, RoleAdministrator),
 	register[PeerStatus](131, noRoles),
-	register[ListCopies](132, RoleAdministrator),
+	register[ListCopies](132, RolePeer|RoleAdministrator),
 	register[CopyPage](133, noRoles),
 	register[VerifyCopies](134, readerRoles),
 	register[AbsentCopies](135, noRoles),
@@ -97,6 +97,7 @@ type UsageCounter struct {
 }
 
 // ListCopies asks for a CopyPage of the copies on a peer's disk, ordered by object ID and thus by group.
+// A peer may ask only about one rebuilt group of which it is a witness.
 type ListCopies struct {
 	After CopyRef // Zero, or Next of the previous page.
 	// Groups, unless empty, restricts the listing. It must be in ascending order.

@@ -46,7 +46,8 @@ func (l *Locate) NeedsLeader() bool { return l.DelayStores || l.ReleaseStores }
 
 // ConfirmRead returns an object's Location after a ReadIndex round that began after the request arrived.
 type ConfirmRead struct {
-	Object ObjectID
+	Object      ObjectID
+	KeptVersion Version // As in ReadRequest.
 }
 
 // Location names the current copy of an object. Holder is zero if Locate found no record.
@@ -79,6 +80,8 @@ type ListRecords struct {
 	Start   ObjectID // The first ID to consider.
 	// OmitDetails clears Name and Attributes in the reply.
 	OmitDetails bool
+	// ListsKept selects the versions that a recovery has kept instead of the recorded ones. Only Start applies to them.
+	ListsKept bool
 }
 
 // NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
@@ -119,8 +122,8 @@ const (
 	// CopyStatusUnadopted means that the copy has the version of an unrecovered record, and that the running recovery
 	// can still adopt it. The holder rescues it when its handoff is due.
 	CopyStatusUnadopted
-	// CopyStatusOrphaned means that the copy is from an earlier generation, that nothing shows it to be deleted,
-	// aborted or superseded by a readable version, and that it is not adopted. It is kept, and never served.
+	// CopyStatusOrphaned means that the copy's version is from an earlier generation, and is neither recorded nor known
+	// to be refused, deleted or overwritten. It is kept and not served. The holder rescues it when it evacuates.
 	CopyStatusOrphaned
 )
 
@@ -165,7 +168,9 @@ type GroupStatus struct {
 	Recovering           bool
 	Holders              []HolderLoad
 	Transfers            []TransferStatus
-	NamelessCount        int64 // Records of adopted objects whose header no recovery has read.
+	NamelessCount        int64    // Records of adopted objects whose header no recovery has read.
+	KeepsVersions        bool     // As in LedgerSnapshot.
+	KeptHolders          []PeerID // With IncludeHolders, the holder of each kept version.
 }
 
 // HolderLoad counts one holder's objects in one group.

@@ -6,6 +6,7 @@ var recoveryRegistrations = []registration{
 	register[GroupStates](81, noRoles),
 	register[ClaimGenerations](82, RoleAdministrator),
 	register[ClaimGrants](83, noRoles),
+	register[DiscardVersions](84, RoleAdministrator),
 	register[MergeSurvivor](220, RolePeer),
 }
 
@@ -19,8 +20,9 @@ type PollGroups struct {
 
 // GroupStates has an element for each requested group of which the peer has a replica, or has granted a claim.
 type GroupStates struct {
-	Replicas []ReplicaState
-	Claims   []GenerationClaim // The last one of each group.
+	Replicas             []ReplicaState
+	Claims               []GenerationClaim // The last one of each group.
+	SupportsKeptVersions bool              // As in ReplicaState.
 }
 
 // ClaimGenerations asks a peer to grant claims. The reply is ClaimGrants, once the grants are durable.
@@ -52,7 +54,8 @@ type MergeSurvivor struct {
 
 	RecoveryBase     Position   // As in LedgerSnapshot.
 	RecoveryHorizons []Position // As in LedgerSnapshot.
-	LacksSurvivor    bool       // As in RecoveryProgress.
+	LacksSurvivor    bool       // Unused.
+	WithheldBelow    Version    // As in LedgerSnapshot.
 }
 
 // SurvivorObject is what a surviving replica knows about one object.
@@ -60,6 +63,30 @@ type SurvivorObject struct {
 	Record             Record  // Only Label.Object is set if the object has no record.
 	MinVersion         Version // As in Tombstone, or zero.
 	UndecidedTransfers []TransferID
+	KeptVersions       []KnownVersion
 }
 
-func (*MergeSurvivor) markCommand() {}
+// Verdict is what a rebuilt group may do with one version of an object. Of two verdicts the higher holds.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictCandidate Verdict = iota // The highest candidate is served, and the others are kept.
+	VerdictWithheld                 // It is kept and never served, because a recovery has finished without it.
+	VerdictObsolete                 // Its refusal, its deletion or a successor is known to have committed.
+)
+
+// KnownVersion is a version that a ledger lists, with its best copy.
+type KnownVersion struct {
+	Record  Record
+	Verdict Verdict
+}
+
+// DiscardVersions makes kept versions obsolete. The reply is an Outcome with one code per version: CodeOK or CodeNotFound.
+// Only a group with GroupStatus.KeepsVersions knows this command.
+type DiscardVersions struct {
+	Versions []CopyRef // At most MaxBatchCount. Their transfers are ignored.
+}
+
+func (*MergeSurvivor) markCommand()   {}
+func (*DiscardVersions) markCommand() {}

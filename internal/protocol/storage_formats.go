@@ -25,11 +25,18 @@ type LedgerSnapshot struct {
 	UndecidedCopies  []CopyRef // Sorted by transfer and object, without versions.
 	IsComplete       bool      // As in RecordProgress.
 	RetainsEvidence  bool      // RecoveryBase, Tombstones, RecoveryHorizons and UndecidedCopies outlast the finished recovery.
-	LacksSurvivor    bool      // As in RecoveryProgress.
-	FormerWitnesses  []PeerID  // As in RecoveryProgress.
+	LacksSurvivor    bool      // Unused.
+	FormerWitnesses  []PeerID  // Unused.
 	AwaitedWitnesses []Member  // As in RecoveryProgress.
 	MergingReplica   ReplicaID // That of the unfinished MergeSurvivor, or zero.
 	MergeCursor      ObjectID  // The Start of its next page.
+	// KeepsVersions means that every member of the rebuilt group supports the following fields. Without it they are zero.
+	KeepsVersions     bool
+	KeptVersions      []KnownVersion // In object ID order, the highest version first.
+	WithheldBelow     Version        // A lower version that the ledger does not list has VerdictWithheld at least.
+	AwaitedPeers      []PeerID       // As in RecoveryProgress.
+	AcceptedLossCount int            // As in RecordProgress.
+	ConfirmsAbsence   bool           // As in RecordProgress.
 }
 
 // Tombstone records a delete during a recovery, or a later delete or overwrite of a recovered version.
@@ -50,6 +57,8 @@ type PendingTransfer struct {
 	Request         RequestID   // Stores only.
 	Items           []StoreItem // Stores only; one per requested object.
 	EarlierVersions []Version   // As in Prepared.
+	// KeptLabels is empty, or has one element per requested object. It is zero unless a version other than the recorded one moves.
+	KeptLabels []Label
 }
 
 // RequestOutcome is the retained result of a store or delete.

@@ -118,6 +118,8 @@ type ReplicaState struct {
 	Leader     PeerID // Zero if unknown.
 	Watermarks []Watermark
 	Term       uint64 // The replica's current Raft term.
+	// SupportsKeptVersions means that the peer can replicate a ledger with LedgerSnapshot.KeepsVersions.
+	SupportsKeptVersions bool
 }
 
 // ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.
@@ -128,7 +130,8 @@ type ProbeMembership struct {
 
 // ReplicaCount is the number of replicas that a peer runs.
 type ReplicaCount struct {
-	Count int
+	Count                int
+	SupportsKeptVersions bool // As in ReplicaState.
 }
 
 // CreateReplica makes a peer create an empty replica. The reply is Member.
@@ -153,7 +156,7 @@ type GenerationClaim struct {
 type RecoverGroup struct {
 	Group       GroupID
 	Generation  Generation
-	LostMembers []Member // Of the newest known route.
-	// AwaitedWitnesses are those of LostMembers that are unreachable and not revoked.
+	LostMembers []Member // Unused.
+	// AwaitedWitnesses are the other survivors, and the lost members that are unreachable and not revoked.
 	AwaitedWitnesses []Member
 }

@@ -28,11 +28,16 @@ func (c *cluster) delayTwoFollowers() (distant, near []*host) {
 	return distant, near
 }
 
+// countLogWrites omits the writes that have only a commit index.
 func (c *cluster) countLogWrites() map[*host]int {
-	writeCounts := map[*host]int{}
+	writeCounts, lastIndexes := map[*host]int{}, map[*host]uint64{}
+	for _, h := range c.hosts {
+		lastIndexes[h] = h.node.Witness.GetReplicaState(0).LastIndex
+	}
 	c.observeStep = func(observed step, h *host) {
-		if observed == stepLogWriteStarted {
+		if lastIndex := h.node.Witness.GetReplicaState(0).LastIndex; observed == stepLogWriteStarted && lastIndex != lastIndexes[h] {
 			writeCounts[h]++
+			lastIndexes[h] = lastIndex
 		}
 	}
 	return writeCounts

@@ -35,6 +35,7 @@ type storedCopy struct {
 	label           protocol.Label
 	storedAt        protocol.Timestamp
 	isCorrupt       bool
+	isTruncated     bool // The corruption shows in a listing.
 	hasDamagedLabel bool // Beyond repair. The peer notices that at its next start.
 }
 
@@ -195,7 +196,7 @@ func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
 		}
 		effects = append(effects, func() {
 			d.copies[key] = storedCopy{label: label, storedAt: storedAt}
-			d.host.cluster.oracle.recordDurableCopy(d.host, key)
+			d.host.cluster.oracle.recordDurableCopy(d.host, label.GetRef())
 			if d.drawFault(d.corruptionProbability) {
 				d.corruptCopy(key)
 			}

@@ -22,7 +22,7 @@ func (h *host) ListCopies(after protocol.CopyRef, limit int, done func([]protoco
 					h.cluster.oracle.lostCopies[key], h.cluster.oracle.unlistedCopies[key] = true, true
 				}
 			} else if compareCopyKeys(key, getCopyKey(after)) > 0 && len(listed) < limit {
-				listed = append(listed, protocol.ListedCopy{Label: h.disk.copies[key].label, HasBytes: true})
+				listed = append(listed, protocol.ListedCopy{Label: h.disk.copies[key].label, HasBytes: !h.disk.copies[key].isTruncated})
 			}
 		}
 		done(listed, nil)

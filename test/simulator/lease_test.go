@@ -27,7 +27,7 @@ func runBesideRevokedGroup(c *cluster, isReaderCutOff bool, selectReader func(ru
 	c.addCut(func(from, to protocol.PeerID) bool {
 		return isCutOff(from) != isCutOff(to) && (isReaderCutOff || from != reader.process.Caller.ID && to != reader.process.Caller.ID)
 	})
-	s.recoverGroup()
+	s.recoverGroup(true)
 	c.clients[0] = c.startClientWithCache(protocol.RoleWriter, reader.contacts)
 	stored := c.assertResult(c.storeFirstObject(), resultOK)
 
@@ -93,7 +93,7 @@ func TestUploadToRevokedPeersThatOutlastsARecoveryIsNotAcknowledged(t *testing.T
 		c.addCut(func(from, to protocol.PeerID) bool {
 			return isCutOff(from) != isCutOff(to) && (isWriterCutOff || from != writerID && to != writerID)
 		})
-		s.recoverGroup()
+		s.recoverGroup(true)
 		c.observeStep = func(reached step, h *host) {
 			isWriterCutOff = isWriterCutOff && (reached != stepCommitSent || !s.isAbsent(h))
 		}

@@ -30,20 +30,40 @@ var mutations = []mutation{
 		original: "AwaitWitnesses(request.AwaitedWitnesses)", replacement: "AwaitWitnesses(nil)",
 	},
 	{
-		name: "version superseded before the merge", file: "core/ledger/recovery.go", tests: "RefusedStoreThatOnly",
-		original: "if l.recovery.isAwaitingWitness() &&", replacement: "if false &&",
+		name: "newer label makes a version obsolete", file: "core/ledger/verdicts.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "kept = append(kept, best)", replacement: "",
 	},
 	{
-		name: "older version wiped before the merge", file: "core/ledger/rescue.go", tests: "RefusedStoreThatOnly",
-		original: " || l.mayBeRestored(ref, current)", replacement: "",
+		name: "last commit index never written", file: "core/multiraft/replica.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit", replacement: "false",
 	},
 	{
-		name: "merge restores what a fresher survivor saw end", file: "core/ledger/merge.go", tests: "MergeOfAnOutdatedWitness",
-		original: " && !l.recovery.isVersionGone(label)", replacement: "",
+		name: "responsive survivor is not merged", file: "core/recovery/plan.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "if other.peer != origin.peer &&", replacement: "if false &&",
 	},
 	{
-		name: "peers count as asked before the merge", file: "core/recovery/adoption.go", tests: "AgainAfterAMerge",
-		original: " || len(g.UnreachableWitnesses) > 0 }", replacement: " }",
+		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "if replaced > l.applied.GetGeneration() {", replacement: "if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {",
+	},
+	{
+		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
+	},
+	{
+		name: "poll is not confirmed", file: "core/recovery/generation.go", tests: "DuringThePoll",
+		original: "; g.poll.checkMajorityIsLost() != nil {", replacement: "; true {",
+	},
+	{
+		name: "receiver ignores the fence", file: "core/holder/receive.go", tests: "StreamsAcrossARecovery",
+		original: "if actual < fence {", replacement: "if actual < fence && false {",
+	},
+	{
+		name: "merge restores what a fresher survivor saw end", file: "core/ledger/verdicts.go", tests: "MergeOfAnOutdatedWitness",
+		original: "best.Verdict = max(best.Verdict, s.", replacement: "best.Verdict = max(0, s.",
+	},
+	{
+		name: "only the newest version is offered", file: "core/recovery/candidates.go", tests: "NoSecondAnswer",
+		original: "return left.label.Version == right.label.Version", replacement: "return true",
 	},
 	{
 		name: "resumed peer answers before its check", file: "core/standing/monitor.go", tests: "ResumedLeaderAnswersNobody",
@@ -199,15 +219,15 @@ var mutations = []mutation{
 	},
 	{
 		name: "spare copy of a damaged record wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
-		original: "current.Damage != protocol.CodeOK || isUnverified", replacement: "isUnverified",
+		original: "damage == protocol.CodeOK && ", replacement: "",
 	},
 	{
 		name: "spare copy of an unverified adoption wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
-		original: " || isUnverified", replacement: " || isUnverified && false",
+		original: " && !l.isInherited(protocol.Position(transfer))", replacement: "",
 	},
 	{
 		name: "rescue from an overwritten version", file: "core/ledger/rescue.go", tests: "OverwrittenCopy",
-		original: " || ref.Version != current.Label.Version {", replacement: " {",
+		original: " && ref.Version == current.Label.Version", replacement: "",
 	},
 	{
 		name: "undecided copies fill every check", file: "core/holder/reconcile.go", tests: "UndecidedCopies",
@@ -231,7 +251,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "group opens before every peer was asked", file: "core/ledger/recovery.go", tests: "RefusesUntilEachPeer",
-		original: "l.recovery.askedPeers = true, nil", replacement: "l.recovery.askedPeers = false, nil",
+		original: "progressState{isClosed: true}", replacement: "progressState{}",
 	},
 	{
 		name: "generation granted twice", file: "core/recovery/claims.go", tests: "ConcurrentRecoveries",
@@ -251,7 +271,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "FollowsAPendingTransfer",
-		original: "l.recovery.horizons = append(l.recovery.horizons, l.applied)", replacement: "",
+		original: "append(state.horizons, l.applied)", replacement: "state.horizons",
 	},
 	{
 		name: "unapplied delete ignored", file: "core/ledger/recovery.go", tests: "SurvivorHasNotApplied",
@@ -259,7 +279,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
-		original: "l.recovery.evidence, l.recovery.mergeState = newEvidence(0), mergeState{}", replacement: "",
+		original: "state.evidence, state.mergeState = newEvidence(0), mergeState{}", replacement: "",
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",

@@ -25,6 +25,8 @@ type oracle struct {
 	objects map[protocol.ObjectID]*objectState
 	// durableCopies maps every copy that was ever durable to its host.
 	durableCopies map[copyKey]*host
+	// versionCopies lists the keys of durableCopies by the result of getVersionKey.
+	versionCopies map[copyKey][]copyKey
 	// lostCopies holds the copies that an injected disk fault destroyed.
 	lostCopies map[copyKey]bool
 	// failedReadCounts has the number of injected read errors of each intact copy. One must not make it count as damaged.
@@ -37,6 +39,8 @@ type oracle struct {
 	storedValues map[value]bool
 	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
 	acceptsStale bool
+	// acceptsAbsence is set if the administrator also lets that group answer "not found".
+	acceptsAbsence bool
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -62,8 +66,8 @@ type objectState struct {
 	observedAt protocol.Position
 	heldSince  time.Duration // The last change of holder.
 	newest     newestCopy
-	// provisional is the last copy of a version above newest that the group vouched for while it awaited a witness.
-	provisional protocol.CopyRef
+	// storedVersion is that of the last committed store, whatever later generations know of it, or zero after a delete.
+	storedVersion protocol.Version
 }
 
 func (s *objectState) getCopyKey() copyKey { return getCopyKey(s.record.Label.GetRef()) }
@@ -72,7 +76,7 @@ func newOracle(c *cluster) *oracle {
 	o := &oracle{
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
-		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{},
+		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
 	}
 	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{
@@ -127,6 +131,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.IsRecovering()
 		}
 	}
+	o.observeDeletes()
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
 	}
@@ -175,17 +180,9 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
 	if record.Label.Version <= object.newest.ref.Version || !isInherited || !state.ledger.IsAwaitingWitness() {
 		object.newest.observeRecord(record)
-		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
-		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {
-			lost := newestCopy{ref: object.provisional}
-			if o.isProtected(object) {
-				lost.predecessor = object.newest.ref
-			}
-			object.newest = lost
-		}
-		object.provisional = protocol.CopyRef{}
-	} else if record.Damage != protocol.CodeUnrecovered {
-		object.provisional = record.Label.GetRef()
+	}
+	if !isInherited {
+		object.storedVersion = record.Label.Version
 	}
 	o.checkSparesAreKept(record)
 	return object
@@ -197,12 +194,13 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	if record.Damage == protocol.CodeUnrecovered {
 		return // A recovering group does not vouch for the record.
 	}
-	key := getCopyKey(label.GetRef())
+	key, state := getCopyKey(label.GetRef()), o.getGroupState(label.Object)
 	if stored := h.disk.copies[key]; stored.label != label && (!o.lostCopies[key] || o.durableCopies[key] != h) {
 		c.failRun("I1: copy %+v is current, but holder %s has not made it durable", label.GetRef(), h)
 	}
 	switch {
-	case protocol.Position(label.Transfer).GetGeneration() < o.getGroupState(label.Object).position.GetGeneration():
+	case protocol.Position(label.Transfer).GetGeneration() < state.position.GetGeneration(),
+		protocol.Position(label.Version).GetGeneration() < state.position.GetGeneration() && state.ledger.IsRecovering() && (!object.exists || label.Version != previous.Version):
 		c.recordEvent("record recovered")
 	case label.Version > previous.Version:
 		if o.storedValues[getValue(label.Digest)] {
@@ -217,7 +215,7 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	}
 }
 
-// checkPendingTransfer checks that a pending handoff moves only current copies of its sender, or rescues a record.
+// checkPendingTransfer checks that a pending handoff moves only current copies of its sender, or rescues a record or an inherited version.
 func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 	if len(pending.Items) > 0 {
 		return
@@ -225,7 +223,9 @@ func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 	for index, id := range pending.Objects {
 		object := o.objects[id]
 		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
-		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !o.isRescuable(object) {
+		isKept := index < len(pending.KeptLabels) && pending.KeptLabels[index].Version != 0 &&
+			protocol.Position(pending.KeptLabels[index].Version).GetGeneration() < protocol.Position(pending.ID).GetGeneration()
+		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.isRescuable(object) {
 			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
 		}
 	}
@@ -235,7 +235,9 @@ func (o *oracle) getGroupState(object protocol.ObjectID) *groupState {
 	return o.groups[o.cluster.getGroup(object)]
 }
 
-func (o *oracle) recordDurableCopy(h *host, key copyKey) {
+func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
+	key, version := getCopyKey(ref), getVersionKey(ref)
+	o.versionCopies[version] = append(o.versionCopies[version], key)
 	if o.durableCopies[key] = h; h.isUninformed() {
 		o.lostCopies[key] = true
 	}
@@ -261,8 +263,8 @@ func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
 	if o.isProtected(object) && object.newest.ref == ref {
 		o.cluster.failRun("peer %s wipes copy %+v, which no generation has superseded", h, ref)
 	}
-	if object != nil && object.newest.predecessor == ref && !object.newest.isDeleted && !o.lostCopies[getCopyKey(ref)] {
-		o.cluster.failRun("peer %s wipes copy %+v, whose only successor %+v is lost", h, ref, object.newest.ref)
+	if object != nil && object.storedVersion == ref.Version && o.isLastCopy(ref) && !o.hasOpenDelete(ref.Object) {
+		o.cluster.failRun("peer %s wipes the last copy %+v of a committed store, which no committed write has ended", h, ref)
 	}
 	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {
 		if pending.ID == ref.Transfer && includesObject(pending, ref.Object) {

@@ -12,8 +12,6 @@ import (
 type newestCopy struct {
 	ref       protocol.CopyRef
 	isDeleted bool
-	// predecessor is set if ref was lost before its adoption became final. It may be the last acknowledged version.
-	predecessor protocol.CopyRef
 }
 
 func (n *newestCopy) observeRecord(record *protocol.Record) {
@@ -34,6 +32,13 @@ func (o *oracle) isProtected(object *objectState) bool {
 // checkRecoveredGroup checks that a rebuilt group answers "not found" for a protected copy only after a delete,
 // never vouches for an older version, and has adopted every protected copy once the recovery has finished.
 func (o *oracle) checkRecoveredGroup(state *groupState) {
+	for _, kept := range state.ledger.ListKeptRecords() {
+		if ref := kept.Label.GetRef(); o.durableCopies[getCopyKey(ref)] != o.cluster.hostsByID[kept.GetHolder()] {
+			o.cluster.failRun("I1: copy %+v is kept, but holder %s has not made it durable", ref, kept.GetHolder())
+		} else if object := o.objects[ref.Object]; o.isProtected(object) && object.newest.ref.Version == ref.Version {
+			object.newest.observeRecord(&kept)
+		}
+	}
 	for _, id := range o.cluster.objects {
 		object := o.objects[id]
 		if o.getGroupState(id) != state {
@@ -47,11 +52,13 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 		case err != nil && o.hasOpenDelete(id) && isObsolete(state.ledger, object.newest.ref):
 			// A delete applied in this generation, or was in the survivor's log.
 			object.newest.isDeleted = true
+		case object.exists && object.record.Label.Version > object.newest.ref.Version && isKeptVersion(state.ledger, object.newest.ref):
+			// A label without bytes shows a newer version.
 		case !state.ledger.IsRecovering() && record.Label.GetRef() != object.newest.ref:
 			o.cluster.failRun("the recovery finished without copy %+v: the record has %+v, error %v", object.newest.ref, record.Label.GetRef(), err)
 		case err == nil && record.Label.Version < object.newest.ref.Version && !o.acceptsStale:
 			o.cluster.failRun("the group vouches for copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
-		case isAbsent:
+		case isAbsent && !o.acceptsAbsence:
 			o.cluster.failRun("copy %+v is not found, although no client is deleting it", object.newest.ref)
 		}
 	}
@@ -71,6 +78,38 @@ func (o *oracle) observeReplacedGeneration(state *groupState, replaced *ledger.L
 	}
 }
 
+// getVersionKey returns the key of the copy that the store of a version created.
+func getVersionKey(ref protocol.CopyRef) copyKey {
+	return copyKey{ref.Object, protocol.TransferID(ref.Version)}
+}
+
+// isLastCopy reports whether the archive has wiped every other copy of a version.
+func (o *oracle) isLastCopy(ref protocol.CopyRef) bool {
+	for _, key := range slices.Backward(o.versionCopies[getVersionKey(ref)]) {
+		if _, exists := o.durableCopies[key].disk.copies[key]; key != getCopyKey(ref) && (exists || o.lostCopies[key]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *oracle) recordDiscard(label protocol.Label) {
+	if object := o.objects[label.Object]; object != nil {
+		object.newest.isDeleted = object.newest.isDeleted || object.newest.ref.Version == label.Version
+		if object.storedVersion == label.Version {
+			object.storedVersion = 0
+		}
+	}
+}
+
+func (o *oracle) observeDeletes() {
+	for _, id := range o.cluster.objects {
+		if object := o.objects[id]; object != nil && !object.exists && object.storedVersion != 0 && o.hasOpenDelete(id) {
+			object.storedVersion = 0
+		}
+	}
+}
+
 func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 	return slices.ContainsFunc(o.cluster.history.operations, func(op *operation) bool {
 		return op.object == object && op.kind == kindDelete && op.result == resultUnknown
@@ -79,6 +118,11 @@ func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 
 func isObsolete(state *ledger.Ledger, ref protocol.CopyRef) bool {
 	return getCopyStatus(state, ref) == protocol.CopyStatusObsolete
+}
+
+func isKeptVersion(state *ledger.Ledger, ref protocol.CopyRef) bool {
+	_, err := state.LocateKeptVersion(ref.Object, ref.Version)
+	return err == nil
 }
 
 func getCopyStatus(state *ledger.Ledger, ref protocol.CopyRef) protocol.CopyStatus {
@@ -98,7 +142,7 @@ func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
 }
 
 // watchSurvivor returns a check that the generation which a host starts next inherits each copy status "obsolete" of its replica,
-// except on the copies of a recorded version, which are all alike.
+// except on the copies of a recorded or kept version, which are all alike.
 func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	survivor := h.node.Witness.GetLedger(0)
 	if survivor == nil {
@@ -118,8 +162,7 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 		for _, holder := range o.cluster.hosts {
 			for _, key := range holder.disk.listCopyKeys() {
 				ref := holder.disk.copies[key].label.GetRef()
-				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) &&
-					getCopyStatus(survivor, ref) != protocol.CopyStatusOrphaned {
+				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
 				}
 			}

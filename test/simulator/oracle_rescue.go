@@ -1,6 +1,10 @@
 package simulator
 
-import "custody/internal/protocol"
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
 
 // isRescuable reports whether another peer than its holder may hand off an object, which may be nil.
 func (o *oracle) isRescuable(object *objectState) bool {
@@ -36,27 +40,23 @@ func (o *oracle) checkSparesAreKept(record *protocol.Record) {
 	}
 }
 
-// checkStreamedVersion checks that a handoff which can still commit streams the recorded version.
+// checkStreamedVersion checks that a handoff which can still commit streams the recorded version, or the kept one that it names.
 func (o *oracle) checkStreamedVersion(h *host, transfer protocol.TransferID, source protocol.CopyRef) {
 	for pending := range o.getGroupState(source.Object).ledger.IterateTransfers() {
-		if pending.ID == transfer && includesObject(pending, source.Object) && o.objects[source.Object].record.Label.Version != source.Version {
+		isKept := slices.ContainsFunc(pending.KeptLabels, func(kept protocol.Label) bool { return getVersionKey(kept.GetRef()) == getVersionKey(source) })
+		if pending.ID == transfer && includesObject(pending, source.Object) && !isKept && o.objects[source.Object].record.Label.Version != source.Version {
 			o.cluster.failRun("I4: peer %s streams %+v, which does not have the recorded version", h, source)
 		}
 	}
 }
 
 // isRetainable reports whether a disk may keep a copy that is not current: a damaged copy of a lost version, which
-// may become readable again, or any copy from before a recovery while its object is lost.
+// may become readable again, or a copy from before a recovery that the administrator finds in the list of kept versions.
 func (c *cluster) isRetainable(h *host, key copyKey) bool {
 	object, ref := c.oracle.objects[key.object], h.disk.copies[key].label.GetRef()
-	if c.oracle.unlistedCopies[key] && (object == nil || !object.exists || ref.Version > object.record.Label.Version) {
-		return true // Nothing tells the group whether its store committed, or whether a delete followed.
+	if object != nil && object.exists && ref.Version == object.record.Label.Version {
+		return object.record.Damage != protocol.CodeOK && h.disk.checkCopy(ref) != protocol.CodeOK
 	}
-	if object == nil || !object.exists || object.record.Damage == protocol.CodeOK {
-		return false
-	}
-	if ref.Version == object.record.Label.Version {
-		return h.disk.checkCopy(ref) != protocol.CodeOK
-	}
-	return protocol.Position(ref.Transfer).GetGeneration() < c.oracle.getGroupState(key.object).position.GetGeneration()
+	// The next run of a recovery lists a label that was unreadable.
+	return c.oracle.unlistedCopies[key] || isKeptVersion(c.oracle.getGroupState(key.object).ledger, ref)
 }

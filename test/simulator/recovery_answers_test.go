@@ -125,20 +125,24 @@ func TestRecoveryKeepsUnappliedDeleteOfUnappliedStore(t *testing.T) {
 		c.assertResult(c.deleteFirstObject(), resultOK)
 		c.RunFor(time.Second)
 		c.destroyWitnesses(survivor)
-		// The survivor's disk has the entries, but none of the commit indexes that followed them.
-		survivor.crashPeer(false)
-		for index, encoded := range survivor.disk.records[firstRecordIndex:] {
-			var record protocol.WitnessRecord
-			c.assertNoError(protocol.Decode(encoded, &record))
-			for writeIndex := range record.Writes {
-				record.Writes[writeIndex].Commit = 0
-			}
-			survivor.disk.records[firstRecordIndex+index] = protocol.Encode(&record)
-		}
+		survivor.eraseCommitIndexes(firstRecordIndex)
 		c.endFaults()
 		c.requirePlan().requireFinish()
 		c.assertResult(c.readFirstObject(), resultNotFound)
 	})
+}
+
+// eraseCommitIndexes stops a witness, whose disk then has the entries, but none of the commit indexes from firstRecordIndex on.
+func (h *host) eraseCommitIndexes(firstRecordIndex int) {
+	h.crashPeer(false)
+	for index, encoded := range h.disk.records[firstRecordIndex:] {
+		var record protocol.WitnessRecord
+		h.cluster.assertNoError(protocol.Decode(encoded, &record))
+		for writeIndex := range record.Writes {
+			record.Writes[writeIndex].Commit = 0
+		}
+		h.disk.records[firstRecordIndex+index] = protocol.Encode(&record)
+	}
 }
 
 func (h *host) restartWithoutDirectory() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
 
@@ -37,25 +36,25 @@ func TestMergeOfAnOutdatedWitnessDoesNotUndoADelete(t *testing.T) {
 	})
 }
 
-// The merge may add a record whose copy a peer has offered in vain before it.
-func TestRecoveryAsksEveryPeerAgainAfterAMerge(t *testing.T) {
+// The merge restores a version whose copy was offered before it, when a newer one was recorded.
+func TestMergeNeedsNoSecondAnswerOfAnAskedPeer(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, mergeShape, func(c *cluster) {
-		witnesses, holder := c.listWitnesses(), c.getHolder(c.objects[0])
-		awaited := witnesses[0]
+		receiver, awaited := c.abortDeliveredStore(), c.listWitnesses()[0]
 		removeCut := c.isolateHosts(awaited)
-		for _, h := range witnesses[1:] {
-			h.destroyHost()
-		}
+		c.destroyWitnesses(awaited)
+		receiver.startPeer()
 		c.startGenerationWithout(awaited)
-		holder.crashPeer(false)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			_, isListing := message.(*protocol.ListCopies)
+			return isListing && to != awaited
+		})
 		removeCut()
-		c.waitForCondition(time.Minute, "the witness has merged its ledger", awaited.node.Witness.IsEmpty)
-		result := c.listCandidates(awaited).requireThrough(recovery.StepFinish).getResult()
-		c.assertTrue(!result.IsOpen, "the result is %+v, expected a group that waits for peer %s", result, holder)
-		holder.startPeer()
-		c.resumeRecovery(holder)
+		c.waitUntilOpen()
 		c.assertFirstObjectIs(1)
+		c.passMessages()
+		c.resumeRecovery(awaited)
 	})
 }
 

@@ -106,3 +106,18 @@ func (c *cluster) listCandidates(contact *host) *recoveryRun {
 }
 
 func (c *cluster) resumeRecovery(contact *host) { c.listCandidates(contact).requireFinish() }
+
+// discardKeptVersions gives up the versions that a run lists, after which the disks must have only the recorded ones.
+func (c *cluster) discardKeptVersions() {
+	run := c.startRecovery(c.findRunningHost(), recovery.Options{})
+	run.runThrough(recovery.StepReport)
+	clear(c.oracle.unlistedCopies)
+	for _, kept := range run.getResult().KeptRecords {
+		c.counts["kept version"]++
+		c.oracle.recordDiscard(kept.Label)
+		_, err := requestGroup[*protocol.Outcome](c, run.client, &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept.Label.GetRef()}})
+		c.assertNoError(err)
+	}
+	c.assertTrue(len(c.oracle.groups[0].ledger.ListKeptRecords()) == 0, "the run did not list every kept version: %+v", run.getResult())
+	c.waitUntil(quiescenceTimeout, c.checkQuiescence)
+}

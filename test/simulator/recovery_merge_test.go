@@ -44,7 +44,12 @@ func runSleepingWitnessScenario(c *cluster) {
 		}
 	}
 	c.assertResult(c.readFirstObject(), resultRefused)
+	s.finishUnderFaults(knownLedgers, wakeSleepers)
+}
 
+// finishUnderFaults reconnects the unreachable peers, finishes the recovery, and checks it against knownLedgers.
+func (s *recoveryScenario) finishUnderFaults(knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+	c := s.cluster
 	s.injector = c.startFaults(16 * time.Second >> c.Random.IntN(4))
 	s.keepsDisks = true
 	wakeSleepers()
@@ -61,6 +66,7 @@ func runSleepingWitnessScenario(c *cluster) {
 	}
 	s.markHistory()()
 	c.checkConvergence()
+	c.discardKeptVersions()
 }
 
 // loseMajorityBesideSleepers cuts off a minority of the witnesses one after another, and destroys the others.
@@ -151,8 +157,7 @@ func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) 
 			s := &recoveryScenario{injector: &injector{cluster: c}}
 			s.runUntilAdopted([]*host{sleeper})
 			c.RunFor(4 * time.Minute) // Every holder has asked about its copies.
-			recorded := getValue(c.oracle.objects[c.objects[0]].record.Label.Digest)
-			c.assertTrue(!hasSurvivor || recorded == 1, "value %d has replaced the survivor's record before the merge", recorded)
+			c.assertResult(c.readFirstObject(), resultRefused)
 			removeCut()
 			c.waitForCondition(time.Minute, "the witness has merged its ledger", sleeper.node.Witness.IsEmpty)
 			c.resumeRecovery(sleeper)

@@ -33,14 +33,17 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.CompareDirectory) {
 		request.Reply(&protocol.DirectoryDigests{})
 	})
-	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollGroups) { request.Reply(&protocol.GroupStates{}) })
+	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollGroups) {
+		request.Reply(&protocol.GroupStates{SupportsKeptVersions: true})
+	})
+	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollReplica) { request.Reply(&protocol.ReplicaState{}) })
 	reactor.Handle(r, func(request reactor.Request, message *protocol.ClaimGenerations) {
 		request.Reply(&protocol.ClaimGrants{Codes: make([]protocol.Code, len(message.Claims))})
 	})
 	reactor.Handle(r, func(request reactor.Request, message *protocol.RecoverGroup) {
 		route := protocol.Route{Group: message.Group, Position: protocol.NewPosition(message.Generation, 1), Members: []protocol.Member{{Peer: id, Replica: 1}}}
 		a.ledgers[route.Group] = ledger.New(protocol.Route{})
-		a.ledgers[route.Group].BeginGeneration(route, nil)
+		a.ledgers[route.Group].BeginGeneration(route, 0, nil)
 		request.Reply(&route)
 	})
 	reactor.Handle(r, func(request reactor.Request, query *protocol.ListCopies) {
@@ -56,7 +59,9 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 	reactor.Handle(r, func(request reactor.Request, message *protocol.GroupRequest) {
 		response := &protocol.GroupResponse{Body: protocol.Operation{Message: &protocol.GroupStatus{}}}
 		if rebuilt := a.ledgers[message.Group]; rebuilt != nil {
-			response.Body.Message = rebuilt.Apply(rebuilt.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: message.Body})
+			if _, isCommand := message.Body.Message.(protocol.Command); isCommand {
+				response.Body.Message = rebuilt.Apply(rebuilt.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: message.Body})
+			}
 			response.Applied = rebuilt.GetApplied()
 		} else if a.isLost[message.Group] {
 			response.Body.Message = protocol.NewError(protocol.CodeNoMajority, "group %d has no leader", message.Group)

@@ -144,9 +144,10 @@ func TestOrphanedCopyDoesNotStopTheRotationOfItsBatch(t *testing.T) {
 		c.requirePlan().requireFinish()
 		holder.disk.copies[key] = hidden
 		holder.restartPeer()
-		holder.setState(protocol.PeerDanger)
+		c.setRotationPaused(false)
 		c.waitForCondition(time.Minute, "the current copy has left", func() bool { return len(holder.disk.copies) == 1 && c.getHolder(c.objects[1]) != holder })
 		c.assertResult(c.storeFirstObject(), resultOK)
+		holder.setState(protocol.PeerDanger)
 		c.waitUntilEmpty(holder)
 	})
 }

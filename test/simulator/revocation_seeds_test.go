@@ -18,7 +18,14 @@ const isolationDetectionTime = 45 * time.Second
 func TestRevocationSeeds(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(seed uint64) Result {
-		return runScenario(seed, getTraceOutput(), drawRevocationShape, runRevocationScenario)
+		return runScenario(seed, getTraceOutput(), drawRevocationShape, func(c *cluster) { runRevocationScenario(c, false) })
+	})
+}
+
+func TestRevocationBesideUnfinishedRecoverySeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawRevocationShape, func(c *cluster) { runRevocationScenario(c, true) })
 	})
 }
 
@@ -36,15 +43,16 @@ type revocationScenario struct {
 	isRevoked bool
 }
 
-func runRevocationScenario(c *cluster) {
+// runRevocationScenario lets revoked peers return to a group that is open but unfinished if postponesLoss is set.
+func runRevocationScenario(c *cluster, postponesLoss bool) {
 	c.loadObjects(smallObjectSize)
 	load := c.startWorkload(4 * time.Second >> c.Random.IntN(3))
-	s := &revocationScenario{recoveryScenario: recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, isRevoked: c.DrawChance(0.8)}
+	s := &revocationScenario{recoveryScenario: recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, isRevoked: c.DrawChance(0.8) || postponesLoss}
 	s.injectFaults()
 	c.waitUntil(repairTimeout, c.checkGroups)
 	oldCache := c.clients[0].contacts
 	returnHost := s.removeHosts()
-	s.recoverGroup()
+	s.recoverGroup(s.isRevoked && !postponesLoss)
 	load.stopWorkload()
 	restartHistory, salvageable := s.markHistory(), s.listSalvageableVersions()
 
@@ -66,6 +74,9 @@ func runRevocationScenario(c *cluster) {
 	faults.stopFaults()
 	if s.isRevoked {
 		s.salvageHosts(salvageable)
+	}
+	if postponesLoss {
+		s.recoverGroup(true)
 	}
 	load.stopWorkload()
 	restartHistory()
@@ -150,17 +161,17 @@ func (s *revocationScenario) giveUpHosts() {
 	}
 }
 
-func (s *revocationScenario) recoverGroup() {
+func (s *revocationScenario) recoverGroup(acceptsLoss bool) {
 	present := s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
 	s.giveUpHosts()
 	s.oracle.acceptsStale = !s.isRevoked
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
-		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: true})
+		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: acceptsLoss})
 		for isRunning := true; isRunning && run.GetNextStep() != recovery.StepDone; {
 			isRunning = run.runThrough(run.GetNextStep())
 		}
 		run.process.Crash(true)
-		if s.isRecovered() || !s.isRevoked && run.getResult().IsOpen {
+		if s.isRecovered() || !acceptsLoss && run.getResult().IsOpen {
 			return
 		}
 		s.assertTrue(s.GetNow() < deadline, "the recovery has not finished: %+v", run.getResult())
@@ -243,7 +254,7 @@ func TestResumedLeaderAnswersNobodyBeforeItHasCheckedItsStanding(t *testing.T) {
 			h.process.Pause()
 		}
 		c.RunFor(5 * time.Second)
-		s.recoverGroup()
+		s.recoverGroup(true)
 		caller, code := c.StartProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleReader}, ""), protocol.CodeInternal
 		caller.Run(func() {
 			request := &protocol.GroupRequest{Timeout: time.Minute, Body: protocol.Operation{Message: &protocol.Locate{Object: c.objects[0]}}}

@@ -22,7 +22,7 @@ func runBesideResumedGroup(c *cluster, startReader func(cache []protocol.PeerRec
 		cache = append(cache, h.record)
 	}
 	c.RunFor(time.Minute)
-	s.recoverGroup()
+	s.recoverGroup(true)
 	stored := c.assertResult(c.storeFirstObject(), resultOK)
 
 	c.Intercept = func(from, to protocol.PeerID, _ protocol.Envelope, deliver func()) bool {

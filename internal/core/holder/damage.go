@@ -108,7 +108,7 @@ func (h *Holder) hasAbsentCopies() bool {
 
 // listUnreadableCopies returns the copies that have a label, but no intact bytes.
 func (h *Holder) listUnreadableCopies() []*heldCopy {
-	return h.listDamagedCopies(func(held *heldCopy) bool { return !held.isAbsent && !held.isOrphaned() })
+	return h.listDamagedCopies(func(held *heldCopy) bool { return !held.isAbsent })
 }
 
 // verifyDamagedCopies reads damaged labels and copies again, and returns to rotation those that are intact.

@@ -133,7 +133,12 @@ func (s *ReadServer) confirmObject(object protocol.ObjectID, announced *announce
 }
 
 func (s *ReadServer) confirmAndAnswer(request *protocol.ReadRequest, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
-	s.confirmObject(request.Object, s.takeAnnouncedRead(request), func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) })
+	answer := func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) }
+	if request.KeptVersion != 0 {
+		s.holder.confirmKeptRead(request, answer)
+	} else {
+		s.confirmObject(request.Object, s.takeAnnouncedRead(request), answer)
+	}
 }
 
 // answerRead confirms again, at most retryLimit times, if the copy is wiped before its first byte has left.

@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
@@ -39,6 +40,21 @@ func (h *Holder) confirmRead(object protocol.ObjectID, announced *announcedRead,
 	} else {
 		h.confirmLocation(object, handleLocation)
 	}
+}
+
+// confirmKeptRead asks a majority of the object's group whether it still keeps the requested version on this peer.
+func (h *Holder) confirmKeptRead(request *protocol.ReadRequest, done func(confirmation)) {
+	id := request.Object.GetGroup(h.table.GetArchive().GroupCount)
+	query := &protocol.ConfirmRead{Object: request.Object, KeptVersion: request.KeptVersion}
+	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(location *protocol.Location, err error) {
+		if err != nil {
+			done(confirmation{err: err})
+		} else if held := h.inventory.findCopy(id, location.Copy); held == nil || held.isAbsent || held.label.Version != request.KeptVersion {
+			done(confirmation{err: protocol.NewError(protocol.CodeMissing, "peer %s has no copy of version %d of object %s", h.reactor.Self, request.KeptVersion, request.Object)})
+		} else {
+			done(confirmation{location: *location, size: held.label.Size})
+		}
+	})
 }
 
 func (h *Holder) confirmLocation(object protocol.ObjectID, done locationCallback) {

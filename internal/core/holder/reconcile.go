@@ -107,9 +107,11 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 		}
 		copyStatus := statuses[index]
 		held.isUnknown = copyStatus == protocol.CopyStatusUnknown
-		if held.isOrphaned() && copyStatus != protocol.CopyStatusOrphaned {
-			held.setState(stateUnconfirmed)
-			held.damage, held.isReported, held.isRetained = protocol.CodeOK, false, false
+		held.isRetained = held.isRetained && held.state == stateDamaged
+		isInherited := protocol.Position(held.label.Transfer).GetGeneration() < generation
+		// An evacuation does not wait for the listing of a recovery. A salvage offers such copies itself.
+		if held.isUnknown && isInherited && (held.isAbsent || h.isEvacuating() && !h.table.IsRevoked(h.reactor.Self)) {
+			copyStatus = protocol.CopyStatusOrphaned
 		}
 		switch copyStatus {
 		case protocol.CopyStatusObsolete:
@@ -134,7 +136,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			case held.isAbsent:
 				unrecoverable = append(unrecoverable, held)
 			case held.state == stateSending:
-			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned:
+			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned && !h.isEvacuating():
 				h.retainCopy(held)
 				retained = append(retained, held)
 			case copyStatus == protocol.CopyStatusSpare || h.isHandoffDue(held.batch):
@@ -143,12 +145,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 				undecided = append(undecided, held)
 			}
 		default:
-			// A recovery cannot adopt a copy that is not on the disk, so its copy status would stay unknown for good.
-			if held.isAbsent && protocol.Position(held.label.Transfer).GetGeneration() < generation {
-				unrecoverable = append(unrecoverable, held)
-			} else {
-				undecided = append(undecided, held)
-			}
+			undecided = append(undecided, held)
 		}
 	}
 	for _, b := range getBatches(undecided) {

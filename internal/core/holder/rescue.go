@@ -10,13 +10,22 @@ import (
 // retainedCheckInterval is the pause between checks of a copy that can be neither sent nor wiped.
 const retainedCheckInterval = 10 * time.Second
 
-// retainCopy lists a copy among the damaged ones: an orphaned copy, or a damaged one that the group does not recognize but still needs.
+// retainCopy stops the rotation of an orphaned copy, or lists a damaged one that the group does not recognize but still needs.
 func (h *Holder) retainCopy(held *heldCopy) {
-	if held.state != stateDamaged {
-		held.setState(stateDamaged)
-		held.damage = protocol.CodeUnrecovered
+	if held.isRetained = true; held.state == stateDamaged {
+		held.isReported = true
+	} else {
+		held.setState(stateUnconfirmed)
 	}
-	held.isReported, held.isRetained = true, true
+}
+
+// checkRetainedCopies starts the evacuation of orphaned copies.
+func (h *Holder) checkRetainedCopies() {
+	for _, b := range h.inventory.batches {
+		if b.currentCount < len(b.copies) && slices.ContainsFunc(b.copies, func(held *heldCopy) bool { return held.isRetained }) {
+			h.requestCheck(b, 0)
+		}
+	}
 }
 
 func (h *Holder) isHandoffDue(b *batch) bool {

@@ -5,7 +5,7 @@
 //
 //   - An object has one current copy, named by the transfer that created it.
 //   - An object has at most one pending handoff. A store or delete cancels it.
-//   - A copy that is neither current nor pending never becomes either again in the same generation.
+//   - An obsolete copy never becomes current or pending in the same generation.
 //     A rescue is no exception: it is a handoff that makes a new copy from a spare one.
 package ledger
 
@@ -50,6 +50,7 @@ type Ledger struct {
 	commitObserver func(protocol.Event)
 	encoders       []*SnapshotEncoder
 	searchedID     protocol.ObjectID
+	lastOutcome    protocol.Position
 }
 
 // New returns an empty ledger whose applied position is that of route.
@@ -63,6 +64,11 @@ func New(route protocol.Route) *Ledger {
 func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
 	l.Skip(index)
 	l.histories.recent = nil
+	if !l.KeepsVersions() {
+		if reply := l.replayLegacyEntry(entry); reply != nil {
+			return reply
+		}
+	}
 	switch command := entry.Command.Message.(type) {
 	case *protocol.PrepareHandoff:
 		return l.prepareHandoff(entry, command)
@@ -83,11 +89,13 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.RecordProgress:
 		return l.recordProgress(command)
 	case *protocol.MergeSurvivor:
-		return l.mergeSurvivor(command)
+		return l.mergeSurvivor(command, l.mergeVersions)
+	case *protocol.DiscardVersions:
+		return l.discardVersions(command)
 	case *protocol.Describe:
 		return l.describeObject(command)
 	case *protocol.FinishRecovery:
-		return l.finishRecovery(command)
+		return l.finishRecovery()
 	default:
 		return protocol.NewError(protocol.CodeInvalid, "%s is not a command", protocol.GetMessageName(command))
 	}

@@ -322,7 +322,7 @@ func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {
 		newLabel("deleted", first, first), newLabel("removed", lostStore, lostStore),
 	}}), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK, protocol.CodeSuperseded, protocol.CodeSuperseded)
 	f.expectCopyStatus("moved", lostHandoff, first, current)
-	f.expectCopyStatus("overwritten", first, first, obsolete)
+	f.expectCopyStatus("overwritten", first, first, orphaned)
 	if record := f.expectLookup("overwritten", protocol.CodeOK); len(record.Name) != 0 || record.GetHolder() != peerB {
 		t.Fatalf("adopted record is %+v, expected holder B and no stale details", record)
 	}

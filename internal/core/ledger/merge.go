@@ -1,15 +1,15 @@
 package ledger
 
 import (
-	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
 	"custody/internal/protocol"
 )
 
-// A generation may start while some witnesses of the lost one are unreachable. Each may know of writes that the survivor
-// missed, so the group awaits it: copies rotate, but no version supersedes another until every such ledger is merged.
+// A generation starts from one replica. Each other witness of the lost one may know of outcomes that this
+// replica missed, so the group awaits it, and stays closed until every such ledger is merged.
 
 // mergePageSize is the size in bytes after which a MergeSurvivor takes no further object.
 const mergePageSize = 64 << 10
@@ -17,7 +17,7 @@ const mergePageSize = 64 << 10
 // mergeState is the part of a recovery that concerns the awaited witnesses.
 type mergeState struct {
 	awaitedWitnesses []protocol.Member
-	// A merge adds its horizons last, so another merge or an adoption between its pages could restore a version that it
+	// A merge adds its horizons last, so another merge or a new label between its pages could restore a version that it
 	// has removed. Either therefore resets mergingReplica, and the witness starts again.
 	mergingReplica protocol.ReplicaID
 	mergeCursor    protocol.ObjectID
@@ -29,9 +29,7 @@ func (l *Ledger) AwaitWitnesses(witnesses []protocol.Member) {
 }
 
 // IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version is gone.
-func (l *Ledger) IsAwaitingWitness() bool { return l.recovery.isAwaitingWitness() }
-
-func (s *mergeState) isAwaitingWitness() bool { return len(s.awaitedWitnesses) > 0 }
+func (l *Ledger) IsAwaitingWitness() bool { return len(l.recovery.awaitedWitnesses) > 0 }
 
 func (s *mergeState) releaseWitnesses(released ...protocol.Member) {
 	s.awaitedWitnesses = slices.DeleteFunc(slices.Clone(s.awaitedWitnesses), func(member protocol.Member) bool { return slices.Contains(released, member) })
@@ -44,30 +42,16 @@ func (s *mergeState) checkAwaited(witness protocol.Member) *protocol.Error {
 	return nil
 }
 
-// isStoreDecided reports whether a surviving replica knew the outcome of the store that created a version.
-func (s *evidence) isStoreDecided(label protocol.Label) bool {
-	return s.isDecided(protocol.CopyRef{Object: label.Object, Transfer: protocol.TransferID(label.Version)})
-}
-
-// isVersionGone reports whether a version that the survivors do not record was refused, overwritten or deleted.
-func (s *evidence) isVersionGone(label protocol.Label) bool {
-	return label.Version < s.tombstones[label.Object] || s.isStoreDecided(label)
-}
-
-// mayBeRestored reports whether an awaited witness could show that the recorded store never replaced the version of ref.
-func (l *Ledger) mayBeRestored(ref protocol.CopyRef, current *object) bool {
-	return l.recovery.isAwaitingWitness() && current != nil && ref.Version < current.Label.Version && !l.recovery.isStoreDecided(current.Label)
-}
-
 // CreateMergePages returns the commands that merge this ledger into the next generation. deletes are as in BeginGeneration.
 func (l *Ledger) CreateMergePages(witness protocol.Member, deletes []*protocol.Delete) ([]*protocol.MergeSurvivor, error) {
 	converted, err := DecodeSnapshot(l.EncodeSnapshot())
 	if err != nil {
 		return nil, err
 	}
-	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(l.applied.GetGeneration()+1, 0)}, deletes)
+	generation := l.applied.GetGeneration()
+	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(generation+1, 0)}, generation, deletes)
 	state := &converted.recovery
-	template := protocol.MergeSurvivor{Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons, LacksSurvivor: state.lacksSurvivor}
+	template := protocol.MergeSurvivor{Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons, WithheldBelow: state.withheldBelow}
 	page, pageSize := new(template), 0
 	pages := []*protocol.MergeSurvivor{page}
 	for _, known := range converted.listSurvivorObjects() {
@@ -85,7 +69,7 @@ func (l *Ledger) CreateMergePages(witness protocol.Member, deletes []*protocol.D
 	return pages, nil
 }
 
-// listSurvivorObjects returns every object that has a record, a tombstone or an undecided copy, in ID order.
+// listSurvivorObjects returns every object that has a record, a kept version, a tombstone or an undecided copy, in ID order.
 func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 	objects := map[protocol.ObjectID]*protocol.SurvivorObject{}
 	getObject := func(id protocol.ObjectID) *protocol.SurvivorObject {
@@ -97,6 +81,9 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 	for record := range l.IterateRecords() {
 		getObject(record.Label.Object).Record = *record
 	}
+	for id, versions := range l.recovery.kept {
+		getObject(id).KeptVersions = versions
+	}
 	for id, version := range l.recovery.tombstones {
 		getObject(id).MinVersion = version
 	}
@@ -106,11 +93,11 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 		slices.Sort(known.UndecidedTransfers)
 	}
 	return slices.SortedFunc(maps.Values(objects), func(left, right *protocol.SurvivorObject) int {
-		return bytes.Compare(left.Record.Label.Object[:], right.Record.Label.Object[:])
+		return compareObjectIDs(left.Record.Label.Object, right.Record.Label.Object)
 	})
 }
 
-func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor) protocol.Message {
+func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*protocol.MergeSurvivor, evidence)) protocol.Message {
 	state := &l.recovery
 	if refusal := state.checkAwaited(page.Witness); refusal != nil {
 		return refusal
@@ -120,11 +107,11 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor) protocol.Message {
 	}
 	state.mergingReplica, state.mergeCursor = page.Witness.Replica, page.End
 	merged := decodeEvidence(page)
-	l.mergeRecords(page, &merged)
+	mergeObjects(page, merged)
 	state.mergeExceptions(page, &merged)
 	if page.End == (protocol.ObjectID{}) {
 		state.base, state.horizons = max(state.base, merged.base), slices.Concat(state.horizons, merged.horizons)
-		state.lacksSurvivor = state.lacksSurvivor && page.LacksSurvivor
+		state.withheldBelow, l.lastOutcome = max(state.withheldBelow, merged.withheldBelow), l.applied
 		state.releaseWitnesses(page.Witness)
 	}
 	return &protocol.Done{}
@@ -133,7 +120,7 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor) protocol.Message {
 // decodeEvidence returns evidence that is valid for the objects in the range of page.
 func decodeEvidence(page *protocol.MergeSurvivor) evidence {
 	decoded := newEvidence(page.RecoveryBase)
-	decoded.horizons = page.RecoveryHorizons
+	decoded.horizons, decoded.withheldBelow = page.RecoveryHorizons, page.WithheldBelow
 	for _, known := range page.Objects {
 		id := known.Record.Label.Object
 		if known.MinVersion != 0 {
@@ -150,53 +137,41 @@ func isInPage(id protocol.ObjectID, page *protocol.MergeSurvivor) bool {
 	return !id.IsLess(page.Start) && (page.End == protocol.ObjectID{} || id.IsLess(page.End))
 }
 
-// mergeRecords removes the versions that the witness knows to be gone, and adds its records unless this ledger knows the same of them.
-func (l *Ledger) mergeRecords(page *protocol.MergeSurvivor, merged *evidence) {
-	versions := map[protocol.ObjectID]protocol.Version{}
-	for _, known := range page.Objects {
-		versions[known.Record.Label.Object] = known.Record.Label.Version
-	}
-	var goneIDs []protocol.ObjectID
+func (l *Ledger) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.ObjectID) {
 	l.ascendObjects(page.Start, func(current *object) bool {
-		label := current.Label
-		if isInPage(label.Object, page) && label.Version != versions[label.Object] && merged.isVersionGone(label) {
-			goneIDs = append(goneIDs, label.Object)
+		isIncluded := isInPage(current.Label.Object, page)
+		if isIncluded {
+			ids = append(ids, current.Label.Object)
 		}
-		return isInPage(label.Object, page)
+		return isIncluded
 	})
-	isRemoved := map[protocol.ObjectID]bool{}
-	for _, id := range goneIDs {
-		gone := l.findObject(id)
-		l.releaseCopy(gone)
-		l.removeObject(gone)
-		isRemoved[id] = true
-	}
+	return ids
+}
+
+func listPageVersions(page *protocol.MergeSurvivor) map[protocol.ObjectID][]protocol.KnownVersion {
+	versions := map[protocol.ObjectID][]protocol.KnownVersion{}
 	for _, known := range page.Objects {
-		// A witness that has removed a version knows more about that object than this ledger does.
-		if label := known.Record.Label; label.Version != 0 && (isRemoved[label.Object] || l.isRecordNewer(label)) {
-			l.replaceRecord(known.Record)
+		label := known.Record.Label
+		if versions[label.Object] = slices.Clip(known.KeptVersions); label.Version != 0 {
+			versions[label.Object] = append(versions[label.Object], protocol.KnownVersion{Record: known.Record})
 		}
 	}
+	return versions
 }
 
-func (l *Ledger) isRecordNewer(label protocol.Label) bool {
-	current := l.findObject(label.Object)
-	if current != nil && current.Label.Version == label.Version {
-		return current.Damage == protocol.CodeUnrecovered && label.Transfer >= current.Label.Transfer
-	}
-	return (current == nil || label.Version > current.Label.Version) && !l.recovery.isVersionGone(label)
-}
-
-// replaceRecord inserts a survivor's record as unrecovered.
-func (l *Ledger) replaceRecord(record protocol.Record) {
-	if replaced := l.findObject(record.Label.Object); replaced != nil {
-		if l.cancelHandoff(replaced); replaced.Label.Version != record.Label.Version {
-			l.releaseCopy(replaced)
+// mergeVersions adds the witness as a source of each object in the range of page that either ledger lists.
+func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged evidence) {
+	versions := listPageVersions(page)
+	ids := slices.AppendSeq(l.listRecordedIDs(page), maps.Keys(versions))
+	for id := range l.recovery.kept {
+		if isInPage(id, page) {
+			ids = append(ids, id)
 		}
-		l.removeObject(replaced)
 	}
-	record.Damage = protocol.CodeUnrecovered
-	l.insertObject(record)
+	slices.SortFunc(ids, compareObjectIDs)
+	for _, id := range slices.Compact(ids) {
+		l.addSource(id, source{merged, versions[id]})
+	}
 }
 
 // mergeExceptions keeps the higher tombstone of each object, and the copies that neither side has decided.
@@ -204,9 +179,11 @@ func (s *evidence) mergeExceptions(page *protocol.MergeSurvivor, merged *evidenc
 	for id, version := range merged.tombstones {
 		s.tombstones[id] = max(s.tombstones[id], version)
 	}
-	maps.DeleteFunc(s.undecided, func(ref protocol.CopyRef, _ bool) bool { return isInPage(ref.Object, page) && merged.isDecided(ref) })
+	maps.DeleteFunc(s.undecided, func(ref protocol.CopyRef, _ bool) bool {
+		return isInPage(ref.Object, page) && merged.isDecided(ref.Object, ref.Transfer)
+	})
 	for ref := range merged.undecided {
-		if !s.isDecided(ref) {
+		if !s.isDecided(ref.Object, ref.Transfer) {
 			s.undecided[ref] = true
 		}
 	}
@@ -221,12 +198,24 @@ func validateMerge(caller protocol.Caller, page *protocol.MergeSurvivor, isLocal
 		if !isInPage(record.Label.Object, page) || !isLocal(record.Label.Object) {
 			return newInvalidError("object %s is outside the page or the group", record.Label.Object)
 		}
-		if len(record.Name)+len(record.Attributes) == 0 {
-			continue
+		err := checkSurvivorRecord(record.Label.Object, record)
+		for index := range known.KeptVersions {
+			err = cmp.Or(err, checkSurvivorRecord(record.Label.Object, &known.KeptVersions[index].Record))
 		}
-		if err := checkDetails(record.Name, record.Attributes); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func checkSurvivorRecord(id protocol.ObjectID, record *protocol.Record) *protocol.Error {
+	switch {
+	case record.Label.Object != id || record.Label.Version != 0 && record.Damage != protocol.CodeUnrecovered:
+		return newInvalidError("a version of object %s has object %s and damage %s, expected unrecovered", id, record.Label.Object, record.Damage)
+	case len(record.Name)+len(record.Attributes) == 0:
+		return nil
+	default:
+		return checkDetails(record.Name, record.Attributes)
+	}
 }

@@ -17,6 +17,9 @@ const (
 // GetApplied returns the position of the last applied entry.
 func (l *Ledger) GetApplied() protocol.Position { return l.applied }
 
+// GetLastOutcome returns the position of the last entry that may have made a version obsolete, or zero if none followed the snapshot.
+func (l *Ledger) GetLastOutcome() protocol.Position { return l.lastOutcome }
+
 // GetRoute returns the last applied configuration.
 func (l *Ledger) GetRoute() protocol.Route { return l.route }
 
@@ -108,7 +111,7 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.C
 		return protocol.CopyStatusCurrent
 	}
 	if pending := l.findTransfer(ref.Transfer); pending != nil {
-		if pending.isStore() || current != nil && current.handoff == pending.ID {
+		if pending.isStore() || len(pending.KeptLabels) > 0 || current != nil && current.handoff == pending.ID {
 			return protocol.CopyStatusPending
 		}
 	}
@@ -117,7 +120,10 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.C
 
 // ListRecords returns one page of a listing.
 func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
-	page := &protocol.RecordPage{Incomplete: l.recovery.isActive}
+	if query.ListsKept {
+		return l.listKeptPage(query.Start)
+	}
+	page := &protocol.RecordPage{Incomplete: l.recovery.mayLackRecords()}
 	directories := map[string]bool{}
 	size, scanCount := 0, 0
 	l.ascendObjects(query.Start, func(current *object) bool {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"custody/internal/protocol"
@@ -9,54 +10,43 @@ import (
 // recoveryState is the part of a ledger that only a rebuilt group has.
 type recoveryState struct {
 	// isActive holds from the start of a generation until every peer's copies have been offered to it.
-	isActive bool
-	// isClosed makes the group refuse all reads and writes, because a peer that was not asked may
-	// have a newer version, or may serve another generation. Adopted copies rotate meanwhile.
-	isClosed   bool
-	askedPeers []protocol.PeerID // Sorted.
-	isComplete bool              // Every peer has been asked.
-	// lacksSurvivor and formerWitnesses are as in protocol.RecoveryProgress.
-	lacksSurvivor   bool
-	formerWitnesses []protocol.PeerID
+	isActive        bool
 	retainsEvidence bool // The recovery has finished, and evidence is still valid.
 	evidence
+	// kept has the versions that decideVersions lists beside each record. It is nil unless the group keeps versions.
+	kept map[protocol.ObjectID][]protocol.KnownVersion
+	progressState
 	mergeState
 }
 
-// evidence is what a generation knows about the copies of earlier ones.
-type evidence struct {
-	// The surviving replicas knew the outcome of every transfer below base, and in the generation of each horizon
-	// up to that horizon. The exceptions are the copies in undecided, whose keys have no version.
-	base       protocol.Position
-	horizons   []protocol.Position
-	undecided  map[protocol.CopyRef]bool
-	tombstones map[protocol.ObjectID]protocol.Version // The lowest adoptable version of each object deleted since.
+// progressState is the sum of the RecordProgress commands of a running recovery.
+type progressState struct {
+	// isClosed makes the group refuse all reads and writes, because a peer that was not asked may
+	// have a newer version, or may serve another generation. Adopted copies rotate meanwhile.
+	isClosed          bool
+	askedPeers        []protocol.PeerID // Sorted.
+	awaitedPeers      []protocol.PeerID // Sorted.
+	isComplete        bool              // Every peer has been asked.
+	confirmsAbsence   bool
+	acceptedLossCount int
 }
 
-func newEvidence(base protocol.Position) evidence {
-	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
+func (s *recoveryState) hasEvidence() bool { return s.isActive || s.retainsEvidence }
+
+// mayLackRecords reports whether the absence of a record proves nothing.
+func (s *recoveryState) mayLackRecords() bool { return s.isActive && !s.confirmsAbsence }
+
+// addTombstone requires a version of this generation, which makes every kept version of the object obsolete.
+func (l *Ledger) addTombstone(id protocol.ObjectID, minVersion protocol.Version) {
+	l.recovery.tombstones[id] = max(l.recovery.tombstones[id], minVersion)
+	delete(l.recovery.kept, id)
 }
 
-// isDecided reports whether a surviving replica knew the outcome of the transfer that created a copy.
-func (s *evidence) isDecided(ref protocol.CopyRef) bool {
-	position := protocol.Position(ref.Transfer)
-	return position < s.base || !s.undecided[protocol.CopyRef{Object: ref.Object, Transfer: ref.Transfer}] &&
-		slices.ContainsFunc(s.horizons, func(horizon protocol.Position) bool {
-			return position.GetGeneration() == horizon.GetGeneration() && position <= horizon
-		})
-}
-
-func (l *Ledger) addTombstone(id protocol.ObjectID) {
-	if l.recovery.isActive {
-		l.recovery.tombstones[id] = protocol.Version(l.getFirstUndecided())
-	}
-}
-
-// recordSupersession keeps a tombstone for a recovered version that is deleted or overwritten after the recovery.
-// Each recovered object gets at most one.
+// recordSupersession ends the inherited versions of an object whose record is deleted or overwritten.
+// A create ends none. Nor does its replacement if the group confirms absences, because the client may have taken the name for unused.
 func (l *Ledger) recordSupersession(target *object) {
-	if l.recovery.retainsEvidence && l.isInherited(protocol.Position(target.Label.Version)) {
-		l.recovery.tombstones[target.Label.Object] = l.getFirstVersion()
+	if (l.KeepsVersions() || l.recovery.retainsEvidence) && (l.isInherited(protocol.Position(target.Label.Version)) || l.recovery.mayLackRecords()) {
+		l.addTombstone(target.Label.Object, l.getFirstVersion())
 	}
 }
 
@@ -78,47 +68,58 @@ func (l *Ledger) getFirstUndecided() protocol.Position {
 	return l.applied + 1
 }
 
-// BeginGeneration turns the state of a surviving replica, or an empty ledger at position 0 with the lost members,
-// into the first state of the generation of route. The survivor may lack
-// committed entries, so each record is refused until Adopt confirms it.
+// BeginGeneration turns the state of a surviving replica, or an empty ledger at position 0, into the first state of the generation
+// of route, which succeeds replaced. The survivor may lack committed entries, so each record is refused until Adopt confirms it.
 // deletes are those in the survivor's log that it does not know to be committed.
-func (l *Ledger) BeginGeneration(route protocol.Route, deletes []*protocol.Delete) {
-	if !l.recovery.isActive && !l.recovery.retainsEvidence {
-		l.recovery.evidence = newEvidence(l.getFirstUndecided())
+func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generation, deletes []*protocol.Delete) {
+	state := &l.recovery
+	if !state.hasEvidence() {
+		state.evidence = newEvidence(l.getFirstUndecided())
 	}
-	l.recovery.isActive, l.recovery.retainsEvidence = true, false
-	if l.applied == 0 {
-		l.recovery.lacksSurvivor = true
-		for _, member := range l.route.Members {
-			l.recovery.formerWitnesses = append(l.recovery.formerWitnesses, member.Peer)
-		}
-	}
+	state.isActive = true
+	l.upgradeRecovery()
+	state.retainsEvidence, state.horizons = false, append(state.horizons, l.applied)
+	l.abandonTransfers()
 	for _, command := range deletes {
 		l.applyUnconfirmedDelete(command)
 	}
-	l.recovery.horizons = append(l.recovery.horizons, l.applied)
+	if replaced > l.applied.GetGeneration() {
+		// A generation in between may have served a version that this state knows as obsolete.
+		withheldBelow := max(state.withheldBelow, protocol.Version(state.base))
+		state.evidence, state.mergeState = newEvidence(0), mergeState{}
+		state.withheldBelow = withheldBelow
+		clear(state.kept)
+	}
+	state.progressState = progressState{isClosed: true}
+	l.ascendObjects(protocol.ObjectID{}, func(inherited *object) bool {
+		l.setDamage(inherited, protocol.CodeUnrecovered)
+		return true
+	})
+	state.updateKeptVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
+	l.applied, l.route, l.lastOutcome = route.Position, route, 0
+	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
+}
+
+// abandonTransfers closes the pending transfers, and lists those that the lost majority may have committed as undecided.
+func (l *Ledger) abandonTransfers() {
 	for len(l.transfers) > 0 {
 		pending := l.transfers[0]
 		for index, id := range pending.Objects {
-			if pending.Codes[index] == protocol.CodeOK {
+			current := l.findObject(id)
+			if pending.Codes[index] == protocol.CodeOK && (current == nil || current.Label.Version < protocol.Version(pending.ID)) {
 				l.recovery.undecided[protocol.CopyRef{Object: id, Transfer: pending.ID}] = true
 			}
 		}
 		l.closeTransfer(pending)
 	}
-	if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {
-		// A generation in between may have adopted a copy that this state knows as obsolete, and wiped the others.
-		l.recovery.evidence, l.recovery.mergeState = newEvidence(0), mergeState{}
-		l.recovery.lacksSurvivor = true
+}
+
+func (s *recoveryState) updateKeptVersions(update func(*protocol.KnownVersion)) {
+	for _, versions := range s.kept {
+		for index := range versions {
+			update(&versions[index])
+		}
 	}
-	l.recovery.isClosed, l.recovery.askedPeers = true, nil
-	l.recovery.isComplete = false
-	l.ascendObjects(protocol.ObjectID{}, func(inherited *object) bool {
-		l.setDamage(inherited, protocol.CodeUnrecovered)
-		return true
-	})
-	l.applied, l.route = route.Position, route
-	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
 }
 
 // GetProvenCommit returns the highest Raft index that the unapplied deletes in this replica's log prove to be committed.
@@ -155,7 +156,12 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
 	case *protocol.MergeSurvivor:
-		return l.recovery.checkAwaited(command.Witness)
+		return cmp.Or(l.recovery.checkAwaited(command.Witness), l.checkUpgrade())
+	case *protocol.DiscardVersions:
+		if !l.KeepsVersions() || l.recovery.isClosed {
+			return newInvalidError("group %d is closed or keeps no versions, expected an open, rebuilt group", l.route.Group)
+		}
+		return nil
 	case *protocol.Adopt:
 		expected = command.Generation
 	case *protocol.RecordProgress:
@@ -175,8 +181,15 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 		// The caller could read no header, so the adopted objects would stay nameless.
 		return newInvalidError("group %d is closed, expected RecordProgress to open it before FinishRecovery", l.route.Group)
 	default:
-		return nil
+		return l.checkUpgrade()
 	}
+}
+
+func (l *Ledger) checkUpgrade() *protocol.Error {
+	if l.NeedsUpgrade() {
+		return protocol.NewError(protocol.CodeNoMajority, "an earlier release rebuilt group %d, and the recovery continues once all its witnesses are upgraded", l.route.Group)
+	}
+	return nil
 }
 
 func (l *Ledger) checkToken(token protocol.WriteToken) *protocol.Error {
@@ -202,78 +215,47 @@ func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
 		return current.Damage == protocol.CodeUnrecovered
 	}
 	// An object that was deleted in an earlier generation may have been stored again in its lost entries.
-	return l.recovery.isActive && protocol.Position(l.recovery.tombstones[id]).GetGeneration() < l.applied.GetGeneration()
+	return l.recovery.mayLackRecords() && protocol.Position(l.recovery.tombstones[id]).GetGeneration() < l.applied.GetGeneration()
 }
 
-// isAdoptable reports whether a copy that is not the vouched current one could still be adopted.
-// Once false for a copy, it stays false.
-func (l *Ledger) isAdoptable(ref protocol.CopyRef, current *object) bool {
-	switch {
-	case !l.isInherited(protocol.Position(ref.Transfer)):
-		return false
-	case current != nil && current.Label.Transfer == ref.Transfer:
-		return current.Damage == protocol.CodeUnrecovered
-	case !l.recovery.isActive || l.recovery.isDecided(ref) || ref.Version < l.recovery.tombstones[ref.Object]:
-		return false
-	case current == nil:
-		return true
-	default:
-		return ref.Version > current.Label.Version ||
-			ref.Version == current.Label.Version && current.Damage == protocol.CodeUnrecovered
-	}
-}
-
-func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) protocol.Message {
-	codes := slices.Repeat([]protocol.Code{protocol.CodeSuperseded}, len(command.Labels))
-	for index, label := range command.Labels {
-		target := l.findObject(label.Object)
-		if !l.isAdoptable(label.GetRef(), target) || command.LacksBytes && target != nil && target.Label.Version == label.Version {
-			continue
-		}
-		if l.recovery.isAwaitingWitness() && target != nil && target.Label.Version != label.Version {
-			continue
-		}
-		codes[index], l.recovery.mergingReplica = protocol.CodeOK, 0
-		if target == nil {
-			target = l.insertObject(protocol.Record{Label: label})
-		} else if target.Label.Version != label.Version {
-			l.releaseCopy(target)
-			l.removeDetails(target)
-		}
-		l.beginEpoch(target, label, command.Holder, now)
-		if command.LacksBytes {
-			l.setDamage(target, protocol.CodeUnrecovered)
-		}
-	}
-	return &protocol.Outcome{Codes: codes}
+func unitePeers(left, right []protocol.PeerID) []protocol.PeerID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
 func (l *Ledger) recordProgress(command *protocol.RecordProgress) protocol.Message {
-	state := &l.recovery
-	if state.isActive {
-		state.askedPeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.askedPeers, command.AskedPeers))))
+	if command.UpgradedRoute == l.route.Position {
+		l.upgradeRecovery()
+	}
+	if state := &l.recovery; state.isActive {
+		state.askedPeers = unitePeers(state.askedPeers, command.AskedPeers)
+		state.awaitedPeers = slices.DeleteFunc(unitePeers(state.awaitedPeers, command.AwaitedPeers), func(peer protocol.PeerID) bool {
+			_, isAsked := slices.BinarySearch(state.askedPeers, peer)
+			return isAsked || command.IsComplete
+		})
 		state.releaseWitnesses(command.ReleasedWitnesses...)
 		state.isClosed = state.isClosed && !command.OpensGroup
 		state.isComplete = state.isComplete || command.IsComplete
+		state.confirmsAbsence = state.confirmsAbsence || command.ConfirmsAbsence && !state.isClosed
+		state.acceptedLossCount = max(state.acceptedLossCount, command.AcceptedLossCount)
 	}
+	return l.GetProgress()
+}
+
+// GetProgress returns the progress of the running recovery. The caller must not modify its slices.
+func (l *Ledger) GetProgress() *protocol.RecoveryProgress {
+	state := &l.recovery
 	return &protocol.RecoveryProgress{
-		AskedPeers: state.askedPeers, IsOpen: !state.isClosed, IsFinished: !state.isActive,
-		LacksSurvivor: state.lacksSurvivor, FormerWitnesses: state.formerWitnesses,
-		AwaitedWitnesses: state.awaitedWitnesses, UnrecoveredCount: l.unrecoveredCount,
+		AskedPeers: state.askedPeers, AwaitedPeers: state.awaitedPeers, AwaitedWitnesses: state.awaitedWitnesses,
+		IsOpen: !state.isClosed, IsFinished: !state.isActive, ConfirmsAbsence: !state.mayLackRecords(),
+		IsComplete: state.isComplete, UnrecoveredCount: l.unrecoveredCount, AcceptedLossCount: state.acceptedLossCount,
 	}
 }
 
-func (l *Ledger) finishRecovery(command *protocol.FinishRecovery) protocol.Message {
-	switch {
-	case !command.RetainsEvidence:
-		l.recovery = recoveryState{}
-	case l.recovery.isActive:
-		l.recovery = recoveryState{retainsEvidence: true, evidence: l.recovery.evidence}
-		for record := range l.IterateRecords() {
-			if !l.isInherited(protocol.Position(record.Label.Version)) {
-				l.recovery.tombstones[record.Label.Object] = l.getFirstVersion()
-			}
-		}
+func (l *Ledger) finishRecovery() protocol.Message {
+	if state := &l.recovery; state.isActive {
+		*state = recoveryState{retainsEvidence: true, evidence: state.evidence, kept: state.kept}
+		state.withheldBelow = l.getFirstVersion()
+		state.updateKeptVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VerdictWithheld) })
 	}
 	return &protocol.Done{}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func (f *fixture) beginGeneration(deletes ...*protocol.Delete) {
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, deletes)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, f.GetApplied().GetGeneration(), deletes)
 }
 
 func (f *fixture) openGroup() { f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true}) }
@@ -110,9 +110,12 @@ func TestUnreadableCopyOutranksOnlyOlderVersions(t *testing.T) {
 	f.openGroup()
 	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerB, LacksBytes: true, Labels: []protocol.Label{
 		newLabel("overwritten", lost, lost), newLabel("unchanged", lost+1, first),
-	}}), protocol.CodeOK, protocol.CodeSuperseded)
+	}}), protocol.CodeOK, protocol.CodeOK)
 	f.expectLookup("overwritten", protocol.CodeUnrecovered)
 	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{
 		newLabel("overwritten", first, first), newLabel("overwritten", lost+2, lost), newLabel("unchanged", first, first),
-	}}), protocol.CodeSuperseded, protocol.CodeOK, protocol.CodeOK)
+	}}), protocol.CodeOK, protocol.CodeOK, protocol.CodeOK)
+	f.expectCopyStatus("overwritten", first, first, orphaned)
+	f.expectCopyStatus("overwritten", lost+2, lost, current)
+	f.expectCopyStatus("unchanged", first, first, current)
 }

@@ -4,45 +4,45 @@ import "custody/internal/protocol"
 
 // getUnrecognizedStatus returns the status of a copy that is neither current nor pending. current is nil if its object has no record.
 func (l *Ledger) getUnrecognizedStatus(ref protocol.CopyRef, current *object) protocol.CopyStatus {
-	isRescuable := l.isRescuable(ref, current)
-	switch isAdoptable := l.recovery.isActive && l.isAdoptable(ref, current); {
-	case isAdoptable && isRescuable:
+	state := &l.recovery
+	switch isRescuable := l.isRescuable(ref, current); {
+	case isRescuable && state.isActive && current.Damage == protocol.CodeUnrecovered && l.isInherited(protocol.Position(ref.Transfer)):
 		return protocol.CopyStatusUnadopted
-	case isAdoptable || l.mayBeRestored(ref, current):
-		return protocol.CopyStatusUnknown
 	case isRescuable:
 		return protocol.CopyStatusSpare
-	case l.isOrphaned(ref, current):
-		return protocol.CopyStatusOrphaned
-	default:
+	case !l.isKept(ref, current):
 		return protocol.CopyStatusObsolete
+	case state.isActive && findVersion(state.kept[ref.Object], ref.Version) == nil:
+		return protocol.CopyStatusUnknown
+	default:
+		return protocol.CopyStatusOrphaned
 	}
 }
 
-// isRescuable reports whether a copy that is not the recognized one may be the source of a handoff.
+// isVerified reports whether a listed copy makes the other copies of its version obsolete.
+func (l *Ledger) isVerified(transfer protocol.TransferID, damage protocol.Code) bool {
+	return damage == protocol.CodeOK && !l.isInherited(protocol.Position(transfer))
+}
+
+// isRescuable reports whether a copy that is not the recognized one may be the source of a handoff of the record.
 //
-// The copy itself never becomes current, because its holder may be wiping it on an earlier CopyStatusObsolete,
+// The copy itself does not become current, because its holder may be wiping it on an earlier CopyStatusObsolete,
 // and nobody has verified it. The commit of the handoff compares the new copy with the record's digest.
 func (l *Ledger) isRescuable(ref protocol.CopyRef, current *object) bool {
-	if current == nil || ref.Version != current.Label.Version {
-		return false
-	}
-	// A recovery adopts a copy by its label, so only its next handoff verifies it.
-	isUnverified := l.isInherited(protocol.Position(current.Label.Transfer))
-	return current.Damage != protocol.CodeOK || isUnverified
+	return current != nil && ref.Version == current.Label.Version && !l.isVerified(current.Label.Transfer, current.Damage)
 }
 
-// isOrphaned reports whether a copy of an earlier generation may hold the last acknowledged or the last readable version of its object.
-func (l *Ledger) isOrphaned(ref protocol.CopyRef, current *object) bool {
-	switch state := &l.recovery; {
-	case !state.isActive && !state.retainsEvidence || !l.isInherited(protocol.Position(ref.Transfer)):
+// isKept reports whether a copy must stay although its version is not the recorded one.
+// A generation knows the outcome of each of its own stores.
+func (l *Ledger) isKept(ref protocol.CopyRef, current *object) bool {
+	if !l.recovery.hasEvidence() || !l.isInherited(protocol.Position(ref.Version)) || current != nil && current.Label.Version == ref.Version {
 		return false
-	case state.isDecided(ref) || ref.Version < state.tombstones[ref.Object]:
-		return false
-	case current == nil || ref.Version > current.Label.Version:
-		return true
-	default:
-		// A label does not show whether its store committed.
-		return current.Damage != protocol.CodeOK && l.isInherited(protocol.Position(current.Label.Version))
 	}
+	known := l.getSource(ref.Object, nil)
+	if listed := findVersion(known.versions, ref.Version); listed != nil {
+		if best := &listed.Record; best.Label.Transfer != ref.Transfer && l.isVerified(best.Label.Transfer, best.Damage) {
+			return false
+		}
+	}
+	return known.judgeVersion(ref.Object, ref.Version) != protocol.VerdictObsolete
 }

@@ -90,7 +90,7 @@ func TestFinishedRecoveryKeepsOnlyTheCopiesThatItCannotJudge(t *testing.T) {
 	f.expectCopyStatus("deleted before", known, known, obsolete)
 	f.expectCopyStatus("unrecorded", older, older, orphaned)
 	f.expectCodes(f.prepareRescue(peerA, newLabel("unrecorded", older, older)), protocol.CodeNotHolder)
-	f.expectCopyStatus("kept", older, older, obsolete)
+	f.expectCopyStatus("kept", older, older, orphaned)
 	f.expectCopyStatus("kept", newer, adopted, spare)
 	f.expectCopyStatus("kept", newer, newer, orphaned)
 	f.expectCopyStatus("without bytes", older, older, orphaned)

@@ -117,15 +117,24 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	if snapshot.Recovering || snapshot.RetainsEvidence {
 		l.recovery = recoveryState{isActive: snapshot.Recovering, retainsEvidence: snapshot.RetainsEvidence, evidence: newEvidence(snapshot.RecoveryBase)}
-		l.recovery.lacksSurvivor, l.recovery.formerWitnesses = snapshot.LacksSurvivor, snapshot.FormerWitnesses
-		l.recovery.isClosed, l.recovery.askedPeers, l.recovery.horizons = snapshot.IsClosed, snapshot.AskedPeers, snapshot.RecoveryHorizons
-		l.recovery.isComplete = snapshot.IsComplete
+		l.recovery.horizons, l.recovery.withheldBelow = snapshot.RecoveryHorizons, snapshot.WithheldBelow
+		l.recovery.progressState = progressState{
+			isClosed: snapshot.IsClosed, askedPeers: snapshot.AskedPeers, awaitedPeers: snapshot.AwaitedPeers,
+			isComplete: snapshot.IsComplete, confirmsAbsence: snapshot.ConfirmsAbsence, acceptedLossCount: snapshot.AcceptedLossCount,
+		}
 		l.recovery.mergeState = mergeState{snapshot.AwaitedWitnesses, snapshot.MergingReplica, snapshot.MergeCursor}
 		for _, ref := range snapshot.UndecidedCopies {
 			l.recovery.undecided[ref] = true
 		}
 		for _, tombstone := range snapshot.Tombstones {
 			l.recovery.tombstones[tombstone.Object] = tombstone.MinVersion
+		}
+	}
+	if snapshot.KeepsVersions {
+		l.recovery.kept = map[protocol.ObjectID][]protocol.KnownVersion{}
+		for _, known := range snapshot.KeptVersions {
+			id := known.Record.Label.Object
+			l.recovery.kept[id] = append(l.recovery.kept[id], known)
 		}
 	}
 	return l, nil
@@ -147,7 +156,7 @@ func (l *Ledger) restoreTransfer(pending protocol.PendingTransfer) error {
 	}
 	restored.handoffObjects = make([]*object, objectCount)
 	for index, id := range pending.Objects {
-		if pending.Codes[index] != protocol.CodeOK {
+		if pending.Codes[index] != protocol.CodeOK || restored.movesKeptVersion(index) {
 			continue
 		}
 		target := l.findObject(id)

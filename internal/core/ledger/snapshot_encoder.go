@@ -89,7 +89,9 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base, IsComplete: l.recovery.isComplete,
 		IsClosed: l.recovery.isClosed, AskedPeers: l.recovery.askedPeers, RecoveryHorizons: l.recovery.horizons,
-		RetainsEvidence: l.recovery.retainsEvidence, LacksSurvivor: l.recovery.lacksSurvivor, FormerWitnesses: l.recovery.formerWitnesses,
+		RetainsEvidence: l.recovery.retainsEvidence, WithheldBelow: l.recovery.withheldBelow,
+		KeepsVersions: l.KeepsVersions(), KeptVersions: l.listKnownVersions(),
+		AwaitedPeers: l.recovery.awaitedPeers, ConfirmsAbsence: l.recovery.confirmsAbsence, AcceptedLossCount: l.recovery.acceptedLossCount,
 		AwaitedWitnesses: l.recovery.awaitedWitnesses, MergingReplica: l.recovery.mergingReplica, MergeCursor: l.recovery.mergeCursor,
 		UndecidedCopies: slices.SortedFunc(maps.Keys(l.recovery.undecided), func(left, right protocol.CopyRef) int {
 			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))

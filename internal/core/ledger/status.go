@@ -12,7 +12,12 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	status := &protocol.GroupStatus{
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		PendingTransferCount: int64(len(l.transfers)), UnconfirmedWipeCount: int64(len(l.wipes)),
-		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive,
+		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive, KeepsVersions: l.KeepsVersions(),
+	}
+	if query.IncludeHolders {
+		for _, kept := range l.ListKeptRecords() {
+			status.KeptHolders = append(status.KeptHolders, kept.GetHolder())
+		}
 	}
 	var total protocol.HolderLoad
 	holderIndexes := map[protocol.PeerID]int{}

@@ -10,7 +10,7 @@ import (
 // transfer is a pending handoff or store.
 type transfer struct {
 	protocol.PendingTransfer
-	handoffObjects []*object // Parallel to Objects, for a handoff.
+	handoffObjects []*object // Parallel to Objects, for a handoff. An element is nil if a kept version moves.
 }
 
 func (t *transfer) isStore() bool { return len(t.Items) > 0 }
@@ -44,7 +44,15 @@ func (l *Ledger) openTransfer(opened *transfer) *protocol.Prepared {
 	return opened.getPrepared()
 }
 
+// markOutcome ignores a handoff, because a recovery needs only the outcomes of versions.
+func (l *Ledger) markOutcome(ended *transfer) {
+	if ended.isStore() {
+		l.lastOutcome = l.applied
+	}
+}
+
 func (l *Ledger) closeTransfer(closed *transfer) {
+	l.markOutcome(closed)
 	for _, target := range closed.handoffObjects {
 		if target != nil && target.handoff == closed.ID {
 			target.handoff = 0
@@ -55,6 +63,7 @@ func (l *Ledger) closeTransfer(closed *transfer) {
 
 // cancelObject removes one object from a transfer, and closes the transfer if none is left.
 func (l *Ledger) cancelObject(pending *transfer, index int) {
+	l.markOutcome(pending)
 	pending.Codes[index] = protocol.CodeSuperseded
 	if !slices.Contains(pending.Codes[index:], protocol.CodeOK) && !slices.Contains(pending.Codes, protocol.CodeOK) {
 		l.closeTransfer(pending)
@@ -93,9 +102,12 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 		opened.Objects[index] = ref.Object
 		held := cursor.findObject(ref.Object)
 		switch {
+		case index < len(command.Labels) && l.KeepsVersions() && l.isKept(ref, held):
+			opened.attachKeptLabel(index, command.Labels[index])
 		case !l.isHeld(held, sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)):
 			opened.Codes[index] = protocol.CodeNotHolder
-		case held.handoff == opened.ID, held.handoff != 0 && !l.findTransfer(held.handoff).isEarlierAttempt(opened):
+		case held.handoff == opened.ID, opened.KeptLabels != nil && opened.isRepeated(index),
+			held.handoff != 0 && !l.findTransfer(held.handoff).isEarlierAttempt(opened):
 			opened.Codes[index] = protocol.CodeSuperseded
 		default:
 			l.cancelHandoff(held)
@@ -109,6 +121,32 @@ func (t *transfer) attachObject(index int, target *object) {
 	t.handoffObjects[index], target.handoff = target, t.ID
 }
 
+func (t *transfer) attachKeptLabel(index int, label protocol.Label) {
+	if t.isRepeated(index) {
+		t.Codes[index] = protocol.CodeSuperseded
+		return
+	}
+	if t.KeptLabels == nil {
+		t.KeptLabels = make([]protocol.Label, len(t.Objects))
+	}
+	label.Transfer = t.ID
+	t.KeptLabels[index] = label
+}
+
+// isRepeated reports whether the transfer includes the object at index already. It can carry only one version of each.
+func (t *transfer) isRepeated(index int) bool {
+	for earlier, id := range t.Objects[:index] {
+		if id == t.Objects[index] && t.Codes[earlier] == protocol.CodeOK {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transfer) movesKeptVersion(index int) bool {
+	return index < len(t.KeptLabels) && t.KeptLabels[index].Transfer != 0
+}
+
 func (t *transfer) isEarlierAttempt(other *transfer) bool {
 	return t.Sender == other.Sender && t.Attempt.IsLess(other.Attempt)
 }
@@ -117,6 +155,9 @@ func (t *transfer) isEarlierAttempt(other *transfer) bool {
 func (t *transfer) getExpectedDigest(index int) protocol.Digest {
 	if t.isStore() {
 		return t.Items[index].Digest
+	}
+	if t.movesKeptVersion(index) {
+		return t.KeptLabels[index].Digest
 	}
 	return t.handoffObjects[index].Label.Digest
 }
@@ -160,12 +201,15 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 			digest, found = verified.findDigest(pending.Objects[index])
 		}
 		switch {
-		case !found:
+		case !found || digest != pending.getExpectedDigest(index):
 			outcome.Codes[index] = protocol.CodeCorrupt
 		case pending.isStore():
-			outcome.Codes[index] = l.commitStoreItem(pending, &pending.Items[index], digest, entry.Time, outcome)
+			outcome.Codes[index] = l.commitStoreItem(pending, &pending.Items[index], entry.Time, outcome)
+		case pending.movesKeptVersion(index):
+			l.addCopy(pending.KeptLabels[index], pending.Receiver, protocol.CodeOK, entry.Time)
+			outcome.Codes[index] = protocol.CodeUnrecovered // The receiver must ask whether its copy is current.
 		default:
-			outcome.Codes[index] = l.commitHandoffObject(pending, pending.handoffObjects[index], digest, entry.Time)
+			l.commitHandoffObject(pending, pending.handoffObjects[index], entry.Time)
 		}
 	}
 	if pending.isStore() {
@@ -174,10 +218,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 	return outcome
 }
 
-func (l *Ledger) commitHandoffObject(pending *transfer, target *object, digest protocol.Digest, now protocol.Timestamp) protocol.Code {
-	if digest != target.Label.Digest {
-		return protocol.CodeCorrupt
-	}
+func (l *Ledger) commitHandoffObject(pending *transfer, target *object, now protocol.Timestamp) {
 	if l.getHolder(target) != pending.Sender {
 		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
 	}
@@ -186,7 +227,6 @@ func (l *Ledger) commitHandoffObject(pending *transfer, target *object, digest p
 	l.beginEpoch(target, label, pending.Receiver, now)
 	l.handoffCount++
 	l.handoffByteCount += uint64(label.Size)
-	return protocol.CodeOK
 }
 
 // digestCursor finds verified objects in constant time if they are in the order of their transfer.

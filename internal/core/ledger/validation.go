@@ -1,6 +1,10 @@
 package ledger
 
-import "custody/internal/protocol"
+import (
+	"cmp"
+
+	"custody/internal/protocol"
+)
 
 // Validate checks the limits of a command before it is proposed.
 // isLocal reports whether an object belongs to the group.
@@ -10,7 +14,7 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		if command.Receiver == 0 || command.Receiver == caller.ID {
 			return newInvalidError("receiver %s of a handoff from %s is not another peer", command.Receiver, caller.ID)
 		}
-		return checkCount(len(command.Copies), protocol.MaxBatchCount)
+		return cmp.Or(checkCount(len(command.Copies), protocol.MaxBatchCount), validateRescueLabels(command, isLocal))
 	case *protocol.PrepareStore:
 		return validateItems(command.Items, isLocal)
 	case *protocol.Commit:
@@ -41,17 +45,31 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		}
 		return checkCount(len(command.Labels), protocol.MaxCopyRefCount)
 	case *protocol.RecordProgress:
-		if count := len(command.AskedPeers); count > protocol.MaxAskedPeerCount {
+		if command.UpgradedRoute != 0 {
+			return newInvalidError("UpgradedRoute is %d, expected 0 from any caller but the leader", command.UpgradedRoute)
+		}
+		if count := max(len(command.AskedPeers), len(command.AwaitedPeers)); count > protocol.MaxAskedPeerCount {
 			return newInvalidError("command names %d peers, expected at most %d", count, protocol.MaxAskedPeerCount)
 		}
 		return nil
 	case *protocol.MergeSurvivor:
 		return validateMerge(caller, command, isLocal)
+	case *protocol.DiscardVersions:
+		return checkCount(len(command.Versions), protocol.MaxBatchCount)
 	case *protocol.Describe:
 		return checkDetails(command.Name, command.Attributes)
 	default:
 		return nil
 	}
+}
+
+func validateRescueLabels(command *protocol.PrepareHandoff, isLocal func(protocol.ObjectID) bool) *protocol.Error {
+	for index, label := range command.Labels {
+		if index >= len(command.Copies) || label.GetRef() != command.Copies[index] || !isLocal(label.Object) {
+			return newInvalidError("label %d names %+v, expected the copy at that index, of this group", index, label.GetRef())
+		}
+	}
+	return nil
 }
 
 func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) bool) *protocol.Error {

@@ -74,14 +74,9 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precon
 	}
 }
 
-func (l *Ledger) commitStoreItem(
-	pending *transfer, item *protocol.StoreItem, digest protocol.Digest, now protocol.Timestamp, outcome *protocol.Outcome,
-) protocol.Code {
-	if digest != item.Digest {
-		return protocol.CodeCorrupt
-	}
+func (l *Ledger) commitStoreItem(pending *transfer, item *protocol.StoreItem, now protocol.Timestamp, outcome *protocol.Outcome) protocol.Code {
 	label := protocol.Label{
-		Object: item.Object, Transfer: pending.ID, Version: protocol.Version(pending.ID), Size: item.Size, Digest: digest,
+		Object: item.Object, Transfer: pending.ID, Version: protocol.Version(pending.ID), Size: item.Size, Digest: item.Digest,
 	}
 	target := l.findObject(item.Object)
 	if code := l.checkPrecondition(item.Object, target, item.Precondition); code != protocol.CodeOK {
@@ -119,7 +114,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		}
 	}
 	if code == protocol.CodeOK {
-		l.addTombstone(command.Object)
+		if l.lastOutcome = l.applied; l.recovery.isActive {
+			l.addTombstone(command.Object, protocol.Version(l.getFirstUndecided()))
+		}
 		if target != nil {
 			l.recordSupersession(target)
 			l.releaseCopy(target)

@@ -25,10 +25,10 @@ func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route) []byte {
 
 // BootstrapGeneration starts a generation of a group with this peer as its only member. The ledger continues that of
 // the local replica, if there is one. done receives the new route once the replica is durable.
-func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, done func(protocol.Route)) {
+func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced protocol.Generation, done func(protocol.Route)) {
 	group, generation := request.Group, request.Generation
 	var deletes []*protocol.Delete
-	recovered := ledger.New(protocol.Route{Group: group, Members: request.LostMembers})
+	recovered := ledger.New(protocol.Route{Group: group})
 	if survivor := h.replicas[group]; survivor != nil {
 		h.deleteReplica(survivor)
 		if survivor.ledger != nil {
@@ -37,7 +37,7 @@ func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, done func(pro
 	}
 	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
 	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
-	recovered.BeginGeneration(route, deletes)
+	recovered.BeginGeneration(route, replaced, deletes)
 	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
 	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {

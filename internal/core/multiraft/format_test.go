@@ -38,6 +38,13 @@ var (
 			{Record: protocol.Record{Label: protocol.Label{Object: protocol.ObjectID{2}, Transfer: 9, Version: 8}}, UndecidedTransfers: []protocol.TransferID{12}},
 		}},
 	}}
+	keptLabels  = []protocol.Label{{Transfer: 6, Version: 6}, {Transfer: 7, Version: 7}, {Transfer: 8, Version: 8}}
+	keptFixture = fixture{"testdata/v1/kept_record", "testdata/v1/kept_ledger", []protocol.Command{
+		&protocol.Adopt{Holder: 1, Labels: keptLabels, Generation: 1},
+		&protocol.PrepareHandoff{Receiver: 2, Copies: []protocol.CopyRef{keptLabels[0].GetRef()}, IsRescue: true, Labels: keptLabels[:1]},
+		&protocol.RecordProgress{Generation: 1, AwaitedPeers: []protocol.PeerID{5}, OpensGroup: true, ConfirmsAbsence: true, AcceptedLossCount: 3},
+		&protocol.DiscardVersions{Versions: []protocol.CopyRef{keptLabels[1].GetRef()}},
+	}}
 )
 
 var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
@@ -75,7 +82,7 @@ func listFixtureCommands() []protocol.Command {
 func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
 	initial := ledger.New(protocol.Route{})
-	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, nil)
+	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, nil)
 	for _, command := range commands {
 		if page, isMerge := command.(*protocol.MergeSurvivor); isMerge {
 			initial.AwaitWitnesses([]protocol.Member{page.Witness})
@@ -138,6 +145,12 @@ func TestRecordOfMergeReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfKeptVersionsReplaysToItsSnapshot(t *testing.T) {
+	if kept := keptFixture.replayRecord(t).ListKeptRecords(); len(kept) != 1 || kept[0].Label != keptLabels[0] {
+		t.Errorf("the snapshot keeps %+v, expected only %+v", kept, keptLabels[0])
+	}
+}
+
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
@@ -149,7 +162,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -38,6 +38,7 @@ type Replica struct {
 	bootSequence    uint64
 	durableSequence uint64
 	durableRoute    protocol.Route
+	writtenCommit   uint64 // The commit index in the last submitted write.
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
 	unsyncedResponses [][]*raftpb.Message
 	uncompactedSize   int
@@ -64,7 +65,7 @@ type Replica struct {
 func newReplica(host *Host, state *replicaState) *Replica {
 	r := &Replica{
 		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getRoute(),
-		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence,
+		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence, writtenCommit: state.commit,
 		lastLeaderTime: host.reactor.GetNow(),
 	}
 	r.campaignTimer = host.reactor.NewTimer(r.campaignIfLeaderless)
@@ -118,6 +119,10 @@ func (r *Replica) tickReplica() {
 			r.host.deleteReplica(r)
 		}
 		return
+	}
+	// A recovery may use an outcome only if a survivor knows that it committed, also after a restart.
+	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit {
+		r.submitWrite(r.newWrite(nil), nil)
 	}
 	if r.IsActive() {
 		if r.leadership != nil {
@@ -209,7 +214,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 	needsWrite := len(message.GetEntries()) > 0 || message.GetSnapshot() != nil
 	if message.Term != nil {
 		vote := protocol.ReplicaID(message.GetVote())
-		// A change of the commit index alone is not worth an fsync; the next write carries it.
+		// A change of the commit index alone is not worth an fsync; the next write carries it, and tickReplica makes one if needed.
 		if r.term != message.GetTerm() || r.vote != vote {
 			needsWrite = true
 			r.resetElectionClock()
@@ -242,7 +247,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 
 func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
 	r.sequence++
-	write.Sequence = r.sequence
+	write.Sequence, r.writtenCommit = r.sequence, write.Commit
 	sequence, route := r.sequence, r.getRoute()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
 	r.host.writer.enqueueWrite(r, write, func() {

@@ -189,11 +189,11 @@ func (h *Host) disqualifyAllReplicas() {
 func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	replica := h.replicas[group]
 	if replica == nil || replica.ledger == nil {
-		return &protocol.ReplicaState{Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group])}
+		return &protocol.ReplicaState{Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), SupportsKeptVersions: true}
 	}
 	tail := replica.getTail()
 	return &protocol.ReplicaState{
-		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
+		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
 		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 	}
 }

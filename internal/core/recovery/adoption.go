@@ -5,29 +5,31 @@ import (
 	"maps"
 	"slices"
 
+	"custody/internal/core/directory"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
+// adoptCandidates lets the merges go first, because each new version would restart them.
 func (r *Run) adoptCandidates(done func()) {
-	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, func(g *groupRun, done func()) {
-		r.updateAwaitedWitnesses(g, nil, func() { r.offerCandidates(g, done) })
+	visitItems(r.selectGroups((*groupRun).needsListing), groupConcurrency, func(g *groupRun, done func()) {
+		deadline := r.config.Reactor.GetNow() + commandTimeoutFactor*r.config.ReplyTimeout
+		r.awaitMerges(g, nil, deadline, func() { r.offerCandidates(g, map[protocol.ObjectID]bool{}, done) })
 	}, done)
 }
 
-// offerCandidates offers each object's copies one at a time, the newest first.
-// The ledger refuses a copy that it knows to be obsolete, such as that of an aborted transfer.
-func (r *Run) offerCandidates(g *groupRun, done func()) {
+// offerCandidates offers each object's versions one at a time, the newest first, so that an open group serves no older one meanwhile.
+func (r *Run) offerCandidates(g *groupRun, isAdopted map[protocol.ObjectID]bool, done func()) {
 	if len(g.candidates) == 0 || g.Err != nil {
 		done()
 		return
 	}
 	visitItems(g.createAdoptCommands(), commandConcurrency, func(command *protocol.Adopt, done func()) {
 		callGroup(r, g, command, done, func(outcome *protocol.Outcome) {
-			g.removeCandidates(command, outcome.Codes)
+			g.removeCandidates(command, outcome.Codes, isAdopted)
 			done()
 		})
-	}, func() { r.offerCandidates(g, done) })
+	}, func() { r.offerCandidates(g, isAdopted, done) })
 }
 
 // createAdoptCommands offers the first candidate of each object.
@@ -45,18 +47,19 @@ func (g *groupRun) createAdoptCommands() (commands []*protocol.Adopt) {
 	return commands
 }
 
-// removeCandidates removes the copies that command offered, and the other copies of those that were adopted.
-func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Code) {
+// removeCandidates removes the copies that command offered, and counts each adopted object once.
+func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Code, isAdopted map[protocol.ObjectID]bool) {
 	if len(codes) != len(command.Labels) {
 		g.Err = protocol.NewError(protocol.CodeInternal, "group %d gave %d result codes, expected %d", g.Group, len(codes), len(command.Labels))
 		return
 	}
 	for index, label := range command.Labels {
-		isAdopted := codes[index] == protocol.CodeOK
-		if isAdopted && !command.LacksBytes {
-			g.AdoptedCount++
+		if codes[index] == protocol.CodeOK && !isAdopted[label.Object] {
+			if isAdopted[label.Object] = true; !command.LacksBytes {
+				g.AdoptedCount++
+			}
 		}
-		if g.candidates[label.Object] = g.candidates[label.Object][1:]; isAdopted || len(g.candidates[label.Object]) == 0 {
+		if g.candidates[label.Object] = g.candidates[label.Object][1:]; len(g.candidates[label.Object]) == 0 {
 			delete(g.candidates, label.Object)
 		}
 	}
@@ -65,33 +68,55 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 // recordAskedPeers tells each group which peers this run has asked, and learns which ones no run has.
 func (r *Run) recordAskedPeers(done func()) {
 	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, func(g *groupRun, done func()) {
-		asked := slices.DeleteFunc(slices.Clone(r.listedPeers), func(peer protocol.PeerID) bool { return g.postponedPeers[peer] || len(g.UnreachableWitnesses) > 0 })
+		asked := slices.DeleteFunc(slices.Clone(r.listedPeers), func(peer protocol.PeerID) bool { return g.postponedPeers[peer] })
 		r.sendAskedPeers(g, asked, done)
 	}, done)
 }
 
 func (r *Run) sendAskedPeers(g *groupRun, asked []protocol.PeerID, done func()) {
 	count := min(len(asked), protocol.MaxAskedPeerCount)
-	callGroup(r, g, &protocol.RecordProgress{Generation: g.Generation, AskedPeers: asked[:count]}, done, func(progress *protocol.RecoveryProgress) {
+	unasked := slices.Concat(g.UnreachablePeers, slices.Sorted(maps.Keys(g.postponedPeers)))
+	command := &protocol.RecordProgress{Generation: g.Generation, AskedPeers: asked[:count], AwaitedPeers: unasked[:min(len(unasked), protocol.MaxAskedPeerCount)]}
+	callGroup(r, g, command, done, func(progress *protocol.RecoveryProgress) {
 		if count < len(asked) {
 			r.sendAskedPeers(g, asked[count:], done)
 			return
 		}
-		g.IsOpen, g.IsFinished, g.UnrecoveredCount = progress.IsOpen, progress.IsFinished, progress.UnrecoveredCount
-		switch {
-		case progress.IsFinished:
-			g.UnreachablePeers = []protocol.PeerID{}
-		case len(g.UnreachableWitnesses) > 0:
-			g.UnreachablePeers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.UnreachablePeers, g.UnreachableWitnesses))))
-		default:
-			g.UnreachablePeers = excludePeers(r.listUnretiredPeers(), progress.AskedPeers)
+		r.applyProgress(g, progress)
+		if g.isLossAccepted || !r.options.AcceptsLoss {
+			done()
+			return
 		}
-		if !progress.IsFinished {
-			// Any survivor may lack the last stores, and a witness may have been recruited while it had copies.
-			g.LostHolders = excludePeers(r.listRevokedPeers(), progress.AskedPeers)
-		}
-		done()
+		g.isLossAccepted = true
+		callGroup(r, g, &protocol.RecordProgress{Generation: g.Generation, AcceptedLossCount: len(g.LostHolders)}, done, func(*protocol.RecoveryProgress) { done() })
 	})
+}
+
+func (r *Run) applyProgress(g *groupRun, progress *protocol.RecoveryProgress) {
+	g.IsOpen, g.IsFinished, g.ConfirmsAbsence, g.UnrecoveredCount = progress.IsOpen, progress.IsFinished, progress.ConfirmsAbsence, progress.UnrecoveredCount
+	g.UnreachableWitnesses, g.UnreachablePeers = []protocol.PeerID{}, []protocol.PeerID{}
+	for _, member := range progress.AwaitedWitnesses {
+		g.UnreachableWitnesses = append(g.UnreachableWitnesses, member.Peer)
+	}
+	if !progress.IsFinished {
+		unasked := slices.Concat(excludePeers(r.listUnretiredPeers(), progress.AskedPeers), listAwaitedPeers(r.config.Table, progress), g.UnreachableWitnesses)
+		slices.Sort(unasked)
+		g.UnreachablePeers = append(g.UnreachablePeers, slices.Compact(unasked)...)
+		// Any survivor may lack the last stores, and a witness may have been recruited while it had copies.
+		g.LostHolders = excludePeers(r.listRevokedPeers(), progress.AskedPeers)
+	}
+	g.isLossAccepted = len(g.LostHolders) <= progress.AcceptedLossCount
+}
+
+// listAwaitedPeers returns the peers whose copies or ledger a group awaits, unless they are retired.
+func listAwaitedPeers(table *directory.Table, progress *protocol.RecoveryProgress) []protocol.PeerID {
+	peers := slices.Clone(progress.AwaitedPeers)
+	for _, member := range progress.AwaitedWitnesses {
+		if !slices.Contains(peers, member.Peer) {
+			peers = append(peers, member.Peer)
+		}
+	}
+	return slices.DeleteFunc(peers, table.IsRetired)
 }
 
 // isComplete reports whether all runs together have asked every peer.
@@ -117,14 +142,21 @@ func (r *Run) sendOpenCommands(groups []*groupRun, done func()) {
 	}, done)
 }
 
-// finishRecoveries makes the groups confirm absences again.
+// finishRecoveries makes the groups confirm absences again. One with unasked peers keeps recovering, so that it adopts their copies.
 func (r *Run) finishRecoveries(done func()) {
-	groups := r.selectGroups(func(g *groupRun) bool {
-		return !g.IsFinished && g.isComplete() && !g.hasUnreadHeader && (len(g.LostHolders) == 0 || r.options.AcceptsLoss)
-	})
-	visitItems(groups, groupConcurrency, func(g *groupRun, done func()) {
-		callGroup(r, g, &protocol.FinishRecovery{Generation: g.Generation, RetainsEvidence: true}, done, func(*protocol.Done) {
-			g.IsFinished = true
+	visitItems(r.selectGroups((*groupRun).isUnfinished), groupConcurrency, func(g *groupRun, done func()) {
+		var command protocol.Command
+		switch {
+		case g.isComplete() && !g.hasUnreadHeader && g.isLossAccepted:
+			command = &protocol.FinishRecovery{Generation: g.Generation, RetainsEvidence: true}
+		case !g.isComplete() && r.options.AcceptsStale && r.options.AcceptsLoss:
+			command = &protocol.RecordProgress{Generation: g.Generation, ConfirmsAbsence: true}
+		default:
+			done()
+			return
+		}
+		callGroup(r, g, command, done, func(protocol.Message) {
+			g.IsFinished, g.ConfirmsAbsence = g.isComplete(), true
 			done()
 		})
 	}, done)

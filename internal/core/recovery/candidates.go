@@ -44,9 +44,9 @@ func compareCandidates(left, right candidate) int {
 	return cmp.Or(cmp.Compare(right.label.Version, left.label.Version), cmp.Compare(left.state, right.state), cmp.Compare(right.label.Transfer, left.label.Transfer))
 }
 
-// listCandidates fences every peer, and gathers each object's copies from earlier generations.
+// listCandidates fences every peer, and gathers the best copy of each version from an earlier generation.
 func (r *Run) listCandidates(done func()) {
-	groups := r.selectGroups((*groupRun).isUnfinished)
+	groups := r.selectGroups((*groupRun).needsListing)
 	if len(groups) == 0 {
 		done()
 		return
@@ -63,11 +63,12 @@ func (r *Run) listCandidates(done func()) {
 		unlisted := excludePeers(r.listUnretiredPeers(), r.listedPeers)
 		for _, g := range groups {
 			g.FoundObjectCount, g.UnreachablePeers, g.DamagedPeers = len(g.candidates), unlisted, r.damagedPeers
-			for _, copies := range g.candidates {
+			for object, copies := range g.candidates {
 				slices.SortFunc(copies, compareCandidates)
 				if len(unlisted) > 0 {
 					g.postponeReadErrors(copies)
 				}
+				g.candidates[object] = slices.CompactFunc(copies, func(left, right candidate) bool { return left.label.Version == right.label.Version })
 			}
 		}
 		done()

@@ -25,15 +25,52 @@ func (r *Run) pollPeers(done func()) {
 			done(err)
 		})
 	}, func() {
-		for _, g := range r.groups {
-			g.poll.route = r.config.Table.GetRoute(g.Group)
-		}
-		done()
+		visitItems(r.groups, groupConcurrency, r.confirmPoll, done)
 	})
 }
 
+// confirmPoll asks the members of the newest route again, until it is a route that was known before they were asked.
+// An earlier answer may precede the replica of a witness that was recruited during the poll.
+func (r *Run) confirmPoll(g *groupRun, done func()) {
+	if g.poll.route = r.config.Table.GetRoute(g.Group); g.poll.checkMajorityIsLost() != nil {
+		done()
+		return
+	}
+	r.pollMembers(g, g.poll.route.Members, func(member protocol.Member, state *protocol.ReplicaState) {
+		g.poll.survivors = slices.DeleteFunc(g.poll.survivors, func(found survivor) bool { return found.peer == member.Peer })
+		if state.Replica != 0 {
+			g.poll.survivors = append(g.poll.survivors, survivor{member.Peer, *state})
+		}
+		r.config.Table.MergeRoute(state.Route)
+	}, func() {
+		if r.config.Table.GetRoute(g.Group).Position == g.poll.route.Position {
+			done()
+		} else {
+			r.confirmPoll(g, done)
+		}
+	})
+}
+
+// pollMembers calls visit with the state of each member that answers and is not retired, and then runs done.
+func (r *Run) pollMembers(g *groupRun, members []protocol.Member, visit func(protocol.Member, *protocol.ReplicaState), done func()) {
+	visitItems(members, len(members), func(member protocol.Member, done func()) {
+		if r.unresponsivePeers[member.Peer] || r.config.Table.IsRetired(member.Peer) {
+			done()
+			return
+		}
+		callPeer(r, member.Peer, &protocol.PollReplica{Group: g.Group}, func(state *protocol.ReplicaState, err error) {
+			if err == nil {
+				visit(member, state)
+			} else {
+				r.unresponsivePeers[member.Peer] = true
+			}
+			done()
+		})
+	}, done)
+}
+
 func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
-	r.polledPeers[peer] = true
+	r.polledPeers[peer], r.upgradedPeers[peer] = true, states.SupportsKeptVersions
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
@@ -50,7 +87,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 // planGenerations finds the generation that an earlier run created for each group, or else plans the next one.
 func (r *Run) planGenerations(done func()) {
 	peerCount, responsive := len(r.listUnretiredPeers()), r.listResponsivePeers()
-	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) })
+	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) || !r.upgradedPeers[peer] })
 	if len(substitutes) == 0 {
 		substitutes = responsive
 	}
@@ -77,13 +114,25 @@ func (r *Run) planGenerations(done func()) {
 }
 
 func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {
-	if g.HasMajority = !status.Recovering && status.NamelessCount == 0; g.HasMajority {
-		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
+	g.isHealthy, g.acceptsCopies = !status.Recovering && status.NamelessCount == 0, status.Recovering || status.KeepsVersions
+	if g.isHealthy && !g.acceptsCopies {
+		return g.checkNeedsRecovery()
+	}
+	if status.Recovering && !status.KeepsVersions {
+		return protocol.NewError(protocol.CodeIneligible, "an earlier release began the recovery of group %d: upgrade all its witnesses, and repeat the command", g.Group)
 	}
 	g.route = r.config.Table.GetRoute(g.Group)
 	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
-	// Of a finished recovery only the names remain, whose headers a rescue may have made readable.
-	g.IsOpen, g.IsFinished = !status.Recovering, !status.Recovering
+	// Of a finished recovery only the kept versions remain, and the names whose headers a rescue may have made readable.
+	g.IsOpen, g.IsFinished, g.ConfirmsAbsence = !status.Recovering, !status.Recovering, !status.Recovering
+	return nil
+}
+
+// checkNeedsRecovery returns an error that matches ErrGroupIsAlive if the run has found nothing to do.
+func (g *groupRun) checkNeedsRecovery() error {
+	if g.HasMajority = g.isHealthy; g.HasMajority {
+		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
+	}
 	return nil
 }
 
@@ -96,13 +145,15 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 		g.Survivors = append(g.Survivors, found.peer)
 	}
 	r.findUnreachableWitnesses(g)
+	if !r.upgradedPeers[g.plan.bootstrapMember] && !r.options.IsDryRun {
+		return protocol.NewError(protocol.CodeIneligible, "peer %s would start the next generation of group %d, but runs an earlier release: upgrade it", g.plan.bootstrapMember, g.Group)
+	}
 	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale || r.options.IsDryRun {
 		return nil
 	}
 	if r.isMajorityRevoked(g.poll.route) {
 		for _, member := range g.poll.route.Members {
-			// After a skipped number, no replica's knowledge is usable.
-			if slices.Contains(g.UnreachableWitnesses, member.Peer) && g.Generation == g.plan.claim.Replaced+1 {
+			if slices.Contains(g.UnreachableWitnesses, member.Peer) && !slices.Contains(g.Survivors, member.Peer) {
 				g.plan.awaitedWitnesses = append(g.plan.awaitedWitnesses, protocol.Member{Peer: member.Peer, Replica: member.Replica})
 			}
 		}

@@ -17,6 +17,10 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 		reply(protocol.NewError(protocol.CodeInvalid, "Groups is unsorted or out of range, expected ascending IDs below %d", s.config.Table.GetArchive().GroupCount))
 		return
 	}
+	if request.Caller.Role == protocol.RolePeer && !s.isRecoveringWitness(request.Caller.ID, query) {
+		reply(protocol.NewError(protocol.CodeNotWitness, "peer %s may list only the copies of one rebuilt group of which it is a witness", request.Caller.ID))
+		return
+	}
 	page, isWiping := &protocol.CopyPage{}, map[protocol.CopyRef]bool{}
 	for _, route := range query.Fences {
 		if s.checkGeneration(route.Group, route.Position.GetGeneration()) != nil {
@@ -52,6 +56,14 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 			reply(page)
 		})
 	})
+}
+
+func (s *Service) isRecoveringWitness(caller protocol.PeerID, query *protocol.ListCopies) bool {
+	if len(query.Groups) != 1 || len(query.Fences) != 1 || query.Fences[0].Group != query.Groups[0] {
+		return false
+	}
+	route := s.config.Table.GetRoute(query.Groups[0])
+	return route.Position.GetGeneration() > 0 && route.HasPeer(caller)
 }
 
 // findPageStart returns query.After, or if that is in no selected group, the reference that precedes the next selected one.

@@ -73,23 +73,26 @@ func (s *Service) mergeReplica(replica *multiraft.Replica) {
 	sendPage(0)
 }
 
-// updateAwaitedWitnesses learns which witnesses a group awaits, after releasing those that can contribute nothing.
-// It must precede the adoptions, because those that a group refuses while it awaits a witness must be repeated.
-func (r *Run) updateAwaitedWitnesses(g *groupRun, released []protocol.Member, done func()) {
+// awaitMerges waits until deadline for the awaited witnesses that answer, and releases those that can contribute nothing.
+func (r *Run) awaitMerges(g *groupRun, released []protocol.Member, deadline reactor.Instant, done func()) {
 	callGroup(r, g, &protocol.RecordProgress{Generation: g.Generation, ReleasedWitnesses: released}, done, func(progress *protocol.RecoveryProgress) {
-		var releasable []protocol.Member
-		g.UnreachableWitnesses = []protocol.PeerID{}
-		for _, member := range progress.AwaitedWitnesses {
-			hasReplica := slices.ContainsFunc(g.poll.survivors, func(found survivor) bool { return found.Replica == member.Replica })
-			if r.options.AcceptsStale || r.config.Table.IsRetired(member.Peer) || r.polledPeers[member.Peer] && !hasReplica {
-				releasable = append(releasable, member)
+		events, awaited, hasReplica := r.config.Reactor, progress.AwaitedWitnesses, map[protocol.Member]bool{}
+		r.pollMembers(g, awaited, func(member protocol.Member, state *protocol.ReplicaState) {
+			hasReplica[member] = state.Replica == member.Replica
+		}, func() {
+			isMerging := func(member protocol.Member) bool { return hasReplica[member] && events.GetNow() < deadline }
+			releasable := slices.DeleteFunc(slices.Clone(awaited), func(member protocol.Member) bool {
+				isPresent, hasAnswered := hasReplica[member]
+				return isMerging(member) || (isPresent || !hasAnswered) && !r.options.AcceptsStale && !r.config.Table.IsRetired(member.Peer)
+			})
+			switch {
+			case len(releasable) > 0:
+				r.awaitMerges(g, releasable, deadline, done)
+			case slices.ContainsFunc(awaited, isMerging):
+				events.RunAfter(timing.TickInterval, func() { r.awaitMerges(g, nil, deadline, done) })
+			default:
+				done()
 			}
-			g.UnreachableWitnesses = append(g.UnreachableWitnesses, member.Peer)
-		}
-		if len(releasable) > 0 && len(released) == 0 {
-			r.updateAwaitedWitnesses(g, releasable, done)
-		} else {
-			done()
-		}
+		})
 	})
 }

@@ -7,31 +7,30 @@ const describedGroupConcurrency = 8
 
 // describeRecords restores the names of adopted objects from their headers.
 func (r *Run) describeRecords(done func()) {
-	visitItems(r.selectGroups(func(g *groupRun) bool { return g.IsOpen }), describedGroupConcurrency, func(g *groupRun, done func()) {
-		r.describePages(g, protocol.ObjectID{}, done)
+	visitItems(r.selectGroups(func(g *groupRun) bool { return g.IsOpen && !g.isHealthy }), describedGroupConcurrency, func(g *groupRun, done func()) {
+		if r.localWitness != nil { // A peer has no sealing key.
+			callGroup(r, g, &protocol.GetGroupStatus{}, done, func(status *protocol.GroupStatus) {
+				g.hasUnreadHeader = status.NamelessCount > 0
+				done()
+			})
+			return
+		}
+		r.visitPages(g, protocol.ListRecords{}, func(records []protocol.Record, done func()) { r.describePage(g, records, done) }, done)
 	}, done)
 }
 
-func (r *Run) describePages(g *groupRun, start protocol.ObjectID, done func()) {
-	callGroup(r, g, &protocol.ListRecords{Start: start}, done, func(page *protocol.RecordPage) {
-		var readable []protocol.ObjectID
-		for index := range page.Records {
-			switch record := &page.Records[index]; {
-			case len(record.Name) > 0:
-			case record.Damage == protocol.CodeUnrecovered || r.config.Table.IsRetired(record.GetHolder()):
-				g.NamelessCount++
-			default:
-				readable = append(readable, record.Label.Object)
-			}
+func (r *Run) describePage(g *groupRun, records []protocol.Record, done func()) {
+	var readable []protocol.ObjectID
+	for index := range records {
+		switch record := &records[index]; {
+		case len(record.Name) > 0:
+		case record.Damage == protocol.CodeUnrecovered || r.config.Table.IsRetired(record.GetHolder()):
+			g.NamelessCount++
+		default:
+			readable = append(readable, record.Label.Object)
 		}
-		visitItems(readable, commandConcurrency, func(object protocol.ObjectID, done func()) { r.describeObject(g, object, done) }, func() {
-			if page.HasMore {
-				r.describePages(g, page.Next, done)
-			} else {
-				done()
-			}
-		})
-	})
+	}
+	visitItems(readable, commandConcurrency, func(object protocol.ObjectID, done func()) { r.describeObject(g, object, done) }, done)
 }
 
 func (r *Run) describeObject(g *groupRun, object protocol.ObjectID, done func()) {

@@ -31,9 +31,9 @@ func (r *Run) listPeers(isSelected func(protocol.PeerRecord) bool) []protocol.Pe
 }
 
 // listUnretiredPeers returns every peer that may have a copy or a replica, however long it has been absent.
-// Only a revocation or the peer's own departure removes it, so a split cannot pass for a loss.
+// Only a revocation or the peer's own departure removes it, so a split cannot pass for a loss. It omits skippedPeers.
 func (r *Run) listUnretiredPeers() []protocol.PeerID {
-	return r.listPeers(func(record protocol.PeerRecord) bool { return !r.config.Table.IsRetired(record.ID) })
+	return excludePeers(r.listPeers(func(record protocol.PeerRecord) bool { return !r.config.Table.IsRetired(record.ID) }), r.skippedPeers)
 }
 
 // listRevokedPeers omits the peers that left with an empty disk.

@@ -52,7 +52,7 @@ func (p *groupPoll) checkMajorityIsLost() error {
 func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 	origin := substitute
 	if slices.SortFunc(p.survivors, compareFreshness); len(p.survivors) > 0 {
-		// Repeated and concurrent runs make the same claim, so they skip no number, which would discard what the survivor knows.
+		// Repeated and concurrent runs make the same claim.
 		origin = p.survivors[0]
 	}
 	replaced := p.route.Position.GetGeneration()
@@ -65,7 +65,14 @@ func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 			claim.Generation = max(claim.Generation, granted.Generation+1)
 		}
 	}
-	return &generationPlan{claim: claim, bootstrapMember: origin.peer}
+	plan := &generationPlan{claim: claim, bootstrapMember: origin.peer}
+	// The longest log need not have the highest commit index.
+	for _, other := range p.survivors {
+		if other.peer != origin.peer && other.Route.Position.GetGeneration() == replaced {
+			plan.awaitedWitnesses = append(plan.awaitedWitnesses, protocol.Member{Peer: other.peer, Replica: other.Replica})
+		}
+	}
+	return plan
 }
 
 // compareFreshness is a total order of replicas, the freshest first.

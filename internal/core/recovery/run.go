@@ -1,7 +1,8 @@
 // Package recovery rebuilds witness groups whose majority is gone for good.
 //
-// A Run is the administrator's side, and a Service is a peer's. A Run takes any number of groups through
-// the same steps together, so that each step sends one request to each peer, however many groups are lost.
+// A Run asks the peers, for an administrator or for the leader of a rebuilt group, and a Service answers. A Run
+// takes any number of groups through the same steps together,
+// so that each step sends one request to each peer, however many groups are lost.
 // The package is deterministic and performs no I/O of its own.
 package recovery
 
@@ -12,6 +13,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
+	"custody/internal/core/witness"
 	"custody/internal/protocol"
 )
 
@@ -33,6 +35,7 @@ type Options struct {
 	// AcceptsStale starts and opens a group although some peers cannot be asked. It may then serve superseded versions.
 	AcceptsStale bool
 	// AcceptsLoss finishes a recovery although revoked peers may have held objects that no survivor records.
+	// With AcceptsStale the group confirms absences although some peers were not asked.
 	AcceptsLoss bool
 }
 
@@ -60,6 +63,8 @@ type Report struct {
 	DamagedPeers []protocol.PeerID `json:"damaged_peers,omitempty"`
 	// LostHolders were revoked unasked, and may have held objects that no survivor records. Only AcceptsLoss finishes such a recovery.
 	LostHolders []protocol.PeerID `json:"lost_holders"`
+	// ConfirmsAbsence means that the group answers "not found", completes its listings and accepts conditional creates.
+	ConfirmsAbsence bool `json:"confirms_absence"`
 }
 
 // Result is the outcome of a Run for one group. With an error, Report has what was known until then.
@@ -68,6 +73,10 @@ type Result struct {
 	Err error
 	// HasMajority means that the group answered, and needs no recovery. Err then matches ErrGroupIsAlive.
 	HasMajority bool
+	// KeptRecords are the versions that the group neither serves nor knows to be obsolete.
+	KeptRecords []protocol.Record
+	// RecordCounts has the number of records of each holder.
+	RecordCounts map[protocol.PeerID]int64
 }
 
 // Step is one step of a Run. A run may be abandoned or delayed at any point, and other runs may overtake it.
@@ -86,6 +95,7 @@ const (
 	StepOpen
 	StepDescribe
 	StepFinish
+	StepReport
 	StepDone
 )
 
@@ -101,6 +111,10 @@ type Run struct {
 	polledPeers       map[protocol.PeerID]bool // They have reported their replicas.
 	listedPeers       []protocol.PeerID        // They have saved the fences, and have listed all their copies.
 	damagedPeers      []protocol.PeerID
+	upgradedPeers     map[protocol.PeerID]bool // They support kept versions.
+	skippedPeers      []protocol.PeerID        // An earlier run has asked them. Sorted.
+	// localWitness, unless nil, leads the only group of the run and executes its commands.
+	localWitness *witness.Service
 }
 
 // groupRun is the state of a Run for one group.
@@ -114,17 +128,22 @@ type groupRun struct {
 	postponedPeers map[protocol.PeerID]bool
 	// hasUnreadHeader means that a later run could read a header that this one could not.
 	hasUnreadHeader bool
+	isLossAccepted  bool
+	// acceptsCopies also holds after a finished recovery, which lists late copies among the kept ones.
+	acceptsCopies bool
+	// isHealthy means that the group had finished its recovery, and had every name, when the run began.
+	isHealthy bool
 }
 
 // NewRun returns a run for at most protocol.MaxRecoveryGroupCount distinct groups, in ascending order.
 func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
 	r := &Run{
 		config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{},
-		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{},
+		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{}, upgradedPeers: map[protocol.PeerID]bool{},
 	}
 	for _, id := range groups {
 		none := []protocol.PeerID{}
-		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}}
+		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}, acceptsCopies: true}
 		g.Report = Report{Group: id, IsDryRun: options.IsDryRun, Survivors: none, UnreachableWitnesses: none, UnreachablePeers: none, LostHolders: none}
 		r.groups, r.groupsByID[id] = append(r.groups, g), g
 	}
@@ -141,7 +160,7 @@ func (r *Run) RunStep(done func()) {
 		r.nextStep++
 		done()
 	}
-	if r.options.IsDryRun && step > StepPlan && step != StepList {
+	if r.options.IsDryRun && step > StepPlan && step != StepList && step != StepReport {
 		finishStep()
 		return
 	}
@@ -149,7 +168,7 @@ func (r *Run) RunStep(done func()) {
 		StepDiscover: r.discoverPeers, StepPoll: r.pollPeers, StepPlan: r.planGenerations,
 		StepClaim: r.claimGenerations, StepBootstrap: r.bootstrapGenerations,
 		StepList: r.listCandidates, StepAdopt: r.adoptCandidates, StepRecord: r.recordAskedPeers,
-		StepOpen: r.openGroups, StepDescribe: r.describeRecords, StepFinish: r.finishRecoveries,
+		StepOpen: r.openGroups, StepDescribe: r.describeRecords, StepFinish: r.finishRecoveries, StepReport: r.reportRecords,
 	}[step](finishStep)
 }
 
@@ -169,3 +188,4 @@ func (r *Run) selectGroups(isSelected func(*groupRun) bool) []*groupRun {
 
 func (g *groupRun) isPlanned() bool    { return g.plan != nil }
 func (g *groupRun) isUnfinished() bool { return !g.IsFinished }
+func (g *groupRun) needsListing() bool { return g.acceptsCopies }

@@ -62,6 +62,7 @@ func StartService(config ServiceConfig, saved protocol.SavedGenerations) {
 	}
 	s.importDirectory()
 	s.watchReplicas()
+	config.Witness.ObserveLeaderships(s.startResumer)
 	reactor.Handle(config.Reactor, s.handlePoll)
 	reactor.Handle(config.Reactor, s.handleClaims)
 	reactor.Handle(config.Reactor, s.handleRecoverGroup)
@@ -143,7 +144,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollGroups
 	if reply == nil {
 		return
 	}
-	states := &protocol.GroupStates{}
+	states := &protocol.GroupStates{SupportsKeptVersions: true}
 	for _, group := range query.Groups {
 		if state := s.config.Witness.GetReplicaState(group); state.Replica != 0 {
 			states.Replicas = append(states.Replicas, *state)

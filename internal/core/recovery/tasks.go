@@ -45,15 +45,35 @@ func callGroup[Reply protocol.Message](r *Run, g *groupRun, request protocol.Mes
 		abandon()
 		return
 	}
-	routing.Call(r.config.Router, g.Group, request, commandTimeoutFactor*r.config.ReplyTimeout, func(reply Reply, err error) {
+	handleReply := func(reply Reply, err error) {
 		if err == nil {
 			proceed(reply)
 			return
 		}
 		if protocol.GetCode(err) == protocol.CodeNoMajority {
-			err = fmt.Errorf("generation %d exists but needs %d voters, and repeating the command resumes it: %w", g.Generation, protocol.MinVoterCount, err)
+			err = fmt.Errorf("generation %d exists but needs %d voters of this release, and repeating the command resumes it: %w", g.Generation, protocol.MinVoterCount, err)
 		}
 		g.Err = cmp.Or(g.Err, err)
 		abandon()
+	}
+	if r.localWitness == nil {
+		routing.Call(r.config.Router, g.Group, request, commandTimeoutFactor*r.config.ReplyTimeout, handleReply)
+		return
+	}
+	r.localWitness.ExecuteAsLeader(g.Group, request, func(reply protocol.Message) {
+		r.config.Reactor.RunAfter(0, func() { handleReply(protocol.CastReply[Reply](reply, nil)) })
+	})
+}
+
+// visitPages calls visit for each page of a listing, and then runs done.
+func (r *Run) visitPages(g *groupRun, query protocol.ListRecords, visit func(records []protocol.Record, done func()), done func()) {
+	callGroup(r, g, new(query), done, func(page *protocol.RecordPage) {
+		visit(page.Records, func() {
+			if query.Start = page.Next; page.HasMore {
+				r.visitPages(g, query, visit, done)
+			} else {
+				done()
+			}
+		})
 	})
 }

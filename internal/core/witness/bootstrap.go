@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"custody/internal/core/multiraft"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -61,10 +62,24 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 		return
 	}
 	s.reactor.Logger.Warn("starting a new generation", "group", claim.Group, "generation", claim.Generation)
-	s.host.BootstrapGeneration(request, func(route protocol.Route) { reply(&route) })
+	s.host.BootstrapGeneration(request, claim.Replaced, func(route protocol.Route) { reply(&route) })
 }
 
 // GetReplica returns the local replica of a group, or nil.
 func (s *Service) GetReplica(group protocol.GroupID) *multiraft.Replica {
 	return s.host.GetReplica(group)
+}
+
+// ExecuteAsLeader runs a request of a recovery on this peer's own behalf, or replies with an Error if it does not lead the group.
+func (s *Service) ExecuteAsLeader(group protocol.GroupID, request protocol.Message, reply func(protocol.Message)) {
+	if l := s.leaderships[group]; l != nil {
+		l.executeRequest(protocol.Caller{ID: s.reactor.Self, Role: protocol.RolePeer}, request, timing.GroupRequestTimeout, reply)
+	} else {
+		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s does not lead group %d", s.reactor.Self, group))
+	}
+}
+
+// ObserveLeaderships sets a callback that runs when this peer begins a term as the leader of a group.
+func (s *Service) ObserveLeaderships(observer func(*multiraft.Leader)) {
+	s.leadershipObserver = observer
 }

@@ -55,6 +55,9 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 	}
 	l.link = &linkMonitor{leaderContext: shared, host: s.host, prober: s.prober, transferLeadership: l.repairer.transferLeadershipTo}
 	s.leaderships[shared.group] = l
+	if s.leadershipObserver != nil {
+		s.leadershipObserver(leader)
+	}
 	return l
 }
 

@@ -34,6 +34,9 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 		reply(&location)
 	case *protocol.ConfirmRead:
 		r.answerConfirmed(reply, func() protocol.Message {
+			if request.KeptVersion != 0 {
+				return selectReply(r.leader.GetLedger().LocateKeptVersion(request.Object, request.KeptVersion))
+			}
 			location, err := locateObject(r.leader.GetLedger(), request.Object)
 			// A commit that preceded the delay may have replaced the caller, and then the reader needs one more attempt.
 			if err != nil || location.Holder == caller.ID {

@@ -77,7 +77,7 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 		return
 	}
 	r.isRecruiting = true
-	var best protocol.PeerID
+	var best replicaCandidate
 	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
 	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	for _, candidate := range candidates {
@@ -88,12 +88,13 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			}
 			if err == nil {
 				acceptedCount++
-				if penalty := r.getReplicaPenalty(candidate, replicas.Count, replaced); best == 0 || penalty < bestPenalty {
-					best, bestPenalty = candidate, penalty
+				found, penalty := replicaCandidate{candidate, replicas.SupportsKeptVersions}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
+				if r.canReplicate(found) && (best.peer == 0 || penalty < bestPenalty) {
+					best, bestPenalty = found, penalty
 				}
 			}
 			switch {
-			case acceptedCount == requiredCount && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
+			case acceptedCount == requiredCount && best.peer != 0 && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
 				r.addLearner(best, replaced, reason)
 			case acceptedCount == requiredCount && pendingCount > 0:
 				acceptedCount-- // A better candidate may still answer.
@@ -104,13 +105,24 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 	}
 }
 
-func (r *repairer) addLearner(peer protocol.PeerID, replaced protocol.Member, reason removalReason) {
+// replicaCandidate is a peer that has agreed to take a replica.
+type replicaCandidate struct {
+	peer                 protocol.PeerID
+	supportsKeptVersions bool
+}
+
+func (r *repairer) canReplicate(candidate replicaCandidate) bool {
+	return candidate.supportsKeptVersions || !r.leader.GetLedger().KeepsVersions()
+}
+
+func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Member, reason removalReason) {
+	peer := candidate.peer
 	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	reactor.Call(r.reactor, peer, request, r.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
 		if !r.leader.IsCurrent() {
 			return
 		}
-		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 {
+		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 || !r.canReplicate(candidate) {
 			r.failRecruitment()
 			return
 		}
@@ -178,7 +190,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount}
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsKeptVersions: true}
 	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 

@@ -37,6 +37,7 @@ type repairer struct {
 	nextStepTime           reactor.Instant
 	nextTransferTime       reactor.Instant
 	nextBalanceTime        reactor.Instant
+	nextUpgradeTime        reactor.Instant
 	isRecruiting           bool
 	failedRecruitmentCount int
 	// endangered is the first voter in danger, as it has been since endangeredSince.
@@ -131,6 +132,7 @@ func (r *repairer) repairGroup() {
 		r.recruitWitness(worst, reason)
 	case voterCount < targetCount:
 		r.recruitWitness(protocol.Member{}, removalReasonNone)
+	case r.upgradeLedger():
 	case r.reactor.GetNow() >= r.nextBalanceTime:
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()

@@ -23,9 +23,10 @@ type Service struct {
 	forwarder *forwarder
 	prober    *linkProber
 
-	leaderships      map[protocol.GroupID]*leadership
-	peerChanges      peerChanges
-	replacementCount uint64
+	leaderships        map[protocol.GroupID]*leadership
+	peerChanges        peerChanges
+	replacementCount   uint64
+	leadershipObserver func(*multiraft.Leader)
 }
 
 // Status describes a peer's replicas.

@@ -74,6 +74,11 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	for _, load := range status.Holders {
 		s.loads[load.Holder] = s.loads[load.Holder].addGroupLoad(load, status.Recovering)
 	}
+	for _, holder := range status.KeptHolders {
+		load := s.loads[holder]
+		load.keptCount++
+		s.loads[holder] = load
+	}
 	for _, pending := range status.Transfers {
 		s.transfers = append(s.transfers, Transfer{
 			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, Sender: pending.Sender, Receiver: pending.Receiver,

@@ -12,6 +12,7 @@ type holderLoad struct {
 	objectCount, byteCount, overdueCount, damagedCount int64
 	// lostCount is damagedCount without the recovering groups, which may still find their copies.
 	lostCount int64
+	keptCount int64  // Copies that a recovery has kept. objectCount excludes them.
 	domain    string // As in protocol.HolderLoad.
 }
 

@@ -17,7 +17,7 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	if err := a.checkAdministrator(); err != nil {
 		return nil, err
 	}
-	ids, err := a.listAbsentPeers(ctx, duration)
+	ids, err := a.ListAbsentPeers(ctx, duration)
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
@@ -25,7 +25,11 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	if err != nil {
 		return nil, err
 	}
-	if use := sweep.describePeerUse(ids); use != "" && !isForced {
+	use := sweep.describePeerUse(ids)
+	if count := sweep.totals.RecoveringGroupCount; use == "" && count > 0 {
+		use = fmt.Sprintf("%d groups are recovering and may lack the records of copies on peer %s", count, ids[0])
+	}
+	if use != "" && !isForced {
 		return nil, fmt.Errorf("%w, because %s: pass --force if the %d absent peers are gone for good", ErrPeerInUse, use, len(ids))
 	}
 	revocations, err := a.describeRevocations(ids)
@@ -44,8 +48,8 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	return revocations, nil
 }
 
-// listAbsentPeers returns sorted IDs. It omits a peer that answers, which may be on the other side of a split.
-func (a *Admin) listAbsentPeers(ctx context.Context, duration time.Duration) ([]protocol.PeerID, error) {
+// ListAbsentPeers returns sorted IDs. It omits a peer that answers, which may be on the other side of a split.
+func (a *Admin) ListAbsentPeers(ctx context.Context, duration time.Duration) ([]protocol.PeerID, error) {
 	if err := a.synchronizeWithSample(ctx); err != nil {
 		return nil, err
 	}

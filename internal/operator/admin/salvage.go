@@ -96,7 +96,8 @@ func (a *Admin) offerUnrecordedCopies(ctx context.Context, holder protocol.PeerI
 		generation := readTable(a, func(table *directory.Table) protocol.Generation {
 			return table.GetRoute(group).Position.GetGeneration()
 		})
-		outcome, err := callGroup[*protocol.Outcome](ctx, a, group, &protocol.Adopt{Holder: holder, Labels: offered, Generation: generation})
+		// Nobody has read these bytes. The handoff that follows verifies them.
+		outcome, err := callGroup[*protocol.Outcome](ctx, a, group, &protocol.Adopt{Holder: holder, Labels: offered, Generation: generation, LacksBytes: true})
 		if protocol.GetCode(err) == protocol.CodeNoMajority {
 			continue
 		}

@@ -39,7 +39,7 @@ type Report struct {
 // DamagedCopy is a copy that cannot be handed off.
 type DamagedCopy struct {
 	Copy   protocol.CopyRef
-	Damage protocol.Code // CodeMissing, CodeCorrupt, or CodeUnrecovered for an intact copy that its group cannot judge.
+	Damage protocol.Code // CodeMissing or CodeCorrupt.
 }
 
 // Observation is what one other peer reports about this one.

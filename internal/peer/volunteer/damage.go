@@ -22,7 +22,7 @@ func confirmFromFiles(directory *datadir.Directory, progress *Progress) error {
 		index := slices.IndexFunc(progress.Damaged, func(damaged control.DamagedCopy) bool { return damaged.Copy == found.Label.GetRef() })
 		if index < 0 {
 			progress.CopyCount++
-		} else if progress.Damaged[index].Damage != protocol.CodeUnrecovered {
+		} else {
 			progress.Damaged, progress.Obstacle = slices.Delete(progress.Damaged, index, index+1), ObstacleReadError
 		}
 	}

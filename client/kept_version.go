@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"custody/internal/protocol"
+)
+
+// CopyKeptVersion writes a version that a recovery has kept on holder to destination, and returns the document's name.
+// It requires an administrator's profile. After an error, destination may have a part of the contents.
+func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Version, holder PeerID, destination io.Writer) (name string, err error) {
+	defer func() { err = wrapError("read a kept version of", id.String(), err) }()
+	reply, body, err := c.requestRead(ctx, holder, &protocol.ReadRequest{Object: id, Length: -1, KeptVersion: version})
+	if err != nil {
+		return "", err
+	}
+	defer body.Close()
+	if location := reply.Location; location.Holder != holder || location.Copy.Version != version {
+		return "", protocol.NewError(CodeSuperseded, "peer %s did not send version %d: it has handed the copy off, or runs an earlier release", holder, version)
+	}
+	header, err := c.keys.ReadHeader(id, body)
+	if err != nil {
+		return "", err
+	}
+	if _, err := io.Copy(destination, header.NewReader(body, 0, header.Attributes.Size)); err != nil {
+		return "", err
+	}
+	return c.keys.OpenName(header.Name)
+}

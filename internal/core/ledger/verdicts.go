@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// evidence is what a ledger knows about the versions of earlier generations that it does not list.
+type evidence struct {
+	// The surviving replicas knew the outcome of every transfer below base, and in the generation of each horizon
+	// up to that horizon. The exceptions are the copies in undecided, whose keys have no version.
+	base      protocol.Position
+	horizons  []protocol.Position
+	undecided map[protocol.CopyRef]bool
+	// A committed write has ended every version of an object below its tombstone.
+	tombstones    map[protocol.ObjectID]protocol.Version
+	withheldBelow protocol.Version // As in protocol.LedgerSnapshot.
+}
+
+func newEvidence(base protocol.Position) evidence {
+	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
+}
+
+// isDecided reports whether a surviving replica knew the outcome of a transfer for one object.
+func (e *evidence) isDecided(id protocol.ObjectID, transfer protocol.TransferID) bool {
+	position := protocol.Position(transfer)
+	return position < e.base || !e.undecided[protocol.CopyRef{Object: id, Transfer: transfer}] &&
+		slices.ContainsFunc(e.horizons, func(horizon protocol.Position) bool {
+			return position.GetGeneration() == horizon.GetGeneration() && position <= horizon
+		})
+}
+
+// source is what one ledger or one label shows about one object. A label has no evidence.
+type source struct {
+	evidence
+	versions []protocol.KnownVersion
+}
+
+func findVersion(versions []protocol.KnownVersion, version protocol.Version) *protocol.KnownVersion {
+	for index := range versions {
+		if versions[index].Record.Label.Version == version {
+			return &versions[index]
+		}
+	}
+	return nil
+}
+
+// judgeVersion never compares two versions, because a label does not show whether its store committed.
+func (s source) judgeVersion(id protocol.ObjectID, version protocol.Version) protocol.Verdict {
+	switch listed := findVersion(s.versions, version); {
+	case version < s.tombstones[id]:
+		return protocol.VerdictObsolete
+	case listed != nil:
+		return listed.Verdict
+	case s.isDecided(id, protocol.TransferID(version)):
+		return protocol.VerdictObsolete
+	case version < s.withheldBelow:
+		return protocol.VerdictWithheld
+	default:
+		return protocol.VerdictCandidate
+	}
+}
+
+// decideVersions is the only decision of a recovery, a merge, a salvage and the handoff of a kept copy. Each version
+// gets its highest verdict and its best copy, so neither the order nor a repetition of sources affects the result.
+// served is the highest candidate, or nil. kept has the other versions that the group must list, the highest first.
+func decideVersions(generation protocol.Generation, sources ...source) (served *protocol.Record, kept []protocol.KnownVersion) {
+	var copies []protocol.KnownVersion
+	for _, s := range sources {
+		copies = append(copies, s.versions...)
+	}
+	slices.SortStableFunc(copies, func(left, right protocol.KnownVersion) int {
+		return compareCopies(generation, &right.Record, &left.Record)
+	})
+	for len(copies) > 0 {
+		best, isDiscarded := copies[0], false
+		label := best.Record.Label
+		for ; len(copies) > 0 && copies[0].Record.Label.Version == label.Version; copies = copies[1:] {
+			isDiscarded = isDiscarded || copies[0].Verdict == protocol.VerdictObsolete
+			if len(best.Record.Name) == 0 {
+				best.Record.Name, best.Record.Attributes = copies[0].Record.Name, copies[0].Record.Attributes
+			}
+		}
+		for _, s := range sources {
+			best.Verdict = max(best.Verdict, s.judgeVersion(label.Object, label.Version))
+		}
+		switch {
+		case best.Verdict == protocol.VerdictCandidate && served == nil:
+			served = &best.Record
+		case best.Verdict != protocol.VerdictObsolete || isDiscarded: // Only this list shows a discard.
+			kept = append(kept, best)
+		}
+	}
+	return served, kept
+}
+
+// copyRank orders the copies of one version.
+type copyRank uint8
+
+const (
+	rankUnread   copyRank = iota // Only a label or a survivor's record is known.
+	rankListed                   // Its holder has found its bytes.
+	rankVerified                 // A handoff in this generation has checked its digest.
+)
+
+func getCopyRank(generation protocol.Generation, transfer protocol.TransferID, damage protocol.Code) copyRank {
+	switch {
+	case protocol.Position(transfer).GetGeneration() == generation:
+		return rankVerified
+	case damage == protocol.CodeUnrecovered:
+		return rankUnread
+	default:
+		return rankListed
+	}
+}
+
+func compareCopies(generation protocol.Generation, left, right *protocol.Record) int {
+	return cmp.Or(
+		cmp.Compare(left.Label.Version, right.Label.Version),
+		cmp.Compare(getCopyRank(generation, left.Label.Transfer, left.Damage), getCopyRank(generation, right.Label.Transfer, right.Damage)),
+		cmp.Compare(left.Label.Transfer, right.Label.Transfer))
+}

@@ -1,0 +1,336 @@
+package ledger
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+var (
+	historyLength = flag.Int("history-length", 4, "number of log entries in each history of TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference")
+	evidenceLimit = flag.Int("evidence-limit", 3, "largest number of ledgers, labels and handoffs that it combines")
+)
+
+const (
+	modelName = "a"
+	// noEnd exceeds every entry count.
+	noEnd = 1 << 20
+)
+
+// toldHistory is a log of one object, with what its clients were told. It reads no state of a ledger, only replies.
+type toldHistory struct {
+	snapshots [][]byte // After each number of entries.
+	commands  []protocol.Command
+	// liveVersions has the acknowledged version, or zero, after each number of entries.
+	liveVersions []protocol.Version
+	// copies has every label that a receiver may have written. endCounts has the number of entries after which its version had ended.
+	copies    []protocol.Label
+	endCounts []int
+	current   protocol.Label
+	pending   []protocol.Label
+}
+
+func decodeLedger(t *testing.T, snapshot []byte) *Ledger {
+	decoded, err := DecodeSnapshot(snapshot)
+	testassert.RequireNoError(t, err)
+	return decoded
+}
+
+func applyNext(l *Ledger, caller protocol.PeerID, command protocol.Command) protocol.Message {
+	return l.Apply(l.applied.GetIndex()+1, &protocol.LogEntry{Caller: protocol.Caller{ID: caller}, Command: protocol.Operation{Message: command}})
+}
+
+func getReceiver(transfer protocol.TransferID) protocol.PeerID {
+	return protocol.PeerID(100 + transfer)
+}
+
+func (h toldHistory) listNextCommands() (commands []protocol.Command) {
+	id, transfer := getObjectID(modelName), protocol.TransferID(len(h.commands)+2)
+	token := protocol.WriteToken{Request: protocol.RequestID{byte(transfer)}}
+	for _, label := range h.pending {
+		commands = append(commands, &protocol.Commit{Transfer: label.Transfer, IsVerified: true}, &protocol.Abort{Transfer: label.Transfer})
+	}
+	if h.current.Version != 0 {
+		commands = append(commands, &protocol.Delete{Token: token, Object: id}, &protocol.PrepareHandoff{
+			Attempt: protocol.Attempt{Number: uint64(transfer)}, Receiver: getReceiver(transfer), Copies: []protocol.CopyRef{h.current.GetRef()},
+		})
+	}
+	if len(h.pending) < 2 {
+		for _, condition := range []protocol.Condition{protocol.ConditionNone, protocol.ConditionVersion} {
+			item := protocol.StoreItem{Object: id, Precondition: protocol.Precondition{Condition: condition}}
+			commands = append(commands, &protocol.PrepareStore{Token: token, Receiver: getReceiver(transfer), Items: []protocol.StoreItem{item}})
+		}
+	}
+	return commands
+}
+
+func (h toldHistory) appendCommand(t *testing.T, command protocol.Command) toldHistory {
+	state := decodeLedger(t, h.snapshots[len(h.commands)])
+	h.commands, h.copies, h.endCounts, h.pending = append(slices.Clip(h.commands), command), slices.Clip(h.copies), slices.Clone(h.endCounts), slices.Clone(h.pending)
+	endVersions := func(first, last protocol.Version) {
+		for index, label := range h.copies {
+			if first <= label.Version && label.Version <= last {
+				h.endCounts[index] = min(h.endCounts[index], len(h.commands))
+			}
+		}
+	}
+	addCopy := func(reply protocol.Message, version protocol.TransferID) {
+		if prepared := reply.(*protocol.Prepared); prepared.Codes[0] == protocol.CodeOK {
+			label := newLabel(modelName, prepared.Transfer, version)
+			h.copies, h.endCounts, h.pending = append(h.copies, label), append(h.endCounts, noEnd), append(h.pending, label)
+		}
+	}
+	closeTransfer := func(transfer protocol.TransferID) {
+		index := slices.IndexFunc(h.pending, func(label protocol.Label) bool { return label.Transfer == transfer })
+		if outcome, isOutcome := applyNext(state, getReceiver(transfer), command).(*protocol.Outcome); isOutcome && outcome.Codes[0] == protocol.CodeOK {
+			h.current = h.pending[index]
+			endVersions(0, h.current.Version-1)
+		} else {
+			endVersions(protocol.Version(transfer), protocol.Version(transfer))
+		}
+		h.pending = slices.Delete(h.pending, index, index+1)
+	}
+	switch command := command.(type) {
+	case *protocol.PrepareStore:
+		addCopy(applyNext(state, writer, command), protocol.TransferID(len(h.commands)+1))
+	case *protocol.PrepareHandoff:
+		addCopy(applyNext(state, getReceiver(h.current.Transfer), command), protocol.TransferID(h.current.Version))
+	case *protocol.Commit:
+		closeTransfer(command.Transfer)
+	case *protocol.Abort:
+		closeTransfer(command.Transfer)
+	case *protocol.Delete:
+		applyNext(state, writer, command)
+		endVersions(0, h.current.Version)
+		h.current = protocol.Label{}
+	}
+	h.snapshots, h.liveVersions = append(slices.Clip(h.snapshots), state.EncodeSnapshot()), append(slices.Clip(h.liveVersions), h.current.Version)
+	return h
+}
+
+// finding is one piece of evidence: a surviving replica, a label, or the verified handoff of a copy.
+type finding struct {
+	description string
+	// entryCount entries are known to a replica. version is the one that it records, or that the copy has.
+	entryCount int
+	version    protocol.Version
+	// The replica has an unapplied delete of deletedVersion, unless that is zero.
+	deletedVersion protocol.Version
+	rank           copyRank
+	addTo          func(*Ledger)
+	// origin is the generation that starts from the replica, or nil.
+	origin *Ledger
+}
+
+// startGeneration awaits enough replicas for every merge and its repetition.
+func startGeneration(origin *Ledger, deletes ...*protocol.Delete) *Ledger {
+	replaced := origin.applied.GetGeneration()
+	origin.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, deletes)
+	for replica := range protocol.ReplicaID(*evidenceLimit + 1) {
+		origin.AwaitWitnesses([]protocol.Member{{Replica: replica + 1}})
+	}
+	return origin
+}
+
+func (h toldHistory) newReplicaFinding(t *testing.T, appliedCount int, deletes ...*protocol.Delete) finding {
+	survivor, version, deletedVersion := decodeLedger(t, h.snapshots[appliedCount]), h.liveVersions[appliedCount], protocol.Version(0)
+	if len(deletes) > 0 {
+		version, deletedVersion = 0, version
+	}
+	pages, err := survivor.CreateMergePages(protocol.Member{}, deletes)
+	testassert.RequireNoError(t, err)
+	return finding{
+		description: fmt.Sprintf("replica with %d applied entries and %d deletes", appliedCount, len(deletes)),
+		entryCount:  appliedCount, version: version, deletedVersion: deletedVersion, origin: startGeneration(survivor, deletes...),
+		addTo: func(l *Ledger) {
+			pages[0].Witness = l.recovery.awaitedWitnesses[0]
+			applyNext(l, witnessPeer, pages[0])
+		},
+	}
+}
+
+func newCopyFinding(label protocol.Label, rank copyRank) finding {
+	holder, labels := getReceiver(label.Transfer), []protocol.Label{label}
+	return finding{
+		description: fmt.Sprintf("copy %d of version %d with rank %d", label.Transfer, label.Version, rank), version: label.Version, rank: rank,
+		addTo: func(l *Ledger) {
+			if rank != rankVerified {
+				applyNext(l, writer, &protocol.Adopt{Holder: holder, Labels: labels, LacksBytes: rank == rankUnread})
+				return
+			}
+			applyNext(l, holder, &protocol.PrepareHandoff{Receiver: peerA, Copies: []protocol.CopyRef{label.GetRef()}, IsRescue: true, Labels: labels})
+			applyNext(l, peerA, &protocol.Commit{Transfer: protocol.TransferID(l.applied), IsVerified: true})
+		},
+	}
+}
+
+func (h toldHistory) listFindings(t *testing.T) (findings []finding) {
+	for index, command := range h.commands {
+		findings = append(findings, h.newReplicaFinding(t, index+1))
+		if deletion, isDelete := command.(*protocol.Delete); isDelete {
+			for appliedCount := index; h.liveVersions[appliedCount] != 0; appliedCount-- {
+				findings = append(findings, h.newReplicaFinding(t, appliedCount, deletion))
+			}
+		}
+	}
+	for _, label := range h.copies {
+		findings = append(findings, newCopyFinding(label, rankUnread), newCopyFinding(label, rankListed), newCopyFinding(label, rankVerified))
+	}
+	return findings
+}
+
+// recoveryResult has one bit for each version or transfer in its sets.
+type recoveryResult struct {
+	recorded                        protocol.Version
+	isReadable                      bool
+	keptVersions, obsoleteTransfers uint64
+}
+
+func (h toldHistory) getExpectedResult(findings []finding) (expected recoveryResult) {
+	knownCount, ranks := 0, map[protocol.Version]copyRank{}
+	for _, found := range findings {
+		knownCount, ranks[found.version] = max(knownCount, found.entryCount), max(ranks[found.version], found.rank)
+	}
+	for index, label := range h.copies {
+		rank, isFound := ranks[label.Version]
+		hasEnded := h.endCounts[index] <= knownCount || slices.ContainsFunc(findings, func(found finding) bool { return label.Version <= found.deletedVersion })
+		if hasEnded || rank == rankVerified {
+			expected.obsoleteTransfers |= 1 << label.Transfer
+		}
+		if isFound && !hasEnded {
+			expected.recorded = max(expected.recorded, label.Version)
+			expected.keptVersions |= 1 << label.Version
+		}
+	}
+	expected.keptVersions &^= 1 << expected.recorded
+	expected.isReadable = ranks[expected.recorded] != rankUnread
+	return expected
+}
+
+func (h toldHistory) getActualResult(l *Ledger) (actual recoveryResult) {
+	for record := range l.IterateRecords() {
+		actual.recorded, actual.isReadable = record.Label.Version, record.Damage == protocol.CodeOK
+	}
+	for _, kept := range l.ListKeptRecords() {
+		actual.keptVersions |= 1 << kept.Label.Version
+	}
+	for _, label := range h.copies {
+		if l.CheckCopies([]protocol.CopyRef{label.GetRef()}).CopyStatuses[0] == obsolete {
+			actual.obsoleteTransfers |= 1 << label.Transfer
+		}
+	}
+	return actual
+}
+
+// checkSequences adds each finding, new or repeated, to state, to which added have been added. It returns the number of checked sequences.
+func (h toldHistory) checkSequences(t *testing.T, state *Ledger, added, findings []finding) int {
+	if actual, expected := h.getActualResult(state), h.getExpectedResult(added); actual != expected {
+		for _, command := range h.commands {
+			t.Logf("entry %T%+v", command, command)
+		}
+		for _, found := range added {
+			t.Log(found.description)
+		}
+		t.Fatalf("the result is %+v, expected %+v", actual, expected)
+	}
+	sequenceCount := 1
+	if len(added) < *evidenceLimit {
+		snapshot := state.EncodeSnapshot()
+		for _, found := range findings {
+			next := decodeLedger(t, snapshot)
+			found.addTo(next)
+			sequenceCount += h.checkSequences(t, next, append(added, found), findings)
+		}
+	}
+	return sequenceCount
+}
+
+func TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference(t *testing.T) {
+	t.Parallel()
+	var historyCount, sequenceCount int
+	var checkHistories func(h toldHistory)
+	checkHistories = func(h toldHistory) {
+		if len(h.commands) < *historyLength {
+			for _, command := range h.listNextCommands() {
+				checkHistories(h.appendCommand(t, command))
+			}
+			return
+		}
+		findings := h.listFindings(t)
+		historyCount++
+		sequenceCount += h.checkSequences(t, startGeneration(New(protocol.Route{})), nil, findings)
+		for _, found := range findings {
+			if found.origin != nil {
+				sequenceCount += h.checkSequences(t, found.origin, []finding{found}, findings)
+			}
+		}
+	}
+	checkHistories(toldHistory{snapshots: [][]byte{newFixture(t).EncodeSnapshot()}, liveVersions: []protocol.Version{0}})
+	t.Logf("%d histories, %d sequences of evidence", historyCount, sequenceCount)
+}
+
+func TestKeptVersionsKeepTheirVerdictsInAMerge(t *testing.T) {
+	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
+	adoptVersion := func(name string, version protocol.TransferID) {
+		f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel(name, version, version)}})
+	}
+	f.beginGeneration()
+	for _, version := range []protocol.TransferID{10, 20, 30} {
+		adoptVersion("a", version)
+	}
+	outdated := decodeLedger(t, f.EncodeSnapshot())
+	f.openGroup()
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	adoptVersion("a", 40)
+	discard := &protocol.DiscardVersions{Versions: []protocol.CopyRef{newLabel("a", 0, 10).GetRef(), newLabel("a", 0, 30).GetRef()}}
+	f.expectCodes(f.applyCommand(writer, discard), protocol.CodeOK, protocol.CodeNotFound)
+	pages, err := f.CreateMergePages(witness, nil)
+	testassert.RequireNoError(t, err)
+
+	f.Ledger = outdated
+	f.beginGeneration()
+	f.AwaitWitnesses([]protocol.Member{witness})
+	adoptVersion("late", 50)
+	f.applyCommand(witnessPeer, pages[0])
+	f.openGroup()
+	for version, expected := range map[protocol.TransferID]protocol.CopyStatus{10: obsolete, 20: orphaned, 30: current, 40: orphaned} {
+		adoptVersion("a", version)
+		f.expectCopyStatus("a", version, version, expected)
+	}
+	f.expectCopyStatus("late", 50, 50, orphaned)
+}
+
+func TestHandoffCarriesOneVersionOfAnObject(t *testing.T) {
+	for _, versions := range [][]protocol.TransferID{{10, 20}, {10, 30}, {30, 10}} {
+		f := newFixture(t)
+		f.beginGeneration()
+		f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", 30, 30)}})
+		rescue := &protocol.PrepareHandoff{Receiver: peerB, IsRescue: true}
+		for _, version := range versions {
+			label := newLabel("a", version, version)
+			rescue.Copies, rescue.Labels = append(rescue.Copies, label.GetRef()), append(rescue.Labels, label)
+		}
+		f.expectCodes(f.applyCommand(peerA, rescue), protocol.CodeOK, protocol.CodeSuperseded)
+		f.expectCodes(f.commitObjects(peerB, protocol.TransferID(f.GetApplied()), "a"), protocol.CodeCorrupt, protocol.CodeSuperseded)
+		f.expectCopyStatus("a", 10, 10, unknown)
+	}
+}
+
+func TestMergeRestoresNoVersionBelowATombstone(t *testing.T) {
+	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
+	deleted, aborted := f.storeObjects(peerA, "a"), f.prepareStore(f.newStore(peerB, "a"))
+	survivor := decodeLedger(t, f.EncodeSnapshot())
+	f.applyCommand(writer, &protocol.Abort{Transfer: aborted})
+	pages, err := f.CreateMergePages(witness, nil)
+	testassert.RequireNoError(t, err)
+	f.Ledger = survivor
+	f.beginGeneration(&protocol.Delete{Token: f.newToken(), Object: getObjectID("a")})
+	f.AwaitWitnesses([]protocol.Member{witness})
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel("a", aborted, aborted)}}), protocol.CodeOK)
+	f.applyCommand(witnessPeer, pages[0])
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", deleted, deleted)}}), protocol.CodeSuperseded)
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// getSource returns what the ledger knows about an object. current is nil if it has no record.
+func (l *Ledger) getSource(id protocol.ObjectID, current *object) source {
+	known := source{evidence: l.recovery.evidence, versions: slices.Clip(l.recovery.kept[id])}
+	if current != nil {
+		known.versions = append(known.versions, protocol.KnownVersion{Record: l.buildRecord(current)})
+	}
+	return known
+}
+
+// addSource replaces the record and the kept versions of an object by the result of decideVersions.
+func (l *Ledger) addSource(id protocol.ObjectID, added source) {
+	current := l.findObject(id)
+	served, kept := decideVersions(l.applied.GetGeneration(), l.getSource(id, current), added)
+	if current != nil && served != nil && current.Label == served.Label && current.Damage == served.Damage {
+		l.describeObject(&protocol.Describe{Object: id, Version: served.Label.Version, Name: served.Name, Attributes: served.Attributes})
+	} else {
+		l.replaceRecord(current, served)
+	}
+	l.setKeptVersions(id, kept)
+}
+
+// replaceRecord accepts nil for either parameter.
+func (l *Ledger) replaceRecord(current *object, record *protocol.Record) {
+	if current != nil {
+		l.cancelHandoff(current)
+		if record == nil || record.Label.Version != current.Label.Version || current.Damage != protocol.CodeUnrecovered {
+			l.releaseCopy(current)
+		}
+		l.removeObject(current)
+	}
+	if record != nil {
+		l.insertObject(*record)
+	}
+}
+
+func (l *Ledger) setKeptVersions(id protocol.ObjectID, kept []protocol.KnownVersion) {
+	if delete(l.recovery.kept, id); len(kept) > 0 {
+		l.recovery.kept[id] = kept
+	}
+}
+
+// addCopy adds a label as a source, and returns CodeOK if the ledger now lists that copy. damage is CodeOK or CodeUnrecovered.
+func (l *Ledger) addCopy(label protocol.Label, holder protocol.PeerID, damage protocol.Code, now protocol.Timestamp) protocol.Code {
+	id, previous := label.Object, protocol.Record{}
+	if current := l.findObject(id); current != nil {
+		previous = l.buildRecord(current)
+	}
+	wasListed := findVersion(l.getSource(id, l.findObject(id)).versions, label.Version) != nil
+	custody := (&history{previous.History, previous.HeldSince}).addEpoch(holder, now)
+	added := protocol.Record{Label: label, Epoch: previous.Epoch + 1, History: custody.epochs, HeldSince: custody.heldSince, Damage: damage}
+	l.addSource(id, source{versions: []protocol.KnownVersion{{Record: added}}})
+	current := l.findObject(id)
+	if listed := findVersion(l.getSource(id, current).versions, label.Version); listed == nil || listed.Record.Label != label {
+		return protocol.CodeSuperseded
+	}
+	if !wasListed {
+		l.recovery.mergingReplica = 0
+	}
+	if current != nil && current.Epoch == added.Epoch && l.commitObserver != nil {
+		l.commitObserver(protocol.Event{Object: id, Epoch: added.Epoch, EpochRecord: added.History[0]})
+	}
+	return protocol.CodeOK
+}
+
+func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) protocol.Message {
+	codes, damage := slices.Repeat([]protocol.Code{protocol.CodeSuperseded}, len(command.Labels)), protocol.CodeOK
+	if command.LacksBytes {
+		damage = protocol.CodeUnrecovered
+	}
+	for index, label := range command.Labels {
+		if l.isInherited(protocol.Position(label.Transfer)) {
+			codes[index] = l.addCopy(label, command.Holder, damage, now)
+		}
+	}
+	return &protocol.Outcome{Codes: codes}
+}
+
+func (l *Ledger) discardVersions(command *protocol.DiscardVersions) protocol.Message {
+	codes := slices.Repeat([]protocol.Code{protocol.CodeNotFound}, len(command.Versions))
+	for index, ref := range command.Versions {
+		if kept := findVersion(l.recovery.kept[ref.Object], ref.Version); kept != nil {
+			codes[index], kept.Verdict, l.lastOutcome = protocol.CodeOK, protocol.VerdictObsolete, l.applied
+		}
+	}
+	return &protocol.Outcome{Codes: codes}
+}
+
+func compareObjectIDs(left, right protocol.ObjectID) int { return bytes.Compare(left[:], right[:]) }
+
+// listKnownVersions returns protocol.LedgerSnapshot.KeptVersions, which includes the discarded ones.
+func (l *Ledger) listKnownVersions() (versions []protocol.KnownVersion) {
+	for _, id := range slices.SortedFunc(maps.Keys(l.recovery.kept), compareObjectIDs) {
+		versions = append(versions, l.recovery.kept[id]...)
+	}
+	return versions
+}
+
+// ListKeptRecords returns the versions that are neither served nor obsolete, in object ID order.
+func (l *Ledger) ListKeptRecords() (records []protocol.Record) {
+	for _, known := range l.listKnownVersions() {
+		if known.Verdict != protocol.VerdictObsolete {
+			records = append(records, known.Record)
+		}
+	}
+	return records
+}
+
+func (l *Ledger) listKeptPage(start protocol.ObjectID) *protocol.RecordPage {
+	page, size := &protocol.RecordPage{}, 0
+	for _, record := range l.ListKeptRecords() {
+		id := record.Label.Object
+		if size >= maxPageSize && id != page.Records[len(page.Records)-1].Label.Object {
+			page.HasMore, page.Next = true, id
+			break
+		}
+		if current := l.findObject(id); current != nil && len(record.Name) == 0 {
+			record.Name, _ = l.getDetails(current)
+		}
+		if !id.IsLess(start) {
+			page.Records, size = append(page.Records, record), size+record.Msgsize()
+		}
+	}
+	return page
+}
+
+// LocateKeptVersion returns the location of a kept version, or an error with CodeNotFound.
+func (l *Ledger) LocateKeptVersion(id protocol.ObjectID, version protocol.Version) (*protocol.Location, *protocol.Error) {
+	kept := findVersion(l.recovery.kept[id], version)
+	if kept == nil || kept.Verdict == protocol.VerdictObsolete {
+		return nil, protocol.NewError(protocol.CodeNotFound, "group %d keeps no version %d of object %s", l.route.Group, version, id)
+	}
+	return &protocol.Location{Holder: kept.Record.GetHolder(), Copy: kept.Record.Label.GetRef()}, nil
+}

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"custody/client"
+	"custody/internal/access/sealing"
+	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
+)
+
+// RecordedCopy describes a current or a kept copy.
+type RecordedCopy struct {
+	ID         string          `json:"id"`   // The object ID, a dot and the version.
+	Name       string          `json:"name"` // Empty if no record has it.
+	Holder     protocol.PeerID `json:"holder"`
+	SealedSize int64           `json:"sealed_size" table:"size"`
+
+	ref protocol.CopyRef
+}
+
+// DescribeRecords decrypts the names of records.
+func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, error) {
+	keys, err := sealing.NewKeys(a.profile.SealingKey)
+	copies := make([]RecordedCopy, len(records))
+	for index := 0; err == nil && index < len(records); index++ {
+		record, label := &records[index], records[index].Label
+		copies[index] = RecordedCopy{ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef()}
+		if len(record.Name) > 0 {
+			copies[index].Name, err = keys.OpenName(record.Name)
+		}
+	}
+	return copies, err
+}
+
+func (a *Admin) listRecordedCopies(ctx context.Context, group protocol.GroupID, query protocol.ListRecords, isSelected func(holder protocol.PeerID) bool) ([]RecordedCopy, error) {
+	var records []protocol.Record
+	for {
+		page, err := callGroup[*protocol.RecordPage](ctx, a, group, new(query))
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, slices.DeleteFunc(page.Records, func(record protocol.Record) bool { return !isSelected(record.GetHolder()) })...)
+		if query.Start = page.Next; !page.HasMore {
+			return a.DescribeRecords(records)
+		}
+	}
+}
+
+// ListKeptCopies returns the copies that the recoveries of a group have kept without judging them.
+func (a *Admin) ListKeptCopies(ctx context.Context, group protocol.GroupID) ([]RecordedCopy, error) {
+	if err := cmp.Or(a.checkAdministrator(), a.checkGroupID(group)); err != nil {
+		return nil, err
+	}
+	if _, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{}); err != nil || !status.KeepsVersions {
+		return nil, err
+	}
+	return a.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, func(protocol.PeerID) bool { return true })
+}
+
+// SaveKeptCopy writes the document in a kept copy to path, with mode 0600, and returns its name. After an error path is unchanged.
+func (a *Admin) SaveKeptCopy(ctx context.Context, kept RecordedCopy, path string) (name string, err error) {
+	reader, err := client.NewFromSession(a.session, a.profile.SealingKey, client.Options{})
+	if err != nil {
+		return "", err
+	}
+	defer reader.Close()
+	err = fsutil.ReplaceFile(path, 0o600, func(file io.Writer) (err error) {
+		name, err = reader.CopyKeptVersion(ctx, kept.ref.Object, kept.ref.Version, kept.Holder, file)
+		return err
+	})
+	return name, err
+}
+
+// DiscardKeptCopies makes kept copies of a group obsolete, so that their holders wipe them.
+func (a *Admin) DiscardKeptCopies(ctx context.Context, group protocol.GroupID, copies []RecordedCopy) error {
+	for batch := range slices.Chunk(copies, protocol.MaxBatchCount) {
+		command := &protocol.DiscardVersions{}
+		for _, kept := range batch {
+			command.Versions = append(command.Versions, kept.ref)
+		}
+		if _, err := callGroup[*protocol.Outcome](ctx, a, group, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
