@@ -204,7 +204,15 @@ func (p *recoveryPhase) rebuildGroups(ctx context.Context) error {
 			sleepFor(ctx, listingPause)
 		}
 	}
-	return nil
+	return p.discardKeptCopies(ctx, slices.Sorted(maps.Keys(findRebuiltGroups(p.history))))
+}
+
+// discardKeptCopies does what an administrator does with the versions whose overwrite no survivor knows.
+func (e *experiment) discardKeptCopies(ctx context.Context, groups []client.GroupID) (err error) {
+	for _, group := range groups {
+		err = errors.Join(err, e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--discard-all").getFailure())
+	}
+	return err
 }
 
 func (p *recoveryPhase) drawInterruptionDelay() time.Duration {
