@@ -36,6 +36,7 @@ func TestNoPeerReportsDamageInTheNameOfARevokedOne(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		_, isRefused := reply.(*protocol.Error)
 		c.assertTrue(isRefused, "the group replied %+v, expected a refusal", reply)
+		holder.destroyHost() // A revoked peer gets no further order.
 	})
 }
 
