@@ -92,6 +92,7 @@ func (h *host) startPeer() {
 	}
 	h.process = c.startProcess(protocol.Caller{ID: h.record.ID, Role: protocol.RolePeer}, h.record.Address, h.table)
 	h.process.WallClockOffset, h.pace = h.wallClockOffset, 0
+	h.process.Relays = h.listRelays()
 	h.process.Run(func() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,

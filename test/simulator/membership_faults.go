@@ -105,3 +105,10 @@ func (i *injector) blockDialling(victim *host) {
 	i.recordEvent("blocked dialling", "peer", victim)
 	i.scheduleUndo(victim.blockDialling())
 }
+
+func (h *host) listRelays() []protocol.PeerID {
+	if !h.record.Reachability.IsOutboundOnly {
+		return nil
+	}
+	return h.record.Reachability.Relays[:]
+}

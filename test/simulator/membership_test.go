@@ -118,3 +118,37 @@ func TestSplitsAreNoFault(t *testing.T) {
 		}
 	})
 }
+
+// attachToRelays makes the peer outbound-only. The choice of relays is outside the core, so the caller makes it.
+func (h *host) attachToRelays(first, second *host) {
+	h.record.Reachability = protocol.Reachability{IsOutboundOnly: true, KeepsPorts: true, Relays: [2]protocol.PeerID{first.record.ID, second.record.ID}}
+	h.process.Relays = h.listRelays()
+	h.process.Run(func() {
+		h.node.Gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Reachability = h.record.Reachability })
+	})
+}
+
+func TestMostPeersAreOutboundOnlyAndLoseARelay(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 30, groupCount: 2, witnessCount: 5, objectCount: 60, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		dialable, outboundOnly := c.hosts[:9], c.hosts[9:]
+		for index, h := range outboundOnly {
+			h.attachToRelays(dialable[0], dialable[1+index%8])
+		}
+		c.waitForCondition(repairTimeout, "no outbound-only peer has a replica", func() bool {
+			return !slices.ContainsFunc(outboundOnly, func(h *host) bool { return !h.node.Witness.IsEmpty() })
+		})
+		for _, h := range outboundOnly {
+			h.crashPeer(true)
+			h.startPeer()
+		}
+		c.loadObjects(smallObjectSize)
+		dialable[0].setState(protocol.PeerLeaving)
+		c.waitForCondition(repairTimeout, "the first relay is empty", dialable[0].node.IsEmpty)
+		dialable[0].destroyHost()
+		c.waitForCondition(3*c.epoch, "an outbound-only peer has a copy", func() bool {
+			return slices.ContainsFunc(outboundOnly, func(h *host) bool { return len(h.disk.copies) > 0 })
+		})
+		c.checkConvergence()
+	})
+}

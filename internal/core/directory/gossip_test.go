@@ -266,3 +266,24 @@ func FuzzGossipRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestRoutesBeyondThePushBudgetReachEachPeerAboutOnce(t *testing.T) {
+	const routeCount = 600
+	c, sentCount := startCluster(t, 100), 0
+	c.ObserveSend = func(_ *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {
+		switch message := envelope.Body.Message.(type) {
+		case *protocol.DirectoryEntries:
+			sentCount += len(message.Routes)
+		case *protocol.DirectoryPage:
+			sentCount += len(message.Entries.Routes)
+		}
+	}
+	// Ten groups also have a second route at the same position, as after concurrent recoveries.
+	for index := range routeCount + 10 {
+		c.peers[index%97].mergeRoute(createRoute(protocol.GroupID(index%routeCount), 1, protocol.PeerID(1+index)))
+	}
+	c.waitForConvergence("routes", 2*time.Minute)
+	if copyCount := float64(sentCount) / routeCount / float64(len(c.peers)); copyCount > 1.5 {
+		t.Errorf("a peer sent each route %.2f times, expected at most 1.5", copyCount)
+	}
+}

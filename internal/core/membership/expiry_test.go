@@ -12,6 +12,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 var yearPeerCount = flag.Int("year-peer-count", 1000, "live peers of TestYearOfChurn")
@@ -210,4 +211,24 @@ func TestYearOfChurn(t *testing.T) {
 		}
 	}
 	checkSize("revoked")
+}
+
+// BenchmarkEventsWith100000Peers measures the events whose duration can depend on the population.
+func BenchmarkEventsWith100000Peers(b *testing.B) {
+	table, serial := runChurn(100_000, 3*time.Hour, expiryInterval), uint64(0)
+	for name, runEvent := range map[string]func(){
+		"failed draw": func() { _ = slices.Collect(DrawPeers(table.random, table.Table)) },
+		"expiry":      func() { ExpireAddresses(table.Table, 1, table.now) },
+		"encoding":    func() { table.Encode() },
+		"domain alert": func() {
+			serial++
+			testassert.RequireValue(table.MergeOrder(directory.SignOrder(orderKey, protocol.Order{Serial: serial, Kind: protocol.OrderAlert, Domain: "region-1"})))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				runEvent()
+			}
+		})
+	}
 }

@@ -42,3 +42,25 @@ func TestLongSplitCausesBoundedReports(t *testing.T) {
 		t.Errorf("expected at most %d bytes per peer in the heal", maxHealByteCount)
 	}
 }
+
+func TestChurnIsReportedBesideDeferredAbsences(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 600)
+	crashPeers(c.peers[300:])
+	c.RunFor(5 * time.Minute)
+	table := c.peers[0].table
+	if count := table.GetEligibleCount(); count < 350 {
+		t.Fatalf("%d peers are eligible after 300 of 600 failed together, expected at least 50 deferred reports", count)
+	}
+	crashPeers(c.peers[280:300])
+	c.waitUntil(2*time.Minute, "the later absences are reported", func() bool {
+		return !slices.ContainsFunc(c.peers[280:300], func(peer *testPeer) bool { return !table.IsAbsent(peer.reactor.Self) })
+	})
+	for range (reportDeferral * 5 / 4) / time.Hour {
+		for _, peer := range c.peers[:280] {
+			peer.process.Run(func() { peer.process.RewindClocks(-time.Hour) })
+		}
+		c.RunFor(time.Minute)
+	}
+	c.waitForEligiblePeers(time.Minute, c.peers[:280])
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -47,10 +48,19 @@ func (p *Process) Dial(peer protocol.PeerID) *Process {
 		return nil
 	}
 	target := p.world.processes[peer]
-	if target == nil || p.isConnected[target] || p.ResolveAddress == nil || p.ResolveAddress(peer) == target.Address {
+	if target == nil || p.isConnected[target] || p.hasPathTo(target) {
 		return target
 	}
 	return nil
+}
+
+func (p *Process) hasPathTo(target *Process) bool {
+	if len(target.Relays) == 0 {
+		return p.ResolveAddress == nil || p.ResolveAddress(target.Caller.ID) == target.Address
+	}
+	return slices.ContainsFunc(target.Relays, func(relay protocol.PeerID) bool {
+		return p.Dial(relay) != nil && !p.world.IsCut(p.Caller.ID, relay) && !p.world.IsCut(relay, target.Caller.ID)
+	})
 }
 
 // AuthenticateCaller returns the identity with which p sees a process that has connected to it.

@@ -20,6 +20,8 @@ type Process struct {
 	WallClockOffset time.Duration
 	// ResolveAddress returns the address at which the process believes a peer to be. Nil means that it is always right.
 	ResolveAddress func(protocol.PeerID) string
+	// Relays, unless empty, makes the process outbound-only: a dial to it needs one of them.
+	Relays []protocol.PeerID
 	// IsRevoked reports whether the process knows an ID as revoked. Nil means that it knows none.
 	IsRevoked func(protocol.PeerID) bool
 

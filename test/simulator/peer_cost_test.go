@@ -1,0 +1,146 @@
+package simulator
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+var costPeerCount = flag.Int("cost-peer-count", 300, "smaller population of TestPeerCostDoesNotGrowWithThePopulation")
+
+// idleConnectionTimeout is the time without a message after which the next one between two peers counts as a handshake.
+const idleConnectionTimeout = time.Minute
+
+// freeDeliveryCount copies of each changed route and each order do not count. Every peer must get one, and their number grows with the archive.
+const freeDeliveryCount = 3
+
+// peerCost maps "messages", "bytes" and "handshakes" to the mean for one peer. It excludes streams and snapshots.
+type peerCost map[string]float64
+
+// costMeter attributes the messages of a cluster to the phases of a run.
+type costMeter struct {
+	*cluster
+	t            *testing.T
+	lastUseTimes map[[2]protocol.PeerID]time.Duration // By the two ends of a connection, the lower ID first.
+	kindSizes    map[string]int                       // Of the current phase.
+	current      peerCost
+	phaseCosts   map[string]peerCost
+}
+
+func (m *costMeter) countSend(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
+	m.oracle.checkSend(from, to, envelope, size)
+	share, pair := 1/float64(m.peerCount), [2]protocol.PeerID{min(from.Caller.ID, to), max(from.Caller.ID, to)}
+	if kind := protocol.GetOperationName(envelope.Body.Message); kind != "SnapshotChunk" {
+		m.current["messages"] += share
+		m.current["bytes"] += share * float64(size)
+		m.kindSizes[kind] += size
+	}
+	if from.Dial(to) == nil || m.IsCut(from.Caller.ID, to) {
+		return
+	}
+	if usedAt, wasUsed := m.lastUseTimes[pair]; !wasUsed || m.GetNow()-usedAt > idleConnectionTimeout {
+		m.current["handshakes"] += share
+	}
+	m.lastUseTimes[pair] = m.GetNow()
+}
+
+// measurePhase runs a disturbance, which must end with equal directories within duration.
+func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturbance func()) {
+	start, table := m.GetNow(), m.hosts[0].table
+	orderCount, positions := table.GetOrderCount(), map[protocol.GroupID]protocol.Position{}
+	for _, group := range m.archive.ListGroupIDs() {
+		positions[group] = table.GetRoute(group).Position
+	}
+	m.current, m.kindSizes = peerCost{}, map[string]int{}
+	runDisturbance()
+	end := m.GetNow()
+	m.waitUntil(start+duration-end, func() error {
+		running := m.listRunningHosts()
+		if slices.ContainsFunc(running, func(h *host) bool { return h.table.GetDigest() != running[0].table.GetDigest() }) {
+			return fmt.Errorf("the directories differ after the %s", name)
+		}
+		return nil
+	})
+	summary := fmt.Sprintf("%d peers, %s: ended after %s, directories agreed %s later;", m.peerCount, name, (end - start).Round(time.Second), m.GetNow()-end)
+	m.RunFor(start + duration - m.GetNow())
+	for _, kind := range slices.Sorted(maps.Keys(m.kindSizes)) {
+		if size := m.kindSizes[kind] / m.peerCount; float64(size) > m.current["bytes"]/100 {
+			summary += fmt.Sprintf(" %s %d", kind, size)
+		}
+	}
+	m.t.Logf("%s; in all %.0f bytes, %.0f messages, %.1f handshakes", summary, m.current["bytes"], m.current["messages"], m.current["handshakes"])
+	changedSize := len(table.EncodeOrders(orderCount))
+	for group, position := range positions {
+		if route := table.GetRoute(group); route.Position != position {
+			changedSize += len(protocol.Encode(&route))
+		}
+	}
+	m.current["bytes"] -= float64(freeDeliveryCount * changedSize)
+	m.t.Logf("the changed routes and orders have %d bytes", changedSize)
+	m.phaseCosts[name] = m.current
+}
+
+// runStorm alerts a sixth of the peers, and waits until all are empty.
+func (c *cluster) runStorm() {
+	alerted, order := c.listHosts(func(*host) bool { return c.DrawChance(1.0 / 6) }), protocol.Order{Kind: protocol.OrderAlert}
+	for _, h := range alerted {
+		order.Peers = append(order.Peers, h.record.ID)
+	}
+	c.issueOrder(order)
+	c.RunFor(2 * time.Second)
+	c.assertTrue(!slices.ContainsFunc(alerted, func(h *host) bool { return !h.node.IsEvacuating() }), "a peer lacks its alert after 2s")
+	c.waitUntil(repairTimeout, c.checkEvacuations)
+}
+
+func (c *cluster) runSplit() {
+	defer c.isolateHosts(c.listHosts(func(*host) bool { return c.DrawChance(0.4) })...)()
+	c.RunFor(70 * time.Second)
+}
+
+// measurePeerCosts simulates an archive with as many groups for each peer as one of 12,000 peers has.
+func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
+	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: 6 * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
+	m := &costMeter{t: t, lastUseTimes: map[[2]protocol.PeerID]time.Duration{}, kindSizes: map[string]int{}, current: peerCost{}, phaseCosts: map[string]peerCost{}}
+	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+		m.cluster, c.ObserveSend = c, m.countSend
+		c.RunFor(5 * time.Second)
+		c.loadObjects(smallObjectSize)
+		for _, loader := range c.clients {
+			loader.process.Crash(true)
+		}
+		c.RunFor(2 * c.epoch) // Spreads the batches over all peers.
+		c.epoch = 10 * time.Minute
+		c.setRotationPaused(false)
+		c.RunFor(idleConnectionTimeout)
+		m.measurePhase("storm", time.Minute, c.runStorm)
+		m.measurePhase("split", 2*time.Minute, c.runSplit)
+	})
+	if result.Err != nil {
+		t.Errorf("%d peers: %v", peerCount, result.Err)
+	}
+	return m.phaseCosts
+}
+
+func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
+	t.Parallel()
+	const populationFactor, maxCostFactor = 4, 1.3
+	var smaller map[string]peerCost
+	var runs sync.WaitGroup
+	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount) })
+	larger := measurePeerCosts(t, *costPeerCount*populationFactor)
+	runs.Wait()
+	for phase, costs := range smaller {
+		for quantity, cost := range costs {
+			if factor := larger[phase][quantity] / cost; factor > maxCostFactor {
+				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxCostFactor)
+			}
+		}
+	}
+}
