@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"custody/internal/protocol"
 )
@@ -20,15 +21,8 @@ const (
 
 // Encode returns every entry in the directory file format.
 func (t *Table) Encode() []byte {
-	return t.encodeWithPeers(t.listUnexpiredPeers(), t.encodeExpiredPeers())
-}
-
-func (t *Table) listUnexpiredPeers() []protocol.PeerRecord {
-	records := make([]protocol.PeerRecord, t.GetUnexpiredCount())
-	for index := range records {
-		records[index] = t.GetPeerAt(index)
-	}
-	return records
+	records := slices.AppendSeq(make([]protocol.PeerRecord, 0, t.GetUnexpiredCount()), t.peers.iterateUnexpired)
+	return t.encodeWithPeers(records, t.encodeExpiredPeers())
 }
 
 func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte) []byte {

@@ -117,7 +117,15 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 	}
 	if order.Domain != "" {
 		recordAlert(t.effects.domainAlerts, order.Domain, order.Kind, rank)
-		t.recountEligiblePeers()
+		t.updateDomainEligibility(func(domain string) bool { return domain == order.Domain })
+	}
+}
+
+func (t *Table) updateDomainEligibility(isAffected func(domain string) bool) {
+	for record := range t.peers.iterateUnexpired {
+		if isAffected(record.Domain) {
+			t.updateEligibility(record.ID)
+		}
 	}
 }
 
@@ -134,12 +142,6 @@ func (t *Table) applyRevocation(order *protocol.Order, index int32) {
 	}
 	if order.Signer == protocol.SignerAuthority {
 		t.effects.applyAuthorityRevocation(order)
-	}
-}
-
-func (t *Table) recountEligiblePeers() {
-	for index := range t.GetUnexpiredCount() {
-		t.updateEligibility(t.GetPeerIDAt(index))
 	}
 }
 

@@ -138,6 +138,18 @@ func (s *peerStore) removeRecord(id protocol.PeerID) {
 	}
 }
 
+// iterateUnexpired yields the unexpired records in ID order. yield may replace the record that it gets by another unexpired one.
+func (s *peerStore) iterateUnexpired(yield func(protocol.PeerRecord) bool) {
+	for highByte := range s.buckets {
+		b := &s.buckets[highByte]
+		for index, id := range b.ids {
+			if !yield(s.codec.unpackRecord(id, b.getPacked(index))) {
+				return
+			}
+		}
+	}
+}
+
 // iterateRange yields the records from first to last, which share their high byte, in ID order and including expired ones.
 func (s *peerStore) iterateRange(first, last protocol.PeerID) iter.Seq[protocol.PeerRecord] {
 	return func(yield func(protocol.PeerRecord) bool) {

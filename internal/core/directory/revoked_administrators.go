@@ -75,6 +75,6 @@ func (t *Table) discardVoidOrders() {
 		for index, order := range t.decodeOrders {
 			t.applyOrder(order, index)
 		}
-		t.recountEligiblePeers()
+		t.updateDomainEligibility(func(string) bool { return true })
 	}
 }

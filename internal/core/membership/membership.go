@@ -1,10 +1,11 @@
 // Package membership gives a peer only the work that it has shown it can do.
 //
-//	detector.go  reports the peers that do not answer as absent
-//	expiry.go    drops the addresses of those that stay absent
-//	rejoin.go    finds the archive again when most known peers are gone
-//	health.go    checks this peer's own disk and connections
-//	draw.go      draws peers at random
+//	detector.go    reports the peers that do not answer as absent
+//	report_log.go  puts reports into effect, and checks their budget
+//	expiry.go      drops the addresses of those that stay absent
+//	rejoin.go      finds the archive again when most known peers are gone
+//	health.go      checks this peer's own disk and connections
+//	draw.go        draws peers at random
 //
 // All of this is soft state in the directory. It steers placement, and never decides custody or a quorum.
 // The package is deterministic and performs no I/O of its own.
