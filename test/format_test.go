@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -85,17 +86,21 @@ func writeArchiveFixture(t *testing.T) {
 		writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close()))
 }
 
+func listDataDirectories(layout admin.Layout) []string {
+	return testassert.RequireValue(filepath.Glob(filepath.Join(filepath.Dir(layout.GetPeerDirectory(0)), "*")))
+}
+
 // extractArchiveFixture also renews every certificate, so that the fixture lasts as long as its authority: 100 years.
-func extractArchiveFixture(t *testing.T) admin.Layout {
-	reader, err := zip.OpenReader(archiveFixturePath)
+func extractArchiveFixture(t *testing.T, path string) admin.Layout {
+	reader, err := zip.OpenReader(path)
 	testassert.RequireNoError(t, err)
 	defer reader.Close()
 	layout := admin.Layout(t.TempDir())
 	testassert.RequireNoError(t, os.CopyFS(string(layout), reader))
 	issuer := loadIssuer(t, layout)
 	testassert.RequireNoError(t, errors.Join(issuer.RenewPath(layout.GetAdminProfilePath()), issuer.RenewPath(layout.GetClientProfilePath())))
-	for index := range fixturePeerCount {
-		testassert.RequireNoError(t, issuer.RenewPath(layout.GetPeerDirectory(index)))
+	for _, dataDirectory := range listDataDirectories(layout) {
+		testassert.RequireNoError(t, issuer.RenewPath(dataDirectory))
 	}
 	return layout
 }
@@ -104,8 +109,8 @@ func extractArchiveFixture(t *testing.T) admin.Layout {
 func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (peers []*testbed.Peer) {
 	var contacts []profile.Contact
 	var directories []*datadir.Directory
-	for index := range fixturePeerCount {
-		directory, err := datadir.Open(layout.GetPeerDirectory(index))
+	for _, path := range listDataDirectories(layout) {
+		directory, err := datadir.Open(path)
 		testassert.RequireNoError(t, err)
 		host, err := hosts.AllocateHost()
 		testassert.RequireNoError(t, err)
@@ -135,28 +140,63 @@ func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (
 	return peers
 }
 
-func TestVersion1ArchiveOpens(t *testing.T) {
-	if *writesFixtures {
-		t.Run("write", writeArchiveFixture)
-	}
-	t.Parallel()
-	testcluster.ReservePeers(t, fixturePeerCount)
-	layout := extractArchiveFixture(t)
+// startArchiveFixture starts every peer of the archive in the file at path.
+func startArchiveFixture(t *testing.T, path string) (layout admin.Layout, runCommand func(profilePath string, arguments ...string) testcluster.Output) {
+	layout = extractArchiveFixture(t, path)
+	testcluster.ReservePeers(t, len(listDataDirectories(layout)))
 	// This archive supplies addresses and a launcher. Its own bootstrap members never start.
 	hosts, err := testbed.Create(t.Context(), testbed.Config{
 		Binary: testcluster.GetBinary(t), Directory: t.TempDir(), PeerCount: fixturePeerCount, GroupCount: 1, WitnessCount: 3,
 	})
 	testassert.RequireNoError(t, err)
-	defer hosts.Close()
+	t.Cleanup(func() { hosts.Close() })
 	for _, peer := range moveToNewHosts(t, layout, hosts) {
 		testassert.RequireNoError(t, peer.Start(t.Context()))
 	}
 	cacheDirectory := t.TempDir()
-	runCommand := func(profilePath string, arguments ...string) testcluster.Output {
+	return layout, func(profilePath string, arguments ...string) testcluster.Output {
 		command := testcluster.NewCommand(t, append(arguments, "--profile", profilePath)...)
 		command.Env = append(command.Env, "XDG_CACHE_HOME="+cacheDirectory)
 		return command.WaitForOutput()
 	}
+}
+
+// scripts/write-recovery-fixture.sh wrote each fixture with the executable of its commit.
+func TestArchivesOpenInTheMiddleOfARecovery(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"ebe09b5", "84893f1"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			layout, runCommand := startArchiveFixture(t, "testdata/recovering_"+commit+".zip")
+			profilePath := layout.GetAdminProfilePath()
+			testcluster.WaitUntil(t, "the recovery has finished", func(context.Context) error {
+				if output := runCommand(profilePath, "recover-group", "0", "--accept-loss"); output.ExitCode != 0 {
+					return errors.New(output.Stderr)
+				}
+				return nil
+			})
+			for index := range 8 {
+				name := fmt.Sprintf("bucket/%d", index)
+				if actual := runCommand(profilePath, "get", name, "-").ExpectExitCode(0).Stdout; actual != name {
+					t.Errorf("%s is %q, expected its name", name, actual)
+				}
+			}
+			runCommand(profilePath, "stat", deletedName).ExpectExitCode(3)
+			report := testcluster.ParseJSON[admin.AuditReport](runCommand(profilePath, "audit", "--json").ExpectExitCode(0))
+			group := testcluster.ParseJSON[admin.Group](runCommand(profilePath, "groups", "--json").ExpectExitCode(0))
+			if report.CheckedCount != 8 || group.Generation != 1 {
+				t.Errorf("generation %d has %d records, expected generation 1 with 8", group.Generation, report.CheckedCount)
+			}
+		})
+	}
+}
+
+func TestVersion1ArchiveOpens(t *testing.T) {
+	if *writesFixtures {
+		t.Run("write", writeArchiveFixture)
+	}
+	t.Parallel()
+	layout, runCommand := startArchiveFixture(t, archiveFixturePath)
 	documents := getFixtureDocuments()
 	for name, expected := range documents {
 		if actual := runCommand(layout.GetClientProfilePath(), "get", name, "-").ExpectExitCode(0).Stdout; actual != string(expected) {
@@ -175,7 +215,7 @@ func TestVersion1ArchiveOpens(t *testing.T) {
 
 func TestVersion1OperatorFilesOpen(t *testing.T) {
 	t.Parallel()
-	layout, restored := extractArchiveFixture(t), admin.Layout(t.TempDir())
+	layout, restored := extractArchiveFixture(t, archiveFixturePath), admin.Layout(t.TempDir())
 	testassert.RequireValue(admin.RestoreKeyBackup(t.Context(), filepath.Join(string(layout), keyBackupName), fixturePassphrase, restored, admin.RestoreOptions{}))
 	testassert.RequireNoError(t, loadIssuer(t, restored).RenewPath(layout.GetClientProfilePath()))
 	invitation, _, err := datadir.ReadInvitation(filepath.Join(string(layout), invitationName))
