@@ -42,7 +42,7 @@ var mutations = []mutation{
 		original: "if other.peer != origin.peer &&", replacement: "if false &&",
 	},
 	{
-		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "CombinedRecoveryFaultSeeds",
+		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "SkipsANumber",
 		original: "if replaced > l.applied.GetGeneration() {", replacement: "if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {",
 	},
 	{
@@ -52,6 +52,10 @@ var mutations = []mutation{
 	{
 		name: "poll is not confirmed", file: "core/recovery/generation.go", tests: "DuringThePoll",
 		original: "; g.poll.checkMajorityIsLost() != nil {", replacement: "; true {",
+	},
+	{
+		name: "listing precedes the write of keys", file: "core/holder/reconcile.go", tests: "KeysThatAreBeingWritten",
+		original: "return b.isWritingKeys &&", replacement: "return false &&",
 	},
 	{
 		name: "receiver ignores the fence", file: "core/holder/receive.go", tests: "StreamsAcrossARecovery",

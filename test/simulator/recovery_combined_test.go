@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"custody/internal/core/ledger"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
@@ -28,7 +30,11 @@ func runCombinedScenario(c *cluster) {
 		s.replaceWitness()
 	}
 	restartReceivers := s.crashReceivers()
-	sleepers, knownLedgers, wakeSleepers := s.loseMajorityBesideSleepers()
+	loseMajority := s.loseMajorityBesideSleepers
+	if c.DrawChance(0.5) {
+		loseMajority = s.loseMajorityAtAnOutcome
+	}
+	sleepers, knownLedgers, wakeSleepers := loseMajority()
 	load.stopWorkload()
 	restartReceivers()
 	c.RunFor(2 * time.Second) // A survivor writes its commit index within a tick.
@@ -47,6 +53,28 @@ func runCombinedScenario(c *cluster) {
 	s.runUntilAdopted(sleepers)
 	c.setRotationPaused(false)
 	s.finishUnderFaults(knownLedgers, wakeSleepers)
+}
+
+// loseMajorityAtAnOutcome is loseMajorityBesideSleepers with reachable survivors, one of which has just applied the end of a write.
+func (s *recoveryScenario) loseMajorityAtAnOutcome() (sleepers []*host, knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+	s.retainObsoleteCopies()
+	survivors := s.listWitnesses()
+	s.Random.Shuffle(len(survivors), func(left, right int) { survivors[left], survivors[right] = survivors[right], survivors[left] })
+	survivors = survivors[:s.witnessCount/2]
+	start := s.group.position
+	s.RunUntil(stepTimeout, func() bool {
+		applied := survivors[0].node.Witness.GetLedger(0)
+		return applied != nil && applied.GetLastOutcome() > start
+	})
+	removeCut := s.addCut(func(_, to protocol.PeerID) bool { return slices.Contains(survivors, s.hostsByID[to]) })
+	s.destroyWitnesses(survivors...)
+	for _, h := range survivors {
+		knownLedgers = h.appendLedgerCopy(knownLedgers)
+	}
+	s.recordEvent("majority loss", "survivors", survivors)
+	s.RunFor(stepTimeout)
+	removeCut()
+	return nil, knownLedgers, func() {}
 }
 
 func (s *recoveryScenario) replaceWitness() {

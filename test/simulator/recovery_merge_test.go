@@ -84,10 +84,8 @@ func (s *recoveryScenario) loseMajorityBesideSleepers() (sleepers []*host, known
 	for _, h := range s.listWitnesses() {
 		if !slices.Contains(minority, h) {
 			h.destroyHost()
-		} else if replica := h.node.Witness.GetLedger(0); replica != nil {
-			known, err := ledger.DecodeSnapshot(replica.EncodeSnapshot())
-			s.assertNoError(err)
-			knownLedgers = append(knownLedgers, known)
+		} else {
+			knownLedgers = h.appendLedgerCopy(knownLedgers)
 		}
 	}
 	sleepers = slices.Clone(minority)
@@ -107,6 +105,16 @@ func (s *recoveryScenario) loseMajorityBesideSleepers() (sleepers []*host, known
 	}
 }
 
+func (h *host) appendLedgerCopy(ledgers []*ledger.Ledger) []*ledger.Ledger {
+	replica := h.node.Witness.GetLedger(0)
+	if replica == nil {
+		return ledgers
+	}
+	copied, err := ledger.DecodeSnapshot(replica.EncodeSnapshot())
+	h.cluster.assertNoError(err)
+	return append(ledgers, copied)
+}
+
 func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
 		run := s.startRecovery(s.findRunningHost(sleepers...), recovery.Options{})
@@ -120,6 +128,11 @@ func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
 
 // checkKnowledgeIsKept checks that the recovered group has no version that known saw end, and lacks none that known records.
 func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
+	for _, kept := range s.group.ledger.ListKeptRecords() {
+		store := protocol.CopyRef{Object: kept.Label.Object, Transfer: protocol.TransferID(kept.Label.Version), Version: kept.Label.Version}
+		recorded, _ := known.FindRecordedCopy(store.Object)
+		s.assertTrue(recorded.Version == store.Version || !isObsolete(known, store), "version %+v is kept, although a witness knew it to be gone", store)
+	}
 	for _, id := range s.objects {
 		expected, _ := known.GetRecord(id)
 		var actual protocol.Version

@@ -225,8 +225,11 @@ func TestAdoptedCorruptCopyIsReportedAgain(t *testing.T) {
 		c.waitUntil(10*time.Second, c.checkDamageReports)
 		c.RunFor(time.Second)
 		c.destroyWitnesses()
+		c.holdMessages(isGroupRequest[*protocol.CheckCopies])
 		c.recoverGroup(c.findRunningHost(holder))
-		c.resumeRecovery(holder)
+		run := c.listCandidates(holder).requireThrough(recovery.StepAdopt)
+		c.passMessages()
+		run.requireFinish()
 		c.waitUntil(10*time.Second, c.checkDamageReports)
 	})
 }
@@ -272,7 +275,9 @@ func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
 		table := c.createTable(c.bootstrapMembers)
 		process := c.startProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleAdministrator}, "", table)
 		administrator := &client{cluster: c, process: process, table: table, router: routing.New(process.Reactor, table)}
-		c.startRecoveryOn(administrator, contact, recovery.Options{AcceptsLoss: true}).requireFinish()
+		run := c.startRecoveryOn(administrator, contact, recovery.Options{AcceptsLoss: true})
+		run.requireFinish()
+		c.assertTrue(run.getResult().AdoptedCount == 1, "the result is %+v, expected that the run itself asks the joiner", run.getResult())
 		c.assertFirstObjectIs(1)
 	})
 }
@@ -302,15 +307,24 @@ func TestStoreThatStreamsAcrossARecoveryLeavesNoCopy(t *testing.T) {
 	})
 }
 
-func TestListingIncludesCopyWhoseKeysAreBeingWritten(t *testing.T) {
+func TestListingWaitsForKeysThatAreBeingWritten(t *testing.T) {
 	t.Parallel()
-	runScript(t, getRecoveryShape(), func(c *cluster) {
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		writer := c.startClient(protocol.RoleWriter)
+		var receiver *host
+		c.observeStep = func(name step, h *host) {
+			if name == stepKeysWriting && receiver == nil {
+				receiver, h.disk.maxWriteTime = h, time.Hour
+			}
+		}
 		writer.process.Run(func() { writer.storeObjects(c.objects, smallObjectSize, false, func() {}) })
-		receiver := c.waitForStep(stepKeysWriting)
-		fence := protocol.Route{Position: protocol.NewPosition(1, 1)}
-		c.assertTrue(receiver.node.Holder.IsWritingFencedCopies(fence), "a listing would not wait for the keys")
-		c.waitForStep(stepCommitSent)
-		c.assertTrue(!receiver.node.Holder.IsWritingFencedCopies(fence), "a listing would wait although the keys are durable")
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return receiver != nil }), "no peer writes the keys")
+		receiver.disk.maxWriteTime = defaultWriteTime
+		writer.process.Crash(true)
+		c.destroyWitnesses()
+		result := c.requirePlan().requireThrough(recovery.StepRecord).getResult()
+		c.assertTrue(len(result.UnreachablePeers) == 1 || len(receiver.disk.copies) == 1, "peer %s counts as asked before its copy is durable", receiver)
+		receiver.restartPeer()
+		c.resumeRecovery(receiver)
 	})
 }

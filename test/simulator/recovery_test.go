@@ -176,11 +176,12 @@ func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
 			return (from == deposed || to == deposed) && hasRaftMessage(message)
 		})
-		// These entries never commit. The majority uses their indexes for a handoff.
+		// These entries never commit. The majority uses their indexes for a store and a handoff.
 		for range 6 {
 			c.proposeEntry(deposed)
 		}
 		c.waitForCondition(20*time.Second, "the majority has a leader", func() bool { return slices.ContainsFunc(followers, isLeader) })
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		sender := c.getHolder(c.objects[0])
 		sender.setState(protocol.PeerDanger)
 		c.waitForCondition(20*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
@@ -189,7 +190,7 @@ func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 		}
 		c.passMessages()
 		c.finishRecovery(c.recoverGroup(deposed))
-		c.assertFirstObjectIs(1)
+		c.assertFirstObjectIs(stored.value)
 	})
 }
 

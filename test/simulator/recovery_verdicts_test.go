@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
@@ -63,23 +64,29 @@ func TestRecoveryKeepsRefusalThatEitherSurvivorHasApplied(t *testing.T) {
 	}
 }
 
-func TestRecoveryThatSkipsANumberAwaitsUnresponsiveWitness(t *testing.T) {
+func TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		holder, unresponsive := c.getHolder(c.objects[0]), c.listWitnesses()[0]
-		holder.crashPeer(false)
-		c.assertResult(c.deleteFirstObject(), resultOK)
-		c.RunFor(2 * time.Second)
-		unresponsive.crashPeer(false)
-		c.destroyWitnesses(unresponsive)
-		holder.startPeer()
-		c.requirePlan().requireThrough(recovery.StepClaim).process.Crash(true)
-		result := c.requirePlan().requireThrough(recovery.StepFinish).getResult()
-		c.assertTrue(result.Generation == 2, "the result is %+v, expected generation 2", result)
-		unresponsive.startPeer()
-		c.resumeRecovery(unresponsive)
-		c.assertResult(c.readFirstObject(), resultNotFound)
-	})
+	for _, returnsBeforeSecondRun := range []bool{false, true} {
+		runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+			holder, witness := c.getHolder(c.objects[0]), c.listWitnesses()[0]
+			holder.crashPeer(false)
+			c.assertResult(c.deleteFirstObject(), resultOK)
+			c.RunFor(2 * time.Second)
+			witness.crashPeer(false)
+			c.destroyWitnesses(witness)
+			holder.startPeer()
+			c.requirePlan().requireThrough(recovery.StepClaim).process.Crash(true)
+			if returnsBeforeSecondRun {
+				witness.startPeer()
+			}
+			result := c.requirePlan().requireThrough(recovery.StepRecord).getResult()
+			c.assertTrue(result.Generation == 2, "the result is %+v, expected generation 2", result)
+			witness.startPeer()
+			c.resumeRecovery(witness)
+			c.assertResult(c.readFirstObject(), resultNotFound)
+			c.assertTrue(len(holder.disk.copies) == 0, "the deleted copy is not wiped")
+		})
+	}
 }
 
 func TestVersionBeforeAnUncommittedStoreIsKeptAndEvacuates(t *testing.T) {
@@ -194,5 +201,36 @@ func TestCreateKeepsTheCopyOfAnUnaskedPeer(t *testing.T) {
 		c.assertFirstObjectIs(created.value)
 		isKept := isKeptVersion(c.oracle.groups[0].ledger, unasked.GetRef()) && holder.disk.checkCopy(unasked.GetRef()) == protocol.CodeOK
 		c.assertTrue(isKept, "copy %+v is wiped or not listed", unasked.GetRef())
+	})
+}
+
+// The peers of an earlier release send replies that lack the appended fields.
+func TestRebuiltGroupHasOnlyUpgradedWitnesses(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		survivor, isOutdated := c.listWitnesses()[0], map[*host]bool{}
+		c.destroyWitnesses(survivor)
+		for index, h := range c.listRunningHosts() {
+			isOutdated[h] = index%2 == 0 || h == survivor
+			reactor.Intercept(h.process.Reactor, func(request reactor.Request, probe *protocol.ProbeMembership, next func(reactor.Request, *protocol.ProbeMembership)) {
+				if isOutdated[h] {
+					request.Reply(&protocol.ReplicaCount{})
+				} else {
+					next(request, probe)
+				}
+			})
+		}
+		reactor.Intercept(survivor.process.Reactor, func(request reactor.Request, _ *protocol.PollGroups, _ func(reactor.Request, *protocol.PollGroups)) {
+			request.Reply(&protocol.GroupStates{Replicas: []protocol.ReplicaState{*survivor.node.Witness.GetReplicaState(0)}, SupportsKeptVersions: !isOutdated[survivor]})
+		})
+		run := c.startRecovery(survivor, recovery.Options{})
+		run.runThrough(recovery.StepBootstrap)
+		c.assertTrue(protocol.GetCode(run.getResult().Err) == protocol.CodeIneligible, "the result is %+v, expected a refusal", run.getResult())
+		isOutdated[survivor] = false
+		c.requirePlan().requireFinish()
+		c.waitUntil(repairTimeout, c.checkGroups)
+		for _, h := range c.listWitnesses() {
+			c.assertTrue(!isOutdated[h], "the group has recruited the outdated peer %s", h)
+		}
 	})
 }

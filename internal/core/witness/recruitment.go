@@ -21,9 +21,9 @@ const (
 	stalledPenalty = 2 * sharedDomainPenalty
 )
 
-// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner first, then a distinct failure domain, then few replicas.
+// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner or outdated peer first, then a distinct failure domain, then few replicas.
 func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
-	if slices.Contains(r.stalledPeers, peer) {
+	if slices.Contains(r.stalledPeers, peer) || r.outdatedPeers[peer] {
 		return stalledPenalty + replicaCount
 	}
 	candidate, _ := r.table.GetPeer(peer)
@@ -89,7 +89,9 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			if err == nil {
 				acceptedCount++
 				found, penalty := replicaCandidate{candidate, replicas.SupportsKeptVersions}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
-				if r.canReplicate(found) && (best.peer == 0 || penalty < bestPenalty) {
+				if !r.canReplicate(found) {
+					r.markOutdated(candidate)
+				} else if best.peer == 0 || penalty < bestPenalty {
 					best, bestPenalty = found, penalty
 				}
 			}
@@ -113,6 +115,14 @@ type replicaCandidate struct {
 
 func (r *repairer) canReplicate(candidate replicaCandidate) bool {
 	return candidate.supportsKeptVersions || !r.leader.GetLedger().KeepsVersions()
+}
+
+// markOutdated makes the next recruitments prefer other peers. Once a peer recurs, any of them may have been upgraded.
+func (r *repairer) markOutdated(peer protocol.PeerID) {
+	if r.outdatedPeers == nil || r.outdatedPeers[peer] {
+		r.outdatedPeers = map[protocol.PeerID]bool{}
+	}
+	r.outdatedPeers[peer] = true
 }
 
 func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Member, reason removalReason) {

@@ -47,7 +47,8 @@ type repairer struct {
 	overloaded protocol.ReplicaID
 	learner    learnerProgress
 	// stalledPeers have the most recent learners that did not catch up. A promotion clears it.
-	stalledPeers []protocol.PeerID
+	stalledPeers  []protocol.PeerID
+	outdatedPeers map[protocol.PeerID]bool // Their release cannot replicate the ledger.
 }
 
 func newRepairer(shared leaderContext, host *multiraft.Host, countReplacement func()) *repairer {
