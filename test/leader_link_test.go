@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"custody/test/testcluster"
 )
 
-func TestLeaderOnABadLinkGivesUpLeadership(t *testing.T) {
+func TestReadsSucceedBesideALeaderOnABadLink(t *testing.T) {
 	t.Parallel()
 	for name, degrade := range map[string]func(*homenet.Link){
 		"loss": func(link *homenet.Link) { link.LossShare = 0.3 },
@@ -24,19 +23,11 @@ func TestLeaderOnABadLinkGivesUpLeadership(t *testing.T) {
 				c.PauseRotation()
 				names, degraded := documents.ListNames(), c.GetLeader(0)
 				stop := c.RepeatInBackground(2*len(names), time.Millisecond, func(ctx context.Context, worker int) {
-					_, _ = c.Client.Stat(ctx, names[worker%len(names)]) // The load may be refused until the leader has changed.
+					_, _ = c.Client.Stat(ctx, names[worker%len(names)]) // These requests only load the link.
 				})
 				degraded.Host.Home.UpdateLink(degrade)
-				start := time.Now()
-				c.WaitUntil("another witness leads", func(context.Context) error {
-					if c.GetLeader(0).ID == degraded.ID {
-						return errors.New("the witness on the bad link still leads")
-					}
-					return nil
-				})
-				t.Logf("the leader changed after %s", time.Since(start))
-				stop()
 				c.ExpectDocuments(documents)
+				stop()
 			})
 		})
 	}

@@ -9,13 +9,12 @@ var linkRegistrations = []registration{
 	register[ProbeArrival](186, noRoles),
 }
 
-// MeasureMajorityDelay makes a witness ping the other voters of a group for a few seconds. Only another witness of the group
-// may send it. The reply comes at once: MajorityDelay, or CodeIneligible until enough pings have been sent.
+// MeasureMajorityDelay is a request of release 0.2.0. A peer decodes it, so that the connection stays open, and refuses it.
 type MeasureMajorityDelay struct {
 	Group GroupID
 }
 
-// MajorityDelay is the mean round trip between a witness and the farthest voter that it needs for a majority.
+// MajorityDelay reserves the kind of the reply to MeasureMajorityDelay.
 type MajorityDelay struct {
 	Delay time.Duration
 }

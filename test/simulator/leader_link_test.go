@@ -42,59 +42,27 @@ func (c *cluster) countElections() (count uint64) {
 	return count
 }
 
-func TestLeaderOnABadLinkGivesUpLeadershipAndLosesTheNextElection(t *testing.T) {
-	t.Parallel()
-	for name, drawDelay := range map[string]func(*cluster) time.Duration{"loss": (*cluster).drawRetransmissionDelay, "queue": (*cluster).drawQueueDelay} {
-		t.Run(name, func(t *testing.T) {
-			runPausedScript(t, minimalShape, func(c *cluster) {
-				degraded, others := c.getRoles()
-				c.degradeLinks(func(h *host) bool { return h == degraded }, func() time.Duration { return drawDelay(c) })
-				c.waitForCondition(time.Minute, "another witness leads", func() bool { return slices.ContainsFunc(others, isLeader) })
-				electionCount := degraded.node.Witness.GetStatus().ElectionCount
-				for range 8 {
-					c.RunFor(15 * time.Second)
-					c.assertTrue(degraded.node.Witness.GetStatus().ElectionCount == electionCount, "the witness on the bad link has won an election")
-					others[slices.IndexFunc(others, isLeader)].pauseFor(10 * time.Second)
-				}
-			})
-		})
-	}
-}
-
-func TestDemotedWitnessLeadsIfOnlyItsLogIsComplete(t *testing.T) {
-	t.Parallel()
-	size := minimalShape
-	size.peerCount, size.witnessCount = 5, 3
-	runPausedScript(t, size, func(c *cluster) {
-		demoted, others := c.getRoles()
-		c.degradeLinks(func(h *host) bool { return h == demoted }, c.drawQueueDelay)
-		c.waitForCondition(time.Minute, "another witness leads", func() bool { return slices.ContainsFunc(others, isLeader) })
-		c.RunFor(time.Second)
-		index := slices.IndexFunc(others, isLeader)
-		leader, lagging := others[index], others[1-index]
-		c.holdMessages(func(from, to *host, _ protocol.Message) bool { return from == leader && to == lagging })
-		c.assertResult(c.storeFirstObject(), resultOK)
-		leader.process.Pause()
-		c.waitForCondition(30*time.Second, "the demoted witness leads", func() bool { return isLeader(demoted) })
-	})
-}
-
-func TestLeadershipDoesNotCirculateAmongSlowWitnesses(t *testing.T) {
+func TestSlowLinksCauseNoElectionAndNoLateHandoff(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		isDegraded       func(*host) bool
-		maxElectionCount uint64
+		isDegraded func(*host) bool
+		drawDelay  func(*cluster) time.Duration
 	}{
-		"every link is slow":       {func(*host) bool { return true }, 0},
-		"leading saturates a link": {isLeader, 4},
+		"the leader loses packets": {isLeader, (*cluster).drawRetransmissionDelay},
+		"leading saturates a link": {isLeader, (*cluster).drawQueueDelay},
+		"every link is slow":       {func(*host) bool { return true }, (*cluster).drawQueueDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runPausedScript(t, minimalShape, func(c *cluster) {
+			runScript(t, minimalShape, func(c *cluster) {
+				c.loadObjects(smallObjectSize)
 				initialCount := c.countElections()
-				c.degradeLinks(test.isDegraded, c.drawQueueDelay)
-				c.RunFor(4 * time.Minute)
+				c.degradeLinks(test.isDegraded, func() time.Duration { return test.drawDelay(c) })
+				for end := c.GetNow() + 4*time.Minute; c.GetNow() < end; {
+					c.waitForRotation()
+					c.assertResult(c.readFirstObject(), resultOK)
+				}
 				count := c.countElections() - initialCount
-				c.assertTrue(count <= test.maxElectionCount, "%d elections in 4 minutes, expected at most %d", count, test.maxElectionCount)
+				c.assertTrue(count == 0, "%d elections in 4 minutes, expected none", count)
 			})
 		})
 	}

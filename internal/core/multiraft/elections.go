@@ -34,25 +34,13 @@ func (r *Replica) resetElectionClock() {
 
 func (r *Replica) tickElectionClock() {
 	r.electionClock.elapsedTickCount++
-	timeoutTickCount := r.electionClock.timeoutTickCount
-	if r.host.defersCampaigns() {
-		timeoutTickCount += 2 * electionTickCount
-	}
-	if r.electionClock.elapsedTickCount >= timeoutTickCount {
+	if r.electionClock.elapsedTickCount >= r.electionClock.timeoutTickCount {
 		r.expireLeaderLease()
 		r.resetElectionClock()
 		assertNoError(r.node.Campaign()) // Raft ignores it on a learner.
 		r.host.markDirty(r)
 	}
 }
-
-// DeferCampaigns makes the replicas leave elections to others for period. They still vote, accept a transfer
-// of leadership, and campaign after two further election timeouts, in case no other log is fresh enough to win.
-func (h *Host) DeferCampaigns(period time.Duration) {
-	h.campaignsDeferredUntil = h.reactor.GetNow() + period
-}
-
-func (h *Host) defersCampaigns() bool { return h.reactor.GetNow() < h.campaignsDeferredUntil }
 
 // expireLeaderLease lets Raft vote once the leader has sent nothing for timing.ElectionTimeout.
 func (r *Replica) expireLeaderLease() {
@@ -87,7 +75,7 @@ func (r *Replica) drawDelay(limit time.Duration) time.Duration {
 
 // campaignIfLeaderless does not abandon a candidacy, whose votes may only be slow. After a split vote the other voters campaign.
 func (r *Replica) campaignIfLeaderless() {
-	if r.IsActive() && r.leader == 0 && !r.host.defersCampaigns() && r.node.BasicStatus().RaftState != raft.StateCandidate {
+	if r.IsActive() && r.leader == 0 && r.node.BasicStatus().RaftState != raft.StateCandidate {
 		r.campaignCount++
 		assertNoError(r.node.Campaign())
 		r.host.markDirty(r)

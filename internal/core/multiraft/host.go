@@ -35,16 +35,15 @@ type Host struct {
 	table   *directory.Table
 	writer  *logWriter
 
-	replicas               map[protocol.GroupID]*Replica
-	ordered                []*Replica // The same replicas, for deterministic iteration.
-	tickTimer              *reactor.Timer
-	dirty                  []*Replica // Replicas that may have a Raft Ready.
-	outbox                 []outgoingBatch
-	unsentRounds           []*idleRound
-	sentRounds             []*idleRound                      // Unanswered, oldest first.
-	monitored              map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
-	isStopping             bool
-	campaignsDeferredUntil reactor.Instant
+	replicas     map[protocol.GroupID]*Replica
+	ordered      []*Replica // The same replicas, for deterministic iteration.
+	tickTimer    *reactor.Timer
+	dirty        []*Replica // Replicas that may have a Raft Ready.
+	outbox       []outgoingBatch
+	unsentRounds []*idleRound
+	sentRounds   []*idleRound                      // Unanswered, oldest first.
+	monitored    map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
+	isStopping   bool
 
 	beginLeadership    func(*Leader) LeaderObserver
 	handleLeaderChange func(*Replica)

@@ -37,7 +37,6 @@ type leadership struct {
 	supervisor *supervisor
 	notifier   *notifier
 	repairer   *repairer
-	link       *linkMonitor
 }
 
 func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
@@ -53,7 +52,6 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		notifier:      newNotifier(shared, s.peerChanges),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
 	}
-	l.link = &linkMonitor{leaderContext: shared, host: s.host, prober: s.prober, transferLeadership: l.repairer.transferLeadershipTo}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
 		s.leadershipObserver(leader)
@@ -65,7 +63,6 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 func (l *leadership) HandleTick() {
 	l.checker.finishChecks()
 	l.repairer.repairGroup()
-	l.link.checkLink()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.events.expireEvents()

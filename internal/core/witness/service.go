@@ -21,7 +21,6 @@ type Service struct {
 	table     *directory.Table
 	host      *multiraft.Host
 	forwarder *forwarder
-	prober    *linkProber
 
 	leaderships        map[protocol.GroupID]*leadership
 	peerChanges        peerChanges
@@ -39,7 +38,6 @@ type Status struct {
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
-		prober:      &linkProber{reactor: r, probes: map[protocol.PeerID]*linkProbe{}, samples: map[protocol.PeerID][]func(){}},
 		leaderships: map[protocol.GroupID]*leadership{}, peerChanges: peerChanges{},
 	}
 	var err error
@@ -53,7 +51,6 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	reactor.Handle(r, s.handleGroupRequest)
 	reactor.Handle(r, s.handleProbeMembership)
 	reactor.Handle(r, s.handleCreateReplica)
-	reactor.Handle(r, s.handleMeasureMajorityDelay)
 	table.Observe(s.handleDirectoryChange)
 	return s, nil
 }
