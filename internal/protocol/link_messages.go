@@ -9,7 +9,7 @@ var linkRegistrations = []registration{
 	register[ProbeArrival](186, noRoles),
 }
 
-// MeasureMajorityDelay is a request of release 0.2.0. A peer decodes it, so that the connection stays open, and refuses it.
+// MeasureMajorityDelay is a request of earlier releases. A peer decodes it, so that the connection stays open, and refuses it.
 type MeasureMajorityDelay struct {
 	Group GroupID
 }

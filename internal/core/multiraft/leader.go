@@ -32,8 +32,6 @@ type Leader struct {
 	proposals    map[uint64]func(protocol.Message)
 	lastProposal uint64
 	reads        readQueue
-	readQuorum   readQuorum
-	appendQuorum appendQuorum
 
 	followers          map[protocol.ReplicaID]*followerState
 	lastChangeIndex    uint64 // No later entry is a configuration change.
@@ -47,8 +45,6 @@ func newLeader(r *Replica, term uint64) *Leader {
 		proposals: map[uint64]func(protocol.Message){}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
 		followers: map[protocol.ReplicaID]*followerState{},
 	}
-	l.readQuorum.fallbackTimer = l.reactor.NewTimer(l.sendWithheldHeartbeats)
-	l.appendQuorum.fallbackTimer, l.appendQuorum.deferralTimer = l.reactor.NewTimer(l.releaseAppends), l.reactor.NewTimer(l.releaseAppends)
 	return l
 }
 
@@ -120,14 +116,11 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 }
 
 func (l *Leader) handleApplied(applied appliedEntry) {
-	l.updateSpares()
 	if reply := l.proposals[applied.proposal]; reply != nil {
 		delete(l.proposals, applied.proposal)
 		reply(applied.reply)
 	}
 	if applied.change != nil {
-		l.readQuorum.followers = nil
-		l.releaseAppends()
 		maps.DeleteFunc(l.followers, func(id protocol.ReplicaID, _ *followerState) bool {
 			_, isMember := l.GetRoute().FindReplica(id)
 			return !isMember
@@ -165,7 +158,6 @@ func (l *Leader) proposeChange(changeType raftpb.ConfChangeType, changed protoco
 
 // TransferLeadership asks a voter to take over. Proposals fail until it has, or for timing.ElectionTimeout.
 func (l *Leader) TransferLeadership(successor protocol.ReplicaID) {
-	l.releaseAppends()
 	l.replica.node.TransferLeader(uint64(successor))
 	l.replica.host.markDirty(l.replica)
 }

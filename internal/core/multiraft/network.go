@@ -72,9 +72,6 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
 		return
 	}
-	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.withholdHeartbeat(message) {
-		return
-	}
 	if message.GetType() == raftpb.MsgHeartbeat && r.leadership != nil && r.leadership.coalesceHeartbeat(peer, message) {
 		return
 	}
@@ -164,7 +161,6 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {
 		r.leadership.recordMessage(message)
-		r.leadership.rankFollower(message)
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)

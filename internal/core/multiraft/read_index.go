@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -20,7 +19,6 @@ type waitingRead func(*protocol.Error)
 
 type readRound struct {
 	id          uint64
-	startedAt   reactor.Instant
 	isConfirmed bool
 	index       uint64 // The commit index to apply before the reads are evaluated.
 	reads       []waitingRead
@@ -53,7 +51,7 @@ func (l *Leader) startReadRound() {
 		return
 	}
 	queue.lastRoundID++
-	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, startedAt: l.reactor.GetNow(), reads: queue.unstarted})
+	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, reads: queue.unstarted})
 	queue.unstarted = nil
 	l.replica.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), queue.lastRoundID))
 }
@@ -66,7 +64,6 @@ func (l *Leader) finishReads(states []raft.ReadState) {
 		for index := range queue.rounds {
 			if round := &queue.rounds[index]; term == l.term && round.id == id {
 				round.isConfirmed, round.index = true, state.Index
-				l.readQuorum.recordConfirmation(l.reactor.GetNow()-round.startedAt, index < len(queue.rounds)-1)
 			}
 		}
 	}

@@ -158,9 +158,6 @@ func (r *Replica) processReadies() {
 		}
 		ready := r.node.Ready()
 		r.updateLeadership()
-		if r.leadership != nil {
-			r.leadership.classifyEntries(ready.Entries)
-		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -169,9 +166,7 @@ func (r *Replica) processReadies() {
 				r.applyEntries(message.GetEntries())
 				r.deliverResponses(message.GetResponses())
 			default:
-				if r.leadership == nil || !r.leadership.withholdAppend(message) {
-					r.sendMessage(message)
-				}
+				r.sendMessage(message)
 			}
 		}
 		if r.leadership != nil {

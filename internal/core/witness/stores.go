@@ -61,7 +61,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		}
 		placed := *request
 		placed.Receiver = receiver
-		p.leader.ProposeDeferrable(caller, &placed, maxPrepareProposalCount, reply)
+		p.leader.ProposeCommand(caller, &placed, maxPrepareProposalCount, reply)
 	})
 }
 
