@@ -191,22 +191,20 @@ func TestReadDoesNotWaitForACachedHolderThatHasHandedOffAndStopped(t *testing.T)
 	})
 }
 
-func TestHolderKeepsCallingAMajorityOfItsWitnesses(t *testing.T) {
+func TestHolderStaysConnectedToAMajorityOfItsWitnessesWithoutCalls(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, spareShape, func(c *cluster) {
-		const idleTimeout = time.Minute
-		for range 3 {
-			callCounts := map[*host]int{}
-			c.holdMessages(func(from, to *host, message protocol.Message) bool {
-				if isGroupRequest[*protocol.ReadReplica](from, to, message) {
-					callCounts[to]++
-					c.assertTrue(from == c.getHolder(c.objects[0]) && callCounts[to] <= 2, "peer %s made call %d to witness %s", from, callCounts[to], to)
-				}
-				return false
-			})
-			c.RunFor(idleTimeout)
-			c.assertTrue(len(callCounts) == 3, "the holder called %d witnesses within %s, expected 3", len(callCounts), idleTimeout)
-		}
+	size := spareShape
+	size.peerCount = 100
+	runPausedScript(t, size, func(c *cluster) {
+		c.RunFor(time.Minute)
+		holder := c.getHolder(c.objects[0])
+		connected := slices.DeleteFunc(c.listWitnesses(), func(witness *host) bool { return !holder.process.IsConnected(witness.record.ID) })
+		c.assertTrue(len(connected) >= 3, "the holder is connected to %d witnesses, expected at least 3", len(connected))
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			c.assertTrue(!isGroupRequest[*protocol.ReadReplica](from, to, message), "peer %s called witness %s without a read", from, to)
+			return false
+		})
+		c.RunFor(3 * time.Minute)
 	})
 }
 

@@ -3,42 +3,43 @@ package holder
 import (
 	"slices"
 	"time"
-
-	"custody/internal/core/reactor"
 )
 
 const (
-	linkSweepInterval = 5 * time.Second
-	// maxLinkedGroupCount keeps the connections for reads well below the limit of a peer without a replica.
+	// linkSweepInterval is well below the idle timeout of a connection.
+	linkSweepInterval = 20 * time.Second
+	// maxLinkedGroupCount keeps the retained connections well below the limit of a peer without a replica.
 	maxLinkedGroupCount = 32
-	// maxCalledGroupCount bounds the groups that one sweep calls, so that an evacuation causes no burst of handshakes.
-	maxCalledGroupCount = 6
-	// minLinkedDuration is the remaining hold duration below which a batch gets too few reads to be worth a handshake.
-	minLinkedDuration = 30 * time.Second
+	// maxDialledGroupCount bounds the groups to which one sweep connects, so that an evacuation causes no burst of handshakes.
+	maxDialledGroupCount = 6
+	// minReadPeriod is the time in which a holder serves two reads at the design load. A group that gets
+	// a smaller share of its remaining hold duration is not worth a handshake in advance.
+	minReadPeriod = 8 * time.Second
 )
 
-// keepWitnessesConnected saves a read the two round trips of the holder's handshakes with a majority of its group.
+// keepWitnessesConnected saves the next handoff its handshake with the leader, and a read the leader's round trip.
 func (h *Holder) keepWitnessesConnected() {
-	var timer *reactor.Timer
-	timer = h.reactor.RunAfter(linkSweepInterval, func() {
-		timer.Reset(h.reactor.AddJitter(linkSweepInterval))
-		if !h.isEvacuating() {
-			h.sweepWitnessLinks()
-		}
+	h.reactor.RunAfter(h.reactor.AddJitter(linkSweepInterval), func() {
+		h.sweepWitnessLinks()
+		h.keepWitnessesConnected()
 	})
 }
 
 func (h *Holder) sweepWitnessLinks() {
 	var linked []*group
-	callBudget, isPaused := h.reactor.ScaleConcurrency(maxCalledGroupCount), h.table.GetSettings().RotationPaused
+	dialBudget, isPaused := maxDialledGroupCount, h.table.GetSettings().RotationPaused
+	minDeadline := h.reactor.GetNow() + minReadPeriod*time.Duration(len(h.inventory.groups))
 	for _, b := range slices.Backward(h.inventory.batches) {
-		if callBudget == 0 || len(linked) == maxLinkedGroupCount || !isPaused && b.deadline-h.reactor.GetNow() < minLinkedDuration {
+		if len(linked) == maxLinkedGroupCount || h.isEvacuating() {
 			return
 		}
-		if !slices.Contains(linked, b.group) {
-			if linked = append(linked, b.group); h.router.KeepConnected(b.group.id) {
-				callBudget--
-			}
+		if slices.Contains(linked, b.group) {
+			continue
+		}
+		linked = append(linked, b.group)
+		h.router.RetainConnections(b.group.id)
+		if dialBudget > 0 && (isPaused || b.deadline >= minDeadline) && h.router.ConnectMajority(b.group.id) {
+			dialBudget--
 		}
 	}
 }

@@ -74,6 +74,11 @@ func (r *Reactor) Notify(peer protocol.PeerID, message protocol.Message) {
 	r.sendEnvelope(peer, protocol.Envelope{Body: protocol.Payload{Message: message}})
 }
 
+// IsConnected reports whether a message to peer needs no handshake.
+func (r *Reactor) IsConnected(peer protocol.PeerID) bool {
+	return peer == r.Self || r.Network.IsConnected(peer)
+}
+
 func (r *Reactor) sendEnvelope(peer protocol.PeerID, envelope protocol.Envelope) {
 	if peer == r.Self {
 		r.sendToSelf(envelope)

@@ -75,6 +75,9 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 // GetLatency returns the typical reply time. Congestion of the local link or of the archive raises it; one slow peer among several does not.
 func (r *Reactor) GetLatency() time.Duration { return r.typicalLatency }
 
+// IsCongested reports whether replies are slower than the base timeouts assume. Optional work waits meanwhile.
+func (r *Reactor) IsCongested() bool { return r.typicalLatency > nominalLatency }
+
 // computeSlowdown returns latency as a multiple of nominalLatency, and at least 1. Timeouts grow and concurrency
 // shrinks by it. Otherwise an overloaded archive would time out, retry and dial more, and so keep itself overloaded.
 func computeSlowdown(latency time.Duration) float64 {

@@ -28,6 +28,10 @@ type Clock interface {
 type Network interface {
 	// Send must not block, and must not call the Reactor before it returns.
 	Send(destination protocol.PeerID, envelope protocol.Envelope)
+	// IsConnected reports whether Send to peer needs no handshake.
+	IsConnected(peer protocol.PeerID) bool
+	// RetainConnection restarts the idle timeout of the connection to peer, if there is one. It sends no message.
+	RetainConnection(peer protocol.PeerID)
 }
 
 // Config holds the dependencies of a Reactor.

@@ -20,6 +20,8 @@ const (
 	maxReadRoundCount = 4
 	// leaderFallbackDelay is the wait before a read also asks the leader, whom one reachable witness suffices to reach.
 	leaderFallbackDelay = time.Second
+	// After leaderReadCount reads through the leader, the handshakes with a majority cost less than further ones.
+	leaderReadCount = 4
 )
 
 // quorumRead is one call of ConfirmLocation.
@@ -36,6 +38,8 @@ type quorumReadQueue struct {
 	// unstarted reads wait for a new round: one that began before a read proves nothing to it. Each has a waiting caller.
 	unstarted  []*quorumRead
 	roundCount int
+	// unconnectedCount counts the reads that went to the leader for lack of connections.
+	unconnectedCount int
 }
 
 // ConfirmLocation passes to done a location that was current at some moment after this call, with its Generation and IsIsolated.
@@ -49,6 +53,34 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 		queue = &quorumReadQueue{}
 		r.readQueues[group] = queue
 	}
+	if !r.isLeaderQuicker(group) {
+		r.enqueueRead(queue, read)
+		return
+	}
+	read.askLeader()
+	r.reactor.RunAfter(min(r.reactor.ScaleTimeout(maxReadHedgeDelay), timeout/2), func() {
+		if read.done != nil {
+			r.enqueueRead(queue, read)
+		}
+	})
+	if queue.unconnectedCount++; queue.unconnectedCount%leaderReadCount == 0 {
+		r.ConnectMajority(group)
+	}
+}
+
+// isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas the leader's two round trips would not.
+func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
+	route, connectedCount, hasLeader := r.table.GetRoute(group), 0, false
+	for _, member := range route.Members {
+		if !member.IsLearner && r.reactor.IsConnected(member.Peer) && !r.hasFailed(member.Peer) {
+			connectedCount++
+			hasLeader = hasLeader || member.Peer == r.GetLeader(group)
+		}
+	}
+	return hasLeader && connectedCount <= route.CountVoters()/2
+}
+
+func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {
 	if queue.unstarted = append(queue.unstarted, read); len(queue.unstarted) == 1 {
 		r.reactor.Defer(func() { r.startReadRounds(queue) })
 	}
@@ -111,9 +143,9 @@ func (d *readRound) askMajority() {
 	voters, hedgeDelay := r.rankVoters(d.group), time.Duration(0)
 	for rank, peer := range voters {
 		if rank == len(voters)/2 {
-			hedgeDelay = r.getReadHedgeDelay(d.group, peer)
+			hedgeDelay = r.getReadHedgeDelay(peer)
 		}
-		if rank <= len(voters)/2 || r.needsMeasurement(peer) {
+		if rank <= len(voters)/2 || r.needsMeasurement(peer, voters[len(voters)/2]) {
 			d.askVoter(peer)
 		}
 	}

@@ -123,7 +123,7 @@ func (c *groupCall) sendNext() {
 		return
 	}
 	if isAnsweredLocally(&c.request) {
-		c.timer.Reset(min(c.router.getReadHedgeDelay(c.request.Group, target), remaining))
+		c.timer.Reset(min(c.router.getReadHedgeDelay(target), remaining))
 		c.askPeer(target, false)
 		c.measureAnotherWitness()
 		return
@@ -149,7 +149,7 @@ func isAnsweredLocally(request *protocol.GroupRequest) bool {
 // measureAnotherWitness lets a client find the nearest witness within its first few lookups in a group.
 func (c *groupCall) measureAnotherWitness() {
 	for _, member := range c.router.listTargets(c.request.Group) {
-		if len(c.inFlight) == 1 && !member.IsLearner && c.router.needsMeasurement(member.Peer) {
+		if len(c.inFlight) == 1 && !member.IsLearner && c.router.needsMeasurement(member.Peer, c.inFlight[0]) {
 			c.askPeer(member.Peer, false)
 		}
 	}

@@ -94,3 +94,7 @@ func TestComparisonThatSpansAPauseConfirmsNoLaterRequest(t *testing.T) {
 		})
 	}
 }
+
+func (*clientFixture) IsConnected(protocol.PeerID) bool { return true }
+
+func (*clientFixture) RetainConnection(protocol.PeerID) {}

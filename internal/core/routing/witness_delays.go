@@ -17,10 +17,9 @@ const (
 	assumedRoundTrip   = 100 * time.Millisecond
 	// failedDelay ranks a witness whose last call failed behind all others.
 	failedDelay = time.Hour
-	// The transport closes a connection after 60 s without traffic.
-	connectedPeriod   = 60 * time.Second
-	keepAliveInterval = 40 * time.Second
-	delayLifetime     = 10 * time.Minute
+	// minImprovableDelay is the round trip below which a nearer witness is not worth a handshake.
+	minImprovableDelay = 20 * time.Millisecond
+	delayLifetime      = 10 * time.Minute
 	// failureRetryInterval is the pause before a read also asks a failed witness, without depending on it.
 	failureRetryInterval = 5 * time.Second
 
@@ -30,12 +29,11 @@ const (
 
 // witnessDelay describes a witness's replies to the queries that it answers from its own replica.
 type witnessDelay struct {
-	roundTrip          time.Duration
-	askedAt, repliedAt reactor.Instant // askedAt is the first call since the last result.
-	hasReplied         bool
-	isExact            bool // roundTrip was measured on an open connection.
-	isAwaited          bool
-	hasFailed          bool
+	roundTrip time.Duration   // Zero before the first reply.
+	askedAt   reactor.Instant // The first call since the last result.
+	isExact   bool            // roundTrip was measured on an open connection.
+	isAwaited bool
+	hasFailed bool
 }
 
 // beginMeasurement returns the function that takes the result of a call to peer.
@@ -52,13 +50,12 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 	if !delay.isAwaited {
 		delay.isAwaited, delay.askedAt = true, startedAt
 	}
-	isConnected := delay.isConnected(startedAt)
+	isConnected := r.reactor.IsConnected(peer)
 	return func(hasFailed bool) {
 		if delay.isAwaited, delay.hasFailed = false, hasFailed; hasFailed {
 			return
 		}
-		delay.hasReplied, delay.repliedAt = true, r.reactor.GetNow()
-		switch sample := delay.repliedAt - startedAt; {
+		switch sample := r.reactor.GetNow() - startedAt; {
 		case isConnected && delay.isExact && sample > delay.roundTrip:
 			// One retransmission must not displace a near witness, which would then never be measured again.
 			delay.roundTrip += min(sample-delay.roundTrip, 4*delay.roundTrip+time.Millisecond) / 8
@@ -72,25 +69,18 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 	}
 }
 
-func (d *witnessDelay) isConnected(now reactor.Instant) bool {
-	return d.hasReplied && !d.hasFailed && now-d.repliedAt < connectedPeriod
-}
-
 // estimateDelay returns the expected time until a witness answers. It grows while a call is unanswered.
-func (r *Router) estimateDelay(group protocol.GroupID, peer protocol.PeerID) time.Duration {
-	now, delay, estimate := r.reactor.GetNow(), r.delays[peer], coldRoundTripCount*assumedRoundTrip
-	switch {
-	case r.hasFailed(peer):
+func (r *Router) estimateDelay(peer protocol.PeerID) time.Duration {
+	if r.hasFailed(peer) {
 		return failedDelay
-	case delay != nil && delay.isConnected(now):
-		estimate = delay.roundTrip
-	case delay != nil && delay.hasReplied:
-		estimate = coldRoundTripCount * delay.roundTrip
-	case peer == r.groups[group].leader:
-		estimate = assumedRoundTrip
 	}
-	if delay != nil && delay.isAwaited {
-		return max(estimate, now-delay.askedAt)
+	delay := cmp.Or(r.delays[peer], &witnessDelay{})
+	estimate := cmp.Or(delay.roundTrip, assumedRoundTrip)
+	if !r.reactor.IsConnected(peer) {
+		estimate *= coldRoundTripCount
+	}
+	if delay.isAwaited {
+		return max(estimate, r.reactor.GetNow()-delay.askedAt)
 	}
 	return estimate
 }
@@ -101,18 +91,20 @@ func (r *Router) hasFailed(peer protocol.PeerID) bool {
 }
 
 // getReadHedgeDelay returns the time after which a read no longer relies on peer.
-func (r *Router) getReadHedgeDelay(group protocol.GroupID, peer protocol.PeerID) time.Duration {
-	return min(minReadHedgeDelay+r.estimateDelay(group, peer)*3/2, r.reactor.ScaleTimeout(maxReadHedgeDelay))
+func (r *Router) getReadHedgeDelay(peer protocol.PeerID) time.Duration {
+	return min(minReadHedgeDelay+r.estimateDelay(peer)*3/2, r.reactor.ScaleTimeout(maxReadHedgeDelay))
 }
 
-// needsMeasurement reports whether a read should ask peer although it does not rely on it.
-func (r *Router) needsMeasurement(peer protocol.PeerID) bool {
-	delay := r.delays[peer]
-	if delay == nil {
-		return true
+// needsMeasurement reports whether a read should ask peer although it relies on reliedOn instead.
+func (r *Router) needsMeasurement(peer, reliedOn protocol.PeerID) bool {
+	if delay := r.delays[peer]; delay != nil {
+		idleDuration := r.reactor.GetNow() - delay.askedAt
+		if delay.isAwaited || idleDuration <= failureRetryInterval || idleDuration <= delayLifetime && !r.hasFailed(peer) {
+			return false
+		}
 	}
-	idleDuration := r.reactor.GetNow() - delay.askedAt
-	return !delay.isAwaited && (idleDuration > delayLifetime || idleDuration > failureRetryInterval && r.hasFailed(peer))
+	known := r.delays[reliedOn]
+	return r.reactor.IsConnected(peer) || known != nil && known.roundTrip > minImprovableDelay && !r.reactor.IsCongested()
 }
 
 // rankVoters returns the voters of a group, the quickest first.
@@ -126,21 +118,32 @@ func (r *Router) rankVoters(group protocol.GroupID) []protocol.PeerID {
 	}
 	slices.SortFunc(voters, func(left, right protocol.PeerID) int {
 		// Each process breaks ties in its own way, which spreads the load.
-		return cmp.Or(cmp.Compare(r.estimateDelay(group, left), r.estimateDelay(group, right)), cmp.Compare(left^r.reactor.Self, right^r.reactor.Self))
+		return cmp.Or(cmp.Compare(r.estimateDelay(left), r.estimateDelay(right)), cmp.Compare(left^r.reactor.Self, right^r.reactor.Self))
 	})
 	return voters
 }
 
-// KeepConnected calls each witness of the quickest majority whose connection is closed or would close soon, and reports whether there was one.
-func (r *Router) KeepConnected(group protocol.GroupID) (hasCalled bool) {
-	voters := r.rankVoters(group)
-	for _, peer := range voters[:min(len(voters), len(voters)/2+1)] {
-		if delay := r.delays[peer]; delay == nil || !delay.isAwaited && r.reactor.GetNow()-delay.askedAt >= keepAliveInterval {
+// RetainConnections keeps the open connections to a group's leader and its quickest majority from expiring.
+func (r *Router) RetainConnections(group protocol.GroupID) {
+	for _, peer := range append(r.listQuickestMajority(group), r.GetLeader(group)) {
+		r.reactor.Network.RetainConnection(peer)
+	}
+}
+
+// ConnectMajority calls each witness of the quickest majority that has no connection, and reports whether there was one.
+func (r *Router) ConnectMajority(group protocol.GroupID) (hasCalled bool) {
+	for _, peer := range r.listQuickestMajority(group) {
+		if !r.reactor.IsConnected(peer) && !r.reactor.IsSuspect(peer) && !r.reactor.IsCongested() {
 			hasCalled = true
 			r.readReplica(group, peer, nil, r.reactor.GetNow(), func(*protocol.ReplicaReport, bool, error) {})
 		}
 	}
 	return hasCalled
+}
+
+func (r *Router) listQuickestMajority(group protocol.GroupID) []protocol.PeerID {
+	voters := r.rankVoters(group)
+	return voters[:min(len(voters), len(voters)/2+1)]
 }
 
 // IsMajorityUnreachable reports whether the last calls to most of a group's voters failed.

@@ -65,3 +65,7 @@ func TestEventsAreSerializedAndFlushed(t *testing.T) {
 		t.Errorf("sent %d envelopes, expected %d and a refused event", network.sentCount, eventCount)
 	}
 }
+
+func (*recordingNetwork) IsConnected(protocol.PeerID) bool { return true }
+
+func (*recordingNetwork) RetainConnection(protocol.PeerID) {}

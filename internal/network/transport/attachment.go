@@ -84,7 +84,7 @@ func (e *Endpoint) offerLeg(ctx context.Context, relay protocol.PeerID) error {
 	defer context.AfterFunc(ctx, func() { _ = carrier.close(errClosed) })()
 	// As on an accepted connection, a slow reader must not count as a lost one.
 	carrier.socket.setRetransmissionTimeout(0)
-	carrier.socket.enableKeepAlive()
+	carrier.socket.enableKeepAlive(legKeepAliveDelay)
 	leg := newTunnel(carrier)
 	if err := leg.awaitReply(); err != nil {
 		return carrier.close(err)

@@ -24,7 +24,8 @@ type controlConnection struct {
 	startedAt time.Time
 
 	queue          sendQueue
-	owedReplyCount int  // Requests that arrived and have no reply yet.
+	owedReplyCount int // Requests that arrived and have no reply yet.
+	hasKeepAlive   bool
 	isFlushing     bool // The connection is in the flush queue, or a goroutine is writing to it.
 
 	drainTimer        *time.Timer // Not nil once the connection is retired.

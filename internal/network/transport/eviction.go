@@ -11,6 +11,9 @@ import (
 // sweepsPerIdleTimeout sets the precision of idle expiry. One timer serves all connections.
 const sweepsPerIdleTimeout = 4
 
+// retainedIdleTimeoutCount idle timeouts cover the default epoch, for which a dialler may retain a control connection.
+const retainedIdleTimeoutCount = 11
+
 // enforceOutboundLimitLocked evicts the least recently used outbound connections above the limit.
 func (e *Endpoint) enforceOutboundLimitLocked() {
 	for e.statistics.OutboundCount-e.retiringOutboundCount > e.config.MaxOutboundCount {
@@ -83,13 +86,9 @@ func (e *Endpoint) sweepIdleConnections() {
 	defer e.mutex.Unlock()
 	now := time.Now()
 	for c := range e.connections {
-		timeout := e.config.IdleTimeout
-		if !c.isOutbound() {
-			timeout = e.getInboundIdleTimeout()
-		}
 		if c.remote.Standing != protocol.StandingRevoked && c.hasRemoteExpired(now) != c.remote.IsRestricted() {
 			c.closeLocked(protocol.NewError(protocol.CodeUnreachable, "the certificate of %s has expired, or the clock was set back", c.remote.ID))
-		} else if c.evict != nil && now.Sub(c.lastUsed) >= timeout {
+		} else if c.evict != nil && now.Sub(c.lastUsed) >= c.getIdleTimeout() {
 			c.evict()
 		}
 	}
@@ -98,5 +97,14 @@ func (e *Endpoint) sweepIdleConnections() {
 	e.scheduleSweepLocked()
 }
 
-// getInboundIdleTimeout exceeds the idle timeout of the dialler, which therefore closes first unless it has vanished.
-func (e *Endpoint) getInboundIdleTimeout() time.Duration { return 2 * e.config.IdleTimeout }
+// getIdleTimeout is longer for the acceptor, so that the dialler closes first unless it has vanished.
+func (c *connection) getIdleTimeout() time.Duration {
+	switch timeout := c.endpoint.config.IdleTimeout; {
+	case c.isOutbound():
+		return timeout
+	case c.hasOpenCalls == nil:
+		return 2 * timeout
+	default:
+		return retainedIdleTimeoutCount * timeout
+	}
+}

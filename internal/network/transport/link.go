@@ -12,6 +12,8 @@ import (
 const (
 	// simultaneousDialPeriod is the age up to which a connection may result from the two sides dialling at once.
 	simultaneousDialPeriod = 2 * time.Second
+	// retainedKeepAliveDelay is the idle time after which the kernel probes a retained connection.
+	retainedKeepAliveDelay = 100 * time.Second
 )
 
 var redialBackoff = reactor.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
@@ -51,6 +53,25 @@ func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 		e.startLocked(func() { e.sendOffer(peer, envelope) })
 	} else {
 		e.sendOnLinkLocked(peer, l, envelope)
+	}
+}
+
+// IsConnected implements reactor.Network.
+func (e *Endpoint) IsConnected(peer protocol.PeerID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.links[peer] != nil && e.links[peer].current != nil
+}
+
+// RetainConnection implements reactor.Network. The kernel's probes keep the connection in the tables of routers.
+func (e *Endpoint) RetainConnection(peer protocol.PeerID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if l := e.links[peer]; l != nil && l.current != nil {
+		if l.current.lastUsed = time.Now(); !l.current.hasKeepAlive {
+			l.current.hasKeepAlive = true
+			l.current.socket.enableKeepAlive(retainedKeepAliveDelay)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// maxSpliceCount bounds the connections that a relay carries, and maxTargetSpliceCount those to one peer.
 	maxSpliceCount       = 1024
 	maxTargetSpliceCount = 256
+	// legKeepAliveDelay is the idle time after which the kernel probes a leg of a splice.
+	legKeepAliveDelay = 15 * time.Second
 )
 
 // attachedPeer is a relay's side of an attachment. Its mutable fields belong to the Endpoint's mutex.
@@ -174,7 +176,7 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 		// The ends close an idle connection, so the relay need only detect that one has vanished.
 		c.socket.stallTimeout = 0
 		_ = c.socket.SetDeadline(time.Time{}) // If the socket is closed, the next read fails too.
-		c.socket.enableKeepAlive()
+		c.socket.enableKeepAlive(legKeepAliveDelay)
 		defer func() { _ = c.close(errClosed) }()
 	}
 	ended := make(chan struct{}, 2)

@@ -127,9 +127,9 @@ func (s *socket) writeAll(bytes []byte) error {
 }
 
 // enableKeepAlive keeps an idle connection in the tables of routers, and fails it if the remote side has vanished.
-func (s *socket) enableKeepAlive() {
+func (s *socket) enableKeepAlive(idleDuration time.Duration) {
 	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
-		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) // The option only tunes timing.
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleDuration}) // The option only tunes timing.
 	}
 }
 

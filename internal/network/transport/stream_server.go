@@ -46,7 +46,7 @@ func serveStreams(c *connection, handler StreamHandler) {
 }
 
 func awaitRequest(c *connection) (protocol.Message, error) {
-	c.socket.stallTimeout = c.endpoint.getInboundIdleTimeout()
+	c.socket.stallTimeout = c.getIdleTimeout()
 	for {
 		var payload protocol.Payload
 		kind, err := readFrame(c.tls, &payload)

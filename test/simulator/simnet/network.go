@@ -77,6 +77,14 @@ func (p *Process) Send(destination protocol.PeerID, envelope protocol.Envelope) 
 	p.transmitEnvelope(destination, p.Dial(destination), envelope)
 }
 
+// IsConnected implements reactor.Network. A simulated connection lasts until either process ends.
+func (p *Process) IsConnected(peer protocol.PeerID) bool {
+	return p.isConnected[p.world.processes[peer]]
+}
+
+// RetainConnection implements reactor.Network.
+func (p *Process) RetainConnection(protocol.PeerID) {}
+
 func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
 	w, encoded := p.world, protocol.Encode(&envelope)
 	if len(encoded) > protocol.MaxMessageSize {
