@@ -114,8 +114,16 @@ func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 	} else if isKnown && isChangeUrgent(&previous, &record) {
 		class = pushUrgent
 	}
-	t.publishChange(Change{Kind: ChangePeer, Peer: record.ID}, entryKey{ChangePeer, uint64(record.ID)}, class)
+	change := Change{Kind: ChangePeer, Peer: record.ID, MayHaveRestarted: mayHaveRestarted(&previous, &record)}
+	t.publishChange(change, entryKey{ChangePeer, uint64(record.ID)}, class)
 	return true
+}
+
+// mayHaveRestarted is false for a report of absence, and for its refutation by a peer that kept running.
+// That adds 1 to the revision, whereas a start takes the revision from the clock.
+func mayHaveRestarted(previous, next *protocol.PeerRecord) bool {
+	isRefutation := previous.AbsentSince != 0 && next.Revision == previous.Revision+1
+	return next.Revision > previous.Revision && next.AbsentSince == 0 && !isRefutation
 }
 
 func isChangeUrgent(previous, next *protocol.PeerRecord) bool {

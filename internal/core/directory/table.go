@@ -44,6 +44,8 @@ type Change struct {
 	Kind  ChangeKind
 	Peer  protocol.PeerID
 	Group protocol.GroupID
+	// MayHaveRestarted is set if the record of Peer may be the first of a new process.
+	MayHaveRestarted bool
 }
 
 // Table is one process's copy of the directory.

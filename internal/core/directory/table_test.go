@@ -74,7 +74,7 @@ func TestMergePeerKeepsHighestRevision(t *testing.T) {
 	if actual, _ := table.GetPeer(7); actual != newer || table.GetEligibleCount() != 0 || !table.IsEvacuating(7) {
 		t.Errorf("record = %+v with eligible count %d, expected %+v with 0", actual, table.GetEligibleCount(), newer)
 	}
-	if expected := slices.Repeat([]Change{{Kind: ChangePeer, Peer: 7}}, 2); !slices.Equal(changes, expected) {
+	if expected := slices.Repeat([]Change{{Kind: ChangePeer, Peer: 7, MayHaveRestarted: true}}, 2); !slices.Equal(changes, expected) {
 		t.Errorf("changes = %v, expected %v", changes, expected)
 	}
 }

@@ -49,7 +49,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		checker:       &copyChecker{leaderContext: shared},
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
-		notifier:      newNotifier(shared, s.peerChanges),
+		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
 	}
 	s.leaderships[shared.group] = l

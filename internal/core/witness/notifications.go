@@ -23,15 +23,15 @@ const (
 	maxNotificationCallCount = 16
 )
 
-// peerChanges records when each peer last restarted or changed state.
-type peerChanges map[protocol.PeerID]reactor.Instant
+// restartTimes has the peers that may have restarted within about notificationPeriod.
+type restartTimes map[protocol.PeerID]reactor.Instant
 
 // notifier sends holders the lists of their copies.
 type notifier struct {
 	leaderContext
-	peerChanges peerChanges // Maintained by the Service.
+	restarts restartTimes // Maintained by the Service.
 
-	changedHolders map[protocol.PeerID]bool // Peers that restarted or changed state since the last scan.
+	restartedHolders map[protocol.PeerID]bool // Peers that restarted since the last scan.
 	// Each priority has the result of at most one scan. Overdue copies have the low one.
 	queue             *reactor.CallQueue
 	nextOverdueScanAt reactor.Instant
@@ -39,20 +39,20 @@ type notifier struct {
 	isScanning        bool
 }
 
-func newNotifier(shared leaderContext, changes peerChanges) *notifier {
-	n := &notifier{leaderContext: shared, peerChanges: changes, epoch: shared.table.GetSettings().Epoch, changedHolders: map[protocol.PeerID]bool{}}
+func newNotifier(shared leaderContext, restarts restartTimes) *notifier {
+	n := &notifier{leaderContext: shared, restarts: restarts, epoch: shared.table.GetSettings().Epoch, restartedHolders: map[protocol.PeerID]bool{}}
 	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
 	n.queue = n.reactor.NewCallQueue(maxNotificationCallCount, notificationRetryDelay)
 	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
 	return n
 }
 
-// markChanged includes holder in the next scan.
-func (n *notifier) markChanged(holder protocol.PeerID) { n.changedHolders[holder] = true }
+// markRestarted includes holder in the next scan.
+func (n *notifier) markRestarted(holder protocol.PeerID) { n.restartedHolders[holder] = true }
 
-func (n *notifier) hasChangedRecently(peer protocol.PeerID) bool {
-	changedAt, found := n.peerChanges[peer]
-	return found && n.reactor.GetNow()-changedAt < notificationPeriod
+func (n *notifier) hasRestartedRecently(peer protocol.PeerID) bool {
+	restartedAt, found := n.restarts[peer]
+	return found && n.reactor.GetNow()-restartedAt < notificationPeriod
 }
 
 func (n *notifier) notifyHolders() {
@@ -63,7 +63,7 @@ func (n *notifier) notifyHolders() {
 		n.queue.DiscardWaiting(reactor.PriorityLow)
 	}
 	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && n.queue.GetWaitingCount(reactor.PriorityLow) == 0
-	if n.isScanning || n.queue.GetWaitingCount(reactor.PriorityHigh) > 0 || !scansOverdue && len(n.changedHolders) == 0 {
+	if n.isScanning || n.queue.GetWaitingCount(reactor.PriorityHigh) > 0 || !scansOverdue && len(n.restartedHolders) == 0 {
 		return
 	}
 	if scansOverdue {
@@ -71,15 +71,15 @@ func (n *notifier) notifyHolders() {
 	}
 	// A Commit that the peer sent before its restart may still add records.
 	for pending := range n.leader.GetLedger().IterateTransfers() {
-		if n.changedHolders[pending.Receiver] {
+		if n.restartedHolders[pending.Receiver] {
 			n.repeatNotification(pending.Receiver)
 		}
 	}
 	scan := &notificationScan{
-		changedHolders: n.changedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epoch: n.epoch,
+		restartedHolders: n.restartedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epoch: n.epoch,
 		changed: copiesByHolder{}, overdue: copiesByHolder{},
 	}
-	n.changedHolders = map[protocol.PeerID]bool{}
+	n.restartedHolders = map[protocol.PeerID]bool{}
 	if n.leader.GetLedger().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp) bool {
 		return scan.selectList(ledger.HeldCopy{Holder: holder, HeldSince: heldSince}) != nil
 	}) {
@@ -89,10 +89,10 @@ func (n *notifier) notifyHolders() {
 
 // notificationScan collects the copies to notify, over several events.
 type notificationScan struct {
-	changedHolders map[protocol.PeerID]bool
-	scansOverdue   bool
-	now            protocol.Timestamp
-	epoch          time.Duration
+	restartedHolders map[protocol.PeerID]bool
+	scansOverdue     bool
+	now              protocol.Timestamp
+	epoch            time.Duration
 
 	cursor           ledger.ScanCursor
 	changed, overdue copiesByHolder
@@ -104,7 +104,7 @@ func (s *notificationScan) selectList(held ledger.HeldCopy) copiesByHolder {
 	case held.Damage == protocol.CodeUnrecovered:
 		return nil
 	// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
-	case s.changedHolders[held.Holder], checksAge && held.HeldSince.Sub(s.now) > overdueScanInterval:
+	case s.restartedHolders[held.Holder], checksAge && held.HeldSince.Sub(s.now) > overdueScanInterval:
 		return s.changed
 	case checksAge && s.now.Sub(held.HeldSince) > s.epoch+overdueScanInterval:
 		return s.overdue
@@ -159,15 +159,15 @@ func (n *notifier) sendNotification(holder protocol.PeerID, message *protocol.Co
 
 // inheritNotifications covers the restarts whose notification the previous leader may not have delivered.
 func (n *notifier) inheritNotifications() {
-	for peer := range n.peerChanges {
-		if n.hasChangedRecently(peer) {
-			n.markChanged(peer)
+	for peer := range n.restarts {
+		if n.hasRestartedRecently(peer) {
+			n.markRestarted(peer)
 		}
 	}
 }
 
 func (n *notifier) repeatNotification(holder protocol.PeerID) {
-	if n.hasChangedRecently(holder) {
-		n.reactor.RunAfter(notificationRetryDelay, func() { n.markChanged(holder) })
+	if n.hasRestartedRecently(holder) {
+		n.reactor.RunAfter(notificationRetryDelay, func() { n.markRestarted(holder) })
 	}
 }

@@ -23,7 +23,8 @@ type Service struct {
 	forwarder *forwarder
 
 	leaderships        map[protocol.GroupID]*leadership
-	peerChanges        peerChanges
+	restarts           restartTimes
+	expiryTimer        *reactor.Timer // Runs expireRestarts.
 	replacementCount   uint64
 	leadershipObserver func(*multiraft.Leader)
 }
@@ -38,8 +39,9 @@ type Status struct {
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
-		leaderships: map[protocol.GroupID]*leadership{}, peerChanges: peerChanges{},
+		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{},
 	}
+	s.expiryTimer = r.NewTimer(s.expireRestarts)
 	var err error
 	s.host, err = multiraft.NewHost(multiraft.Config{
 		Reactor: r, Table: table, Log: log, Records: records,
@@ -91,11 +93,28 @@ func (s *Service) BeginStop() {
 }
 
 func (s *Service) handleDirectoryChange(change directory.Change) {
-	if change.Kind != directory.ChangePeer {
+	if !change.MayHaveRestarted {
 		return
 	}
-	s.peerChanges[change.Peer] = s.reactor.GetNow()
+	s.restarts[change.Peer] = s.reactor.GetNow()
+	s.expiryTimer.RunWithin(notificationPeriod)
 	for _, l := range s.leaderships {
-		l.notifier.markChanged(change.Peer)
+		l.notifier.markRestarted(change.Peer)
+	}
+}
+
+// expireRestarts allocates a new map, because a peer's first download of the directory adds every ID, and a map never shrinks.
+func (s *Service) expireRestarts() {
+	recent := restartTimes{}
+	for peer, restartedAt := range s.restarts {
+		if s.reactor.GetNow()-restartedAt < notificationPeriod {
+			recent[peer] = restartedAt
+		}
+	}
+	if s.restarts = recent; len(recent) > 0 {
+		s.expiryTimer.Reset(notificationPeriod)
+	}
+	for _, l := range s.leaderships {
+		l.notifier.restarts = recent
 	}
 }
