@@ -18,10 +18,10 @@ const (
 	// A chunk occupies 2 Mbit/s for 35 ms.
 	snapshotChunkSize    = 8 << 10
 	snapshotChunkTimeout = 15 * time.Second
-	// A chunk is late if its round trip exceeds the shortest by snapshotQueueDelay.
+	// A chunk is late if its round trip exceeds the shortest by snapshotQueueDelay, and the window needs as long
+	// at the current rate of replies. A link spaces the replies evenly, whereas a process that waited for the CPU sends them in a burst.
 	snapshotQueueDelay = 60 * time.Millisecond
-	// The window counts chunks. It gains one for each that is not late, and loses snapshotWindowDecrease for each
-	// that is. A queue delays every chunk, whereas a busy receiver, which a smaller window would not help, delays only some.
+	// The window counts chunks. It gains one for each that is not late, and loses snapshotWindowDecrease for each that is.
 	snapshotWindowDecrease = 0.25
 	minSnapshotWindow      = 2
 	maxSnapshotWindow      = 128
@@ -42,6 +42,7 @@ type snapshotSender struct {
 	window        float64
 	inFlightCount int
 	minRoundTrip  time.Duration
+	repliedAt     reactor.Instant
 }
 
 // sendSnapshot sends the applied state, which Raft allows to be newer than the snapshot that it asked for.
@@ -102,8 +103,10 @@ func (s *snapshotSender) handleReply(endOffset int, roundTrip time.Duration, err
 }
 
 func (s *snapshotSender) adjustWindow(roundTrip time.Duration) {
-	s.minRoundTrip = min(s.minRoundTrip, roundTrip)
-	if roundTrip > s.minRoundTrip+snapshotQueueDelay {
+	now := s.leadership.reactor.GetNow()
+	windowDuration := time.Duration(s.window * float64(now-s.repliedAt))
+	s.minRoundTrip, s.repliedAt = min(s.minRoundTrip, roundTrip), now
+	if min(roundTrip-s.minRoundTrip, windowDuration) > snapshotQueueDelay {
 		s.window = max(s.window-snapshotWindowDecrease, minSnapshotWindow)
 	} else {
 		s.window = min(s.window+1, maxSnapshotWindow)
