@@ -115,18 +115,25 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 	}
 }
 
-func (l *Leader) handleApplied(applied appliedEntry) {
+func (l *Leader) handleApplied(applied appliedEntry, previous protocol.Route) {
 	if reply := l.proposals[applied.proposal]; reply != nil {
 		delete(l.proposals, applied.proposal)
 		reply(applied.reply)
 	}
 	if applied.change != nil {
-		maps.DeleteFunc(l.followers, func(id protocol.ReplicaID, _ *followerState) bool {
-			_, isMember := l.GetRoute().FindReplica(id)
-			return !isMember
-		})
+		l.releaseRemovedMembers(previous)
 	}
 	l.observer.HandleApplied(applied.change != nil)
+}
+
+// releaseRemovedMembers sends them the new route, because Raft does not tell a member that its removal has committed.
+func (l *Leader) releaseRemovedMembers(previous protocol.Route) {
+	for _, member := range previous.Members {
+		if _, isMember := l.GetRoute().FindReplica(member.Replica); !isMember {
+			delete(l.followers, member.Replica)
+			l.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Routes: []protocol.Route{l.GetRoute()}})
+		}
+	}
 }
 
 // ProposeMember proposes to add a learner, or to promote one if member.IsLearner is false. Raft may drop the proposal.

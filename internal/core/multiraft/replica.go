@@ -143,9 +143,15 @@ func (r *Replica) tickReplica() {
 	// Without a leader the replica may have been removed, and only a poll can tell.
 	if now-r.lastLeaderTime > timing.ElectionTimeout || r.floor != (logTail{}) && r.getTail().isBehind(r.floor) {
 		r.schedulePoll(pollInterval)
-	} else if _, isMember := r.getRoute().FindReplica(r.id); !isMember {
+	} else if !r.isListed() {
 		r.schedulePoll(0)
 	}
+}
+
+// isListed reports whether the newest known route has the replica.
+func (r *Replica) isListed() bool {
+	_, isMember := r.host.table.GetRoute(r.group).FindReplica(r.id)
+	return isMember
 }
 
 func (r *Replica) processReadies() {
@@ -286,6 +292,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		if entry.GetIndex() <= r.getAppliedIndex() {
 			continue
 		}
+		previous := r.getRoute()
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
 		r.uncompactedSize += len(entry.GetData())
@@ -299,7 +306,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.host.table.MergeRoute(r.getRoute())
 		}
 		if r.leadership != nil {
-			r.leadership.handleApplied(applied)
+			r.leadership.handleApplied(applied, previous)
 		}
 	}
 }
