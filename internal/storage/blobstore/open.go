@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/base/fsutil"
 )
 
@@ -26,7 +24,7 @@ func Open(directory string, options Options) (*Store, []Batch, error) {
 }
 
 func openStore(directory string, options Options, wrapFile func(systemFile) diskFile) (*Store, []Batch, error) {
-	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}, readBackBudget: rate.NewLimiter(readBackRate, readBackBurstSize)}
+	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}}
 	var batches []Batch
 	err := store.openFiles(directory, options, wrapFile)
 	if err == nil {

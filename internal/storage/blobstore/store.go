@@ -17,8 +17,6 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 )
@@ -84,7 +82,7 @@ type Store struct {
 	files           []systemFile
 	labels, objects sharedFile
 	allocator       allocator
-	readBackBudget  *rate.Limiter
+	readBackBudget  readBackBudget
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.

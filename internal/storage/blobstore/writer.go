@@ -8,7 +8,6 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
-	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
@@ -16,13 +15,6 @@ import (
 
 // maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
 const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
-
-// A store reads every batch back up to readBackRate bytes per second, which covers a home with 3 times the mean load,
-// and a sample beyond that. Reading everything halves the rate of a saturated disk: see journal/disk-faults.md.
-const (
-	readBackRate      = 30e6 / 8
-	readBackBurstSize = 64 << 20
-)
 
 type writerState uint8
 
@@ -211,11 +203,8 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
 		return nil, w.err
 	}
-	// One wrong read does not show that the stored bytes are wrong.
-	if w.store.claimReadBack(w.reserved.bytes.getLength()) && w.readBack() != nil {
-		if w.err = w.readBack(); w.err != nil {
-			return nil, w.err
-		}
+	if w.err = w.store.readBackBudget.runCheck(w.readBack); w.err != nil {
+		return nil, w.err
 	}
 	w.releaseBuffer()
 	w.state = stateBytesDurable
@@ -224,11 +213,6 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 		labels[i] = w.verified[i].getLabel(w.batch.id.transfer)
 	}
 	return labels, nil
-}
-
-// claimReadBack reports whether the budget allows reading byteCount bytes back, and if so charges them.
-func (s *Store) claimReadBack(byteCount int64) bool {
-	return s.readBackBudget.Tokens() > 0 && s.readBackBudget.ReserveN(time.Now(), int(min(byteCount, readBackBurstSize))).OK()
 }
 
 // readBack compares the bytes on the device with those that were written, while the sender still has its copy.
