@@ -195,6 +195,9 @@ func (r *Reactor) ForgetSuspects() {
 // MarkSuspect records that a peer failed to respond.
 func (r *Reactor) MarkSuspect(peer protocol.PeerID) { r.lastFailure[peer] = r.GetNow() }
 
+// ClearSuspicion records that another peer has just reached peer.
+func (r *Reactor) ClearSuspicion(peer protocol.PeerID) { delete(r.lastFailure, peer) }
+
 // IsSuspect reports whether a peer failed recently and has sent nothing since.
 // Suspicion orders choices; it never decides custody.
 func (r *Reactor) IsSuspect(peer protocol.PeerID) bool {

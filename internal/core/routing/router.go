@@ -50,6 +50,7 @@ func (r *Router) GetLeader(group protocol.GroupID) protocol.PeerID { return r.gr
 // SuggestLeader makes the next request to a group go to leader first, if that peer is a witness of the group.
 func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
 	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
+	r.reactor.ClearSuspicion(leader)
 }
 
 // SetProxies names the peers that pass on the requests of a revoked peer.
