@@ -13,7 +13,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Rescue of the last intact copy](rescue.md)
 - [Peers that return, and what a client knows](returning-peers.md)
 - [Stopped clocks, expired holders and other false reports of safety](false-safety.md)
-- [Group recovery without wrong answers](group-recovery.md)
+- [Group recovery without wrong answers](group-recovery.md), partly superseded
+- [One decision for recovery, merge, rescue and salvage](recovery-verdicts.md)
 - [Recovery of many groups](mass-recovery.md)
 - [Running two releases together](mixed-releases.md)
 

@@ -1,5 +1,7 @@
 # Group recovery without wrong answers
 
+The rules on which version supersedes another, and on skipped numbers, are superseded by [recovery-verdicts.md](recovery-verdicts.md).
+
 ## Problem
 
 `recover-group` served what it had found as soon as it had found it. The promises page listed the consequences as limits, but they were wrong

@@ -1,5 +1,7 @@
 # Recovery of many groups
 
+The rules for a group that awaits a witness are superseded by [recovery-verdicts.md](recovery-verdicts.md).
+
 ## Problem
 
 Each run of `recover-group` asked every peer about one group, and waited for every peer that was asleep. The command and the simulator

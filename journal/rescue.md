@@ -1,5 +1,7 @@
 # Rescue of the last intact copy
 
+The rules on orphaned copies are superseded by [recovery-verdicts.md](recovery-verdicts.md).
+
 ## Problem
 
 Every copy that was neither current nor pending was obsolete. On real processes that destroyed the last intact copy in four ways: a sender

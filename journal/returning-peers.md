@@ -56,7 +56,7 @@ on the smaller side and 0.72 on the larger. A client that reaches fewer than thr
 Safety depends on clock rates, but only while revoked peers run during a recovery.
 
 Two tests then failed in which a holder avoided a healthy witness. A call of the first check, lost at the start, timed out 10 s later and made that witness suspect. These timeouts no longer do.
-A first version drew the renewal age at random. That shifted one seed into two split votes in a row, and one into a group that stayed at four voters after two alerts, whose cause is not known.
+A first version drew the renewal age at random. That shifted one seed into two split votes in a row, and one into a group that stayed at four voters after two alerts, which [a fault of the simulator](recovery-verdicts.md#the-group-that-stayed-at-four-voters) explains.
 
 A review found that the age of a comparison counted from its end. One that spanned a pause or a suspension of the client passed for new, with views from before a whole recovery.
 It must now also have started at most 20 s before the request (`TestComparisonThatSpansAPauseConfirmsNoLaterRequest`).

@@ -80,7 +80,8 @@ func TestRecoveryFromStaleSurvivorKeepsLastCopy(t *testing.T) {
 		administrator := c.recoverGroup(followers[2])
 		receiver.restartPeer()
 		c.RunFor(5 * time.Minute)
-		c.assertTrue(len(receiver.disk.copies) == 1, "the last copy was wiped before its adoption")
+		// A receiver that has lost the order to pause in its restart hands the copy off.
+		c.assertTrue(len(c.listIntactCopies(c.oracle.objects[c.objects[0]].record.Label)) == 1, "the last copy was wiped before its adoption")
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.finishRecovery(administrator)
 		c.assertFirstObjectIs(1)

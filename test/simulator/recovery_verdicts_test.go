@@ -146,11 +146,11 @@ func (c *cluster) waitUntilOpen() {
 func TestLeaderAsksReturningPeersAndFinishesTheRecovery(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
-		holder, witnesses := c.getHolder(c.objects[0]), c.listWitnesses()
+		holder := c.getHolder(c.objects[0])
 		other := c.findRunningHost(append(c.listWitnesses(), holder)...)
 		holder.crashPeer(false)
 		other.crashPeer(false)
-		c.destroyWitnesses(witnesses[0])
+		c.destroyWitnesses(c.listHosts(isLeader)...)
 		c.requirePlan().requireThrough(recovery.StepFinish).process.Crash(true)
 		holder.startPeer()
 		c.RunFor(3 * time.Minute)
@@ -169,7 +169,7 @@ func TestLeaderAcceptsNoLossOfAPeerThatWasRevokedAfterTheRun(t *testing.T) {
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		holder.crashPeer(false)
-		c.destroyWitnesses(c.listWitnesses()[0])
+		c.destroyWitnesses(c.listHosts(isLeader)...)
 		c.requirePlan().requireThrough(recovery.StepFinish).process.Crash(true)
 		holder.destroyHost()
 		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{holder.record.ID}})
