@@ -156,7 +156,7 @@ func TestDangerMovesIntactCopiesAndListsTheRest(t *testing.T) {
 
 func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 	t.Parallel()
-	const quota, size = 1 << 20, 50_000
+	const quota, size = 3 << 19, 50_000
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, PausesRotation: true})
 	peer := cluster.JoinPeer("--max-storage", strconv.Itoa(quota))
 	documents, held := fillPeer(t, cluster, peer, 15, size)

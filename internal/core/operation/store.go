@@ -51,6 +51,9 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
+	// laterWrites wait for further requests, because a receiver had no room for them together with the current one.
+	laterWrites   []*Write
+	maxWriteCount int // Of one request.
 
 	// The current request.
 	writes       []*Write
@@ -62,7 +65,7 @@ type store struct {
 
 // startStore runs onStream before each stream. The store outlives abandoned writes for as long as the result of a stream is open.
 func (c *Client) startStore(writes []*Write, onStream, onEnd func()) {
-	s := &store{client: c, group: c.getGroup(writes[0].item.Object), onStream: onStream, writes: writes}
+	s := &store{client: c, group: c.getGroup(writes[0].item.Object), onStream: onStream, writes: writes, maxWriteCount: len(writes)}
 	s.beginRun(onEnd)
 	s.beginRequest()
 }
@@ -88,7 +91,9 @@ func (s *store) getResolutionTimeout() time.Duration {
 
 // beginRequest requires that no write is in doubt.
 func (s *store) beginRequest() {
-	if s.writes = slices.DeleteFunc(s.writes, func(w *Write) bool { return !w.isRunning() }); len(s.writes) == 0 {
+	remaining := slices.DeleteFunc(slices.Concat(s.writes, s.laterWrites), func(w *Write) bool { return !w.isRunning() })
+	count := min(len(remaining), s.maxWriteCount)
+	if s.writes, s.laterWrites = remaining[:count], remaining[count:]; count == 0 {
 		s.endRun()
 		return
 	}
@@ -154,14 +159,21 @@ func (s *store) handlePrepared(prepared *protocol.Prepared) {
 	switch {
 	case !slices.Contains(prepared.Codes, protocol.CodeOK):
 		s.applyOutcome(refusals)
-	case s.retrier.isExpired() || !s.hasRunningWrite():
-		// No stream uses the transfer. If the Abort is lost, the leader closes it later.
-		routing.Call(s.client.router, s.group, &protocol.Abort{Transfer: prepared.Transfer}, s.getResolutionTimeout(), func(*protocol.Done, error) {})
-		s.endRun()
+	case s.retrier.isExpired() || !slices.ContainsFunc(s.writes, (*Write).isRunning):
+		s.abortTransfer(prepared.Transfer)
+		s.continueRun()
+	case len(s.writes) > s.maxWriteCount:
+		s.abortTransfer(prepared.Transfer)
+		s.beginRequest()
 	default:
 		s.onStream()
 		s.sendObjects(prepared)
 	}
+}
+
+// abortTransfer closes a transfer that no stream uses. If the Abort is lost, the leader closes it later.
+func (s *store) abortTransfer(transfer protocol.TransferID) {
+	routing.Call(s.client.router, s.group, &protocol.Abort{Transfer: transfer}, s.getResolutionTimeout(), func(*protocol.Done, error) {})
 }
 
 // sendObjects streams the accepted objects to the receiver, which commits them.
@@ -196,6 +208,9 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		}
 		s.client.router.AcceptTransfer(s.group, prepared.Transfer, s.client.reactor.GetNow()-startedAt, func(err error) {
 			if err == nil {
+				if len(s.laterWrites) > 0 {
+					s.retrier.deadline += s.client.reactor.GetNow() - startedAt
+				}
 				s.handleOutcome(prepared.Receiver, outcome)
 			} else {
 				s.handleStreamFailure(prepared.Receiver, err, progressDuration)
@@ -235,6 +250,9 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	}
 	s.upload, s.command.Avoid = nil, appendBounded(s.command.Avoid, receiver)
 	s.client.suspects.recordError(receiver, cause)
+	if protocol.GetCode(cause) == protocol.CodeIneligible && s.failureCount > 1 {
+		s.maxWriteCount = (len(s.writes) + 1) / 2
+	}
 	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
 	s.recordFailure(s.streamErr)
 	s.scheduleRetry()
@@ -256,7 +274,12 @@ func (s *store) applyOutcome(outcome *protocol.Outcome) {
 	for index, w := range s.writes {
 		w.recordResult(outcome, index)
 	}
-	if s.hasRunningWrite() {
+	s.continueRun()
+}
+
+// continueRun requires that no write is in doubt.
+func (s *store) continueRun() {
+	if s.hasRunningWrite() && !s.retrier.isExpired() {
 		s.retrier.scheduleAttempt(s.beginRequest, s.endRun)
 	} else {
 		s.endRun()
@@ -265,13 +288,13 @@ func (s *store) applyOutcome(outcome *protocol.Outcome) {
 
 // recordFailure records a failure that does not tell whether the writes were applied.
 func (s *store) recordFailure(err error) {
-	for _, w := range s.writes {
+	for _, w := range slices.Concat(s.writes, s.laterWrites) {
 		w.lastError = err
 	}
 }
 
 func (s *store) endRun() {
-	for _, w := range s.writes {
+	for _, w := range slices.Concat(s.writes, s.laterWrites) {
 		w.endWrite()
 	}
 	handlers := s.endHandlers
@@ -283,4 +306,6 @@ func (s *store) endRun() {
 
 func (s *store) isInDoubt() bool { return slices.ContainsFunc(s.writes, (*Write).isInDoubt) }
 
-func (s *store) hasRunningWrite() bool { return slices.ContainsFunc(s.writes, (*Write).isRunning) }
+func (s *store) hasRunningWrite() bool {
+	return slices.ContainsFunc(s.writes, (*Write).isRunning) || slices.ContainsFunc(s.laterWrites, (*Write).isRunning)
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// MaxUploadShare is the share of an uplink that rotation can use.
 	MaxUploadShare = 0.92
+	// MaxStoredShare is the share of a peer's storage that stores may fill. The rest is for rotation, and for the evacuation of a fifth of the peers.
+	MaxStoredShare = 2.0 / 3
 	// MaxShareFactor caps what one peer holds, relative to the mean, so that no peer becomes a valuable target.
 	MaxShareFactor = 3
 	// minByteCap covers small archives, whose groups estimate the mean poorly.
@@ -62,6 +64,11 @@ func (s Scale) getLateness(report protocol.LoadReport) float64 {
 	return max(float64(report.ByteCount+s.TransferSize)/float64(report.Uplink)-s.GetUploadBudget().Seconds(), 0)
 }
 
+// getAddedLateness returns the part of getLateness that the transfer causes.
+func (s Scale) getAddedLateness(report protocol.LoadReport) float64 {
+	return min(s.getLateness(report), float64(s.TransferSize)/float64(max(report.Uplink, 1)))
+}
+
 // compareLoads orders the better receiver first. Among full peers, exceeding the cap is better than being late.
 func (s Scale) compareLoads(left, right protocol.LoadReport) int {
 	return cmp.Or(
@@ -79,6 +86,15 @@ type LoadSample struct {
 func (l *LoadSample) addReport(report protocol.LoadReport) {
 	l.reports[l.reportCount%loadSampleCount] = report
 	l.reportCount++
+}
+
+// GetMeanByteCount returns the mean load of the sampled peers, or 0 if there is none.
+func (l *LoadSample) GetMeanByteCount() (mean int64) {
+	reports := l.reports[:min(l.reportCount, loadSampleCount)]
+	for _, report := range reports {
+		mean += report.ByteCount / int64(len(reports))
+	}
+	return mean
 }
 
 // GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,12 +22,19 @@ const (
 	limitedOfferCount = 8
 	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
 	minComparisonDelay = 250 * time.Millisecond
+	// While the size of a transfer would make every candidate late by more than toleratedLateness, a search
+	// goes on to maxExtendedOfferCount peers, extendedConcurrency at a time.
+	toleratedLateness     = 5 * time.Second
+	maxExtendedOfferCount = 96
+	extendedConcurrency   = 4
 )
 
 // Search describes how to find the receiver of one transfer.
 type Search struct {
 	Offer      protocol.Offer
 	Candidates []protocol.PeerID // In order of preference.
+	// DrawCandidates, if not nil, returns further candidates that isNew accepts.
+	DrawCandidates func(isNew func(protocol.PeerID) bool) []protocol.PeerID
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
 	Scale       Scale
@@ -53,9 +61,10 @@ type runningSearch struct {
 	startedAt  reactor.Instant
 	done       func(Receiver) // Nil once the search has ended.
 
-	offerCount, pendingCount, acceptedCount int
-	best                                    Receiver
-	declined                                []Receiver // In ascending order of load.
+	pendingCount, acceptedCount int
+	asked                       []protocol.PeerID
+	best                        Receiver
+	declined                    []Receiver // In ascending order of load.
 }
 
 // FindReceiver offers a transfer to the candidates, and later passes the result to done.
@@ -78,30 +87,49 @@ func (s *runningSearch) widenSearch() {
 	}
 }
 
+// needsFasterPeer reports whether the transfer is too large for the uplink of every peer that has answered, and time remains to find another.
+func (s *runningSearch) needsFasterPeer() bool {
+	hasTime := s.reactor.GetNow()-s.startedAt < cmp.Or(s.TimeLimit/2, 2*searchTimeout)
+	return hasTime && s.DrawCandidates != nil && len(s.declined) > 0 && len(s.asked) < maxExtendedOfferCount &&
+		s.Scale.getAddedLateness(s.declined[0].Load) > toleratedLateness.Seconds()
+}
+
 // isLimitLifted reports whether the least loaded peer that declined is a better choice than the next candidate.
 func (s *runningSearch) isLimitLifted() bool {
 	switch {
 	case len(s.Candidates) == 0:
 		return true
+	case s.needsFasterPeer():
+		return false
 	case len(s.declined) == 0:
-		return s.offerCount >= limitedOfferCount
+		return len(s.asked) >= limitedOfferCount
 	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
 		return true
 	case s.Scale.getUtilization(s.declined[0].Load) >= 1:
-		return s.offerCount >= CandidateCount
+		return len(s.asked) >= CandidateCount
 	default:
-		return s.offerCount >= limitedOfferCount
+		return len(s.asked) >= limitedOfferCount
 	}
 }
 
 // takeCandidate returns the next peer to ask, or zero, and its offer.
 func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protocol.Offer) {
 	offer = s.Offer
+	if len(s.Candidates) == 0 && s.needsFasterPeer() {
+		s.Candidates = s.DrawCandidates(func(id protocol.PeerID) bool { return !slices.Contains(s.asked, id) })
+		if len(s.Candidates) == 0 && s.pendingCount > 0 {
+			return 0, offer
+		}
+	}
 	isLimitLifted := s.isLimitLifted()
 	if isLimitLifted {
 		offer.ShareLimit = protocol.ShareLimit{}
 	}
 	if isLimitLifted && len(s.declined) > 0 {
+		// Concurrent searches choose the same peer, which must still decline those that would make it late.
+		if s.Scale.getUtilization(s.declined[0].Load) < 1 {
+			offer.ShareLimit.UploadDuration = s.Scale.GetUploadBudget()
+		}
 		candidate, s.declined = s.declined[0].ID, s.declined[1:]
 	} else if len(s.Candidates) > 0 {
 		candidate, s.Candidates = s.Candidates[0], s.Candidates[1:]
@@ -117,7 +145,7 @@ func (s *runningSearch) sendNextOffer() {
 		}
 		return
 	}
-	s.offerCount++
+	s.asked = append(s.asked, candidate)
 	s.pendingCount++
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
 	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
@@ -134,6 +162,9 @@ func (s *runningSearch) sendNextOffer() {
 		}
 		if s.acceptedCount == 0 {
 			s.sendNextOffer()
+			if len(s.asked) > CandidateCount && s.pendingCount < extendedConcurrency && len(s.Candidates) > 0 && s.needsFasterPeer() {
+				s.sendNextOffer()
+			}
 		} else if s.acceptedCount == s.ChoiceCount || s.pendingCount == 0 {
 			s.finishSearch()
 		}

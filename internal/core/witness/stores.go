@@ -18,6 +18,8 @@ const (
 	// its report, as when concurrent searches all find the same lowest load. The last search has no such limit.
 	maxLoadGrowth  = 64
 	maxSearchCount = 4
+	// A store of largeStoreSize bytes goes to a peer whose uplink is over half used only if it is the least loaded of many.
+	largeStoreSize = 2 << 20
 	// The searches of a store end at searchTimeShare of its timeout, and an assignment takes at
 	// most assignmentTimeShare. The rest is left for the entry and the reply.
 	searchTimeShare     = 0.7
@@ -138,15 +140,25 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 		}
 		return 0
 	}
-	hints := p.getHints()
+	hints, route, isLarge := p.getHints(), p.leader.GetRoute(), search.Offer.ByteCount >= largeStoreSize
 	search.Scale = placement.Scale{Epoch: p.table.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
 	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
-	if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
+	if isLarge {
+		search.Offer.ShareLimit.UploadDuration /= 2
+	} else if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
 		collector = hints.Collector
 	}
-	search.Candidates = placement.ChoosePeers(p.reactor, p.table, p.leader.GetRoute(), placement.CandidateCount,
-		func(peer protocol.PeerID) bool { return peer != collector },
-		func(record protocol.PeerRecord) int { return getPenalty(record.ID) })
+	search.DrawCandidates = func(isNew func(protocol.PeerID) bool) []protocol.PeerID {
+		return placement.ChoosePeers(p.reactor, p.table, route, placement.CandidateCount, isNew,
+			func(record protocol.PeerRecord) int {
+				// A store to an outbound-only peer uses the uplink of its relay.
+				if isLarge && record.Reachability.IsOutboundOnly {
+					return 2*getPenalty(record.ID) + 1
+				}
+				return 2 * getPenalty(record.ID)
+			})
+	}
+	search.Candidates = search.DrawCandidates(func(peer protocol.PeerID) bool { return peer != collector })
 	if len(holders) == 1 {
 		// Even a suspect peer gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
 		slices.SortStableFunc(search.Candidates, func(left, right protocol.PeerID) int { return getPenalty(left) - getPenalty(right) })
@@ -161,5 +173,6 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	for search.ChoiceCount < choiceLimit && getPenalty(search.Candidates[search.ChoiceCount]) == getPenalty(search.Candidates[0]) {
 		search.ChoiceCount++
 	}
+	search.Offer.IsAssigned = isLarge && search.ChoiceCount == 1
 	return search, 0
 }

@@ -6,14 +6,15 @@ import (
 
 	"custody/internal/base/health"
 	"custody/internal/base/units"
+	"custody/internal/core/placement"
 	"custody/internal/protocol"
 )
 
 const (
 	// sustainableUplinkShare is the share of the uplinks at which rotation stays on time.
 	sustainableUplinkShare = 0.85
-	// maxStorageShare leaves room for the evacuation of a fifth of the peers.
-	maxStorageShare = 0.8
+	// maxStorageShare warns before stores are refused.
+	maxStorageShare = 0.9 * placement.MaxStoredShare
 )
 
 // getShortestEpoch returns the shortest epoch that the uplinks of the peers that answered can carry, or 0 if too few are measured.
@@ -68,8 +69,28 @@ func findFullStorage(s *Survey) health.Finding {
 		return health.Finding{}
 	}
 	return health.NewFinding(health.LevelWarning, "storage_nearly_full",
-		"the peers' storage is %.0f%% full, and rotation and evacuation have only %s to move into", 100*usedBytes/(usedBytes+availableBytes), units.Size(availableBytes)).
+		"the peers' storage is %.0f%% full, with %s free; stores are refused from %.0f%%, because rotation and evacuation need the rest",
+		100*usedBytes/(usedBytes+availableBytes), units.Size(availableBytes), 100*placement.MaxStoredShare).
 		WithNextStep("add peers, have volunteers raise --max-storage, or delete documents")
+}
+
+// findFewDialablePeers warns if a group's witnesses leave outbound-only holders fewer than two receivers that they can certainly reach.
+func findFewDialablePeers(s *Survey) health.Finding {
+	var dialableCount, outboundOnlyCount int
+	for index := range s.Peers {
+		if peer := &s.Peers[index]; peer.isUsable() && peer.IsDialable {
+			dialableCount++
+		} else if peer.isUsable() {
+			outboundOnlyCount++
+		}
+	}
+	requiredCount := s.witnessCount + 2
+	if outboundOnlyCount == 0 || dialableCount >= requiredCount {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "few_dialable_peers",
+		"only %d peers in service can be dialled, and witnesses and receivers need %d; outbound-only holders may be unable to hand off", dialableCount, requiredCount).
+		WithNextStep("add dialable peers, or have volunteers forward their peer's port")
 }
 
 // isUsable reports whether the peer accepts copies whenever it has space.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestVerdictWarnsOfNearlyFullStorage(t *testing.T) {
-	for availableByteCount, expected := range map[int64]bool{2: true, 24: true, 25: false} {
+	for availableByteCount, expected := range map[int64]bool{2: true, 66: true, 67: false} {
 		survey := Survey{Peers: []Peer{
 			{IsReachable: true, Reason: protocol.RefusalNoSpace, ByteCount: 50},
 			{IsReachable: true, IsAccepting: true, ByteCount: 50, availableByteCount: availableByteCount},
@@ -29,6 +29,19 @@ func TestShortestEpochNeedsAMeasuredMajority(t *testing.T) {
 	for expected, peers := range map[time.Duration][]Peer{0: {measured, unmeasured}, 10 * time.Second: {measured, measured, unmeasured}} {
 		if actual := (&Survey{Peers: peers}).getShortestEpoch(); actual != expected {
 			t.Errorf("the shortest epoch of %d peers is %s, expected %s", len(peers), actual, expected)
+		}
+	}
+}
+
+func TestVerdictWarnsOfFewDialablePeers(t *testing.T) {
+	for dialableCount, expected := range map[int]bool{6: true, 7: false} {
+		survey := Survey{witnessCount: 5, Peers: slices.Repeat([]Peer{{IsReachable: true, IsAccepting: true}}, 20)}
+		for index := range dialableCount {
+			survey.Peers[index].IsDialable = true
+		}
+		survey.AddVerdict()
+		if actual := slices.Contains(listFindingCodes(survey.Status.Verdict), "few_dialable_peers"); actual != expected {
+			t.Errorf("with %d dialable peers the warning is %t, expected %t", dialableCount, actual, expected)
 		}
 	}
 }

@@ -14,6 +14,7 @@ type Survey struct {
 	Peers     []Peer  // In ID order.
 	Transfers []Transfer
 
+	witnessCount  int
 	profileExpiry time.Time
 	isRevoked     func(protocol.PeerID) bool // For IDs that are not in Peers.
 }

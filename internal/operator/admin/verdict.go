@@ -26,6 +26,7 @@ var verdictRules = append([]verdictRule{
 	findPausedRotation,
 	findShortEpoch,
 	findFullStorage,
+	findFewDialablePeers,
 	findSlowHolders,
 	findFaultyPeers,
 	findDegradedGroups,
