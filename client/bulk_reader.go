@@ -33,6 +33,7 @@ type BulkReader struct {
 	fetches errgroup.Group
 	ready   chan *bulkRead
 	workers sync.WaitGroup
+	load    ownLoad
 
 	mutex       sync.Mutex
 	open        map[readDestination]*readBatch // The batches that are not full.
@@ -53,6 +54,7 @@ type readBatch struct {
 
 type bulkRead struct {
 	object  target
+	holder  PeerID // A hint, or zero.
 	consume func(*Reader, error)
 	version Version // Zero unless a batch has supplied prefix.
 	prefix  []byte  // The first sealed bytes of version.
@@ -62,6 +64,7 @@ type bulkRead struct {
 func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 	b := &BulkReader{
 		client: c, ctx: ctx, ready: make(chan *bulkRead, protocol.MaxReadBatchCount), open: map[readDestination]*readBatch{},
+		load: ownLoad{holders: map[PeerID]*holderLoad{}},
 	}
 	b.fetches.SetLimit(maxActiveReadBatchCount)
 	for range bulkReadWorkerCount {
@@ -77,10 +80,10 @@ func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 // would return. It must not call the BulkReader. The Reader is closed when consume returns.
 func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
 	if record.Holder == 0 || record.Size > maxBatchedDocumentSize || checkName(record.Name) != nil {
-		b.ready <- &bulkRead{object: target{name: record.Name}, consume: consume}
+		b.ready <- &bulkRead{object: target{name: record.Name}, holder: record.Holder, consume: consume}
 		return
 	}
-	read := &bulkRead{object: b.client.resolveName(record.Name), consume: consume}
+	read := &bulkRead{object: b.client.resolveName(record.Name), holder: record.Holder, consume: consume}
 	if oldest := b.addRead(read, readDestination{peer: record.Holder, group: read.object.group}, record.Size); oldest != nil {
 		b.startFetch(oldest)
 	}
@@ -177,11 +180,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 
 func (b *BulkReader) consumeReads() {
 	for read := range b.ready {
-		reader, err := b.openRead(read)
-		read.consume(reader, err)
-		if err == nil {
-			_ = reader.Close()
-		}
+		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) { return b.openRead(read) }, read.consume)
 	}
 }
 

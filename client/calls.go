@@ -32,11 +32,12 @@ func (c *Client) openStream(ctx context.Context, peer PeerID) (*transport.Stream
 	return exchange, nil
 }
 
-func (c *Client) sendBatch(ctx context.Context, receiver PeerID, batch stream.Batch) (*protocol.Outcome, error) {
+func (c *Client) sendBatch(ctx context.Context, receiver PeerID, pacer *transport.Pacer, batch stream.Batch) (*protocol.Outcome, error) {
 	exchange, err := c.openStream(ctx, receiver)
 	if err != nil {
 		return nil, err
 	}
+	exchange.SetPacer(pacer)
 	result, err := stream.SendBatch(exchange, batch)
 	return result.Outcome, err
 }

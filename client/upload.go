@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/operation"
 	"custody/internal/network/stream"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
@@ -25,13 +26,14 @@ type uploader struct{ client *Client }
 type upload struct {
 	*exchangeHandle
 	objectStates []atomic.Uint32
+	pacer        transport.Pacer // It has no limit, and only observes.
 }
 
 func (u uploader) SendObjects(receiver PeerID, header *protocol.StreamHeader, bodies []io.WriterTo, done func(*protocol.Outcome, error)) operation.Upload {
 	started := &upload{exchangeHandle: newExchangeHandle(u.client.lifetime), objectStates: make([]atomic.Uint32, len(bodies))}
 	go func() {
 		defer started.Cancel()
-		outcome, err := u.client.sendBatch(started.ctx, receiver, stream.Batch{
+		outcome, err := u.client.sendBatch(started.ctx, receiver, &started.pacer, stream.Batch{
 			Header: header,
 			WriteObject: func(destination io.Writer, index int) error {
 				if bodies[index] == nil || !started.objectStates[index].CompareAndSwap(objectUnsent, objectStarted) {
@@ -40,12 +42,14 @@ func (u uploader) SendObjects(receiver PeerID, header *protocol.StreamHeader, bo
 				_, err := bodies[index].WriteTo(destination)
 				return err
 			},
-			OnWrite: func(byteCount int) { started.byteCount.Add(int64(byteCount)) },
 		})
 		u.client.session.RunEvent(func() { done(outcome, err) })
 	}()
 	return started
 }
+
+// GetByteCount counts acknowledged bytes, because on a slow path a write can block for many seconds.
+func (u *upload) GetByteCount() int64 { return u.pacer.GetDelivery().ByteCount }
 
 func (u *upload) WithholdObject(index int) bool {
 	u.objectStates[index].CompareAndSwap(objectUnsent, objectWithheld)

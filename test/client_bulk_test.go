@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -165,4 +166,18 @@ func TestInterruptedKeyedPutsApplyOnceWhilePeersRestart(t *testing.T) {
 		testassert.RequireNoError(t, workers.Wait())
 	}
 	expectBulkReads(t, cluster.Client, listAllRecords(t, cluster.Client), documents, client.CodeOK)
+}
+
+func TestBulkReaderWaitsForAHolderThatItOverloads(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("bulk", 100, 200_000)
+	cluster.PutDocuments(documents)
+	for _, peer := range cluster.GetPeers() {
+		if !slices.Contains(cluster.GetWitnesses(0), peer) {
+			restartWithArguments(cluster, peer, "--max-upload", "4Mbit/s")
+		}
+	}
+	reader := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
+	expectBulkReads(t, reader, listAllRecords(t, cluster.Client), documents, client.CodeOK)
 }
