@@ -313,3 +313,50 @@ func TestReadLeavesAnUnresponsiveRelayWithoutWaitingForItsTimeout(t *testing.T) 
 		t.Logf("the read ended %.1f s after its relay froze", time.Since(pausedAt).Seconds())
 	})
 }
+
+func TestOutboundOnlyPeerAvoidsASlowRelay(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 10, GroupCount: 1, PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {
+		peers[0].Arguments = append(peers[0].Arguments, "--max-upload", "500kbit/s")
+	}}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 0.5}, func(c *testcluster.Cluster) {
+		for _, peer := range c.GetPeers()[5:] {
+			if relays := waitForRecord(c, peer, hasAllRelays).Reachability.Relays; slices.Contains(relays[:], c.GetPeers()[0].ID) {
+				t.Errorf("peer %d has the relays %v, expected none with a slow uplink", peer.Index, relays)
+			}
+		}
+	})
+}
+
+func TestStoreThroughASlowRelayCountsAsProgress(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {
+		for _, peer := range peers[:5] {
+			peer.Arguments = append(peer.Arguments, "--max-upload", "400kbit/s")
+		}
+	}}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 1.0 / 6}, func(c *testcluster.Cluster) {
+		waitForRecord(c, c.GetPeers()[5], hasAllRelays)
+		evacuateDialableHolders(c)
+		writer := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: 10 * time.Second})
+		testassert.RequireValue(writer.Put(t.Context(), "b/slow", bytes.NewReader(make([]byte, 700_000)), client.PutOptions{}))
+	})
+}
+
+func TestRepairLeavesOutboundOnlyHoldersADialableReceiver(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 10, GroupCount: 1, WitnessCount: 5, PausesRotation: true}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 0.3}, func(c *testcluster.Cluster) {
+		for _, peer := range c.GetPeers()[7:] {
+			waitForRecord(c, peer, func(reachability protocol.Reachability) bool {
+				return hasAllRelays(reachability) && reachability.KeepsPorts
+			})
+		}
+		for _, witness := range c.GetWitnesses(0)[:2] {
+			c.RunCommand("danger", "--wait", "--data-dir", witness.DataDirectory).ExpectExitCode(0)
+		}
+		if count := len(c.GetWitnesses(0)); count != 4 {
+			t.Errorf("%d of the 5 remaining dialable peers are witnesses, expected 4", count)
+		}
+	})
+}

@@ -32,6 +32,7 @@ type Flows struct {
 	PeerRestartCount   uint64             `json:"peer_restart_count,omitzero"`
 	CPUTime            time.Duration      `json:"cpu_ns,omitzero"`
 	NetworkByteCount   uint64             `json:"network_byte_count,omitzero"` // Sent by peers.
+	ReadByteCount      uint64             `json:"read_byte_count,omitzero"`    // The part of it in the bodies of reads.
 	DiskByteCount      uint64             `json:"disk_byte_count,omitzero"`    // Written by peers.
 	HoldDuration       protocol.Histogram `json:"tenure,omitzero"`
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
@@ -89,6 +90,7 @@ func (f *Flows) addTotals(other *Flows) {
 	f.PeerRestartCount += other.PeerRestartCount
 	f.CPUTime += other.CPUTime
 	f.NetworkByteCount += other.NetworkByteCount
+	f.ReadByteCount += other.ReadByteCount
 	f.DiskByteCount += other.DiskByteCount
 	f.HoldDuration.Add(other.HoldDuration)
 	f.Overlap.Add(other.Overlap)

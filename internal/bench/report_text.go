@@ -67,7 +67,7 @@ func (t textReport) printSummary(s *Summary) {
 	t.printRow("  handoffs", "%.0f handoffs/s counted, %.0f raw, %.1f MB/s, %d failed transfers",
 		s.HandoffRate, s.RawHandoffRate, s.HandoffByteRate/1e6, s.FailedHandoffCount)
 	t.printRow("  CPU per handoff", "%.1f µs counted, %.1f µs raw", s.CPUPerHandoff, s.CPUPerRawHandoff)
-	t.printRow("  per payload byte", "%.3f network bytes, %.3f disk bytes as accounted to the processes", s.NetworkPerPayload, s.DiskPerPayload)
+	t.printRow("  per payload byte", "%.3f network bytes without the bodies of reads, %.3f disk bytes as accounted to the processes", s.NetworkPerPayload, s.DiskPerPayload)
 	t.printRow("  longest hold duration", "%.1f s (%.1f s on running peers, %.1f s at a sample), at most %d objects overdue",
 		s.LongestHoldDuration, s.LongestRunningHoldDuration, s.SampledHoldDuration, s.MaxOverdueCount)
 	t.printRow("  two-copy window", "p99 %.1f ms", s.TwoCopyWindowP99)

@@ -113,6 +113,7 @@ func getPeerFlows(previous, current *protocol.PeerStatus) *Flows {
 		ReplacementCount:   current.Witness.ReplacementCount - previous.Witness.ReplacementCount,
 		CPUTime:            current.Process.CPUTime - previous.Process.CPUTime,
 		NetworkByteCount:   current.Process.NetworkSentByteCount - previous.Process.NetworkSentByteCount,
+		ReadByteCount:      current.Holder.ReadByteCount - previous.Holder.ReadByteCount,
 		DiskByteCount:      current.Process.DiskWrittenByteCount - previous.Process.DiskWrittenByteCount,
 		Usage:              subtractUsage(previous.Process.Usage, current.Process.Usage),
 		HoldDuration:       current.HoldDuration.Clone(),

@@ -19,7 +19,7 @@ type Summary struct {
 	HandoffByteRate  float64 `json:"handoff_bytes_per_second"` // Of the counted handoffs.
 	CPUPerHandoff    float64 `json:"cpu_microseconds_per_handoff"`
 	CPUPerRawHandoff float64 `json:"cpu_microseconds_per_raw_handoff"`
-	// The payload is the sealed bytes of all committed handoffs. The cost includes reads and writes.
+	// The payload is the sealed bytes of all committed handoffs. The cost includes reads and writes, except the bodies of reads.
 	NetworkPerPayload          float64 `json:"network_bytes_per_payload_byte"`
 	DiskPerPayload             float64 `json:"disk_bytes_per_payload_byte"`
 	FailedHandoffCount         uint64  `json:"failed_handoff_count"`
@@ -128,7 +128,7 @@ func (s *Summary) recordFlows(flows *Flows) {
 	s.HandoffByteRate = s.HandoffRate * computeRatio(flows.HandoffByteCount, flows.HandoffCount)
 	s.CPUPerHandoff = computeRatio(flows.CPUTime.Microseconds(), counted)
 	s.CPUPerRawHandoff = computeRatio(flows.CPUTime.Microseconds(), flows.HandoffCount)
-	s.NetworkPerPayload = computeRatio(flows.NetworkByteCount, flows.HandoffByteCount)
+	s.NetworkPerPayload = computeRatio(float64(flows.NetworkByteCount)-float64(flows.ReadByteCount), flows.HandoffByteCount)
 	s.DiskPerPayload = computeRatio(flows.DiskByteCount, flows.HandoffByteCount)
 	s.FailedHandoffCount = flows.FailedHandoffCount
 	s.TwoCopyWindowP99 = getMilliseconds(&flows.Overlap, 0.99)

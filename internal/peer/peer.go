@@ -150,6 +150,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		}
 		p.tableSaver.getDueRetention() // Records an empty disk before the first request can make IsEmpty false.
 		p.registerHandlers()
+		p.applyUplinkEstimate()
 		p.maintainCertificate()
 		p.host.Endpoint.ObserveAnnouncements(p.announceRead)
 		p.host.Endpoint.Serve(listener, p.serveStream)
@@ -200,7 +201,7 @@ func (p *Peer) updateConnectionLimit() {
 func (p *Peer) scheduleMaintenance(heap *heapTuner, processors *processorTuner) {
 	p.host.Reactor.RunAfter(maintenanceInterval, func() {
 		processors.releaseIdleProcessors()
-		p.saveUplinkEstimate()
+		p.applyUplinkEstimate()
 		p.runInBackground(func() error {
 			heap.adjustGCPercent()
 			if err := p.applyRecordedState(); err != nil {

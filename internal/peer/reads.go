@@ -90,13 +90,14 @@ func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer, fl
 		stream.Reply(exchange, answer.Header)
 	default:
 		ref := answer.Header.Location.Copy
+		writer := &pacedWriter{rate: answer.Rate, getRate: p.getReadRate, flush: flush}
 		isAnswered, err := stream.ServeRead(exchange, answer.Header, func(destination io.Writer) error {
-			writer := &pacedWriter{destination: destination, rate: answer.Rate, getRate: p.getReadRate, flush: flush}
+			writer.destination = destination
 			return p.readPacer.paceBody(ref.Object, writer, func(paced io.Writer) error {
 				return p.disk.store.CopyRange(paced, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
 			})
 		})
-		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered}
+		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered, ByteCount: writer.byteCount}
 	}
 	return delivery
 }

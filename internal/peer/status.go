@@ -50,6 +50,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			WipedCount: copies.WipedCount, FailedHandoffCount: copies.FailedHandoffCount, FailureCounts: copies.FailureCounts[:],
 			DownloadRate: copies.DownloadRate, HandoffPace: copies.HandoffPace, UplinkLimit: copies.UplinkLimit,
 			ReadCount: p.node.Reads.GetCounters().ServedCount, RefusedReadCount: p.node.Reads.GetCounters().RefusedCount,
+			ReadByteCount: p.node.Reads.GetCounters().ServedByteCount, OverdueCount: copies.OverdueCount,
 		},
 	}
 	if includeHistograms {

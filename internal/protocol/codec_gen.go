@@ -308,8 +308,9 @@ func (z *AnnounceRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z AttachRelay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.HasAlternative)
 	return
 }
 
@@ -322,6 +323,14 @@ func (z *AttachRelay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.HasAlternative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAlternative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -336,7 +345,7 @@ func (z *AttachRelay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z AttachRelay) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.BoolSize
 	return
 }
 
@@ -4433,8 +4442,8 @@ func (z *Histogram) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendInt(o, z.CopyCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.AvailableByteCount)
@@ -4459,6 +4468,8 @@ func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ReadCount)
 	o = msgp.AppendUint64(o, z.RefusedReadCount)
 	o = msgp.AppendInt64(o, z.UplinkLimit)
+	o = msgp.AppendUint64(o, z.ReadByteCount)
+	o = msgp.AppendInt(o, z.OverdueCount)
 	return
 }
 
@@ -4652,6 +4663,22 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OverdueCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OverdueCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4666,7 +4693,7 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderCounters) Msgsize() (s int) {
-	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

@@ -66,7 +66,9 @@ type HolderCounters struct {
 	FailureCounts      []uint64 // In the order of HandoffFailures.
 	ReadCount          uint64
 	RefusedReadCount   uint64
-	UplinkLimit        int64 // LoadReport.Uplink.
+	UplinkLimit        int64  // The lower of UploadRate and the volunteer's limit.
+	ReadByteCount      uint64 // The bodies of ReadCount.
+	OverdueCount       int    // Copies past the grace period although their groups answer. It is not cumulative.
 }
 
 // WitnessCounters describes a peer's witness replicas.

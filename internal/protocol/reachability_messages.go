@@ -65,7 +65,10 @@ type DialBackResult struct {
 
 // AttachRelay makes a peer the caller's relay for as long as the data connection lasts. The reply is Done.
 // After it the relay sends RelayLegDemand and Introduction, and echoes the caller's probe frames.
-type AttachRelay struct{}
+type AttachRelay struct {
+	// HasAlternative lets a peer with a slow uplink refuse or end the attachment.
+	HasAlternative bool
+}
 
 // OfferRelayLeg gives a relay a data connection for one Splice to the caller. The reply, Done, comes when that begins.
 type OfferRelayLeg struct{}

@@ -22,8 +22,13 @@ func createHomeShape(loadShare float64) shape {
 	return size
 }
 
-// loadHomes stores every object while rotation is paused, and returns once a whole rotation has followed.
+// loadHomes stores every object, and returns once a whole rotation has followed.
 func (c *cluster) loadHomes() {
+	c.importDocuments()
+	c.RunFor(2 * c.epoch)
+}
+
+func (c *cluster) importDocuments() {
 	const batchCount = 8
 	c.Conditions.MaxLatency = 80 * time.Millisecond
 	var batches [][]protocol.ObjectID
@@ -33,7 +38,6 @@ func (c *cluster) loadHomes() {
 	for wave := range slices.Chunk(batches, 2*c.peerCount) {
 		c.runOperations(len(wave), func(cl *client, index int, done func()) { cl.storeObjects(wave[index], homeDocumentSize, false, done) })
 	}
-	c.RunFor(2 * c.epoch)
 }
 
 // startHouseholdFlow starts another program's endless transfer.

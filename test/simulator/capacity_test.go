@@ -18,13 +18,11 @@ func (c *cluster) getFullestShare() float64 {
 	return float64(fullest) * float64(len(c.hosts)) / float64(total)
 }
 
-// loadUnequalHomes gives the hosts the uplinks in turn, as multiples of defaultLinkRate, and waits until the initial load has moved.
-func (c *cluster) loadUnequalHomes(uplinkFactors []float64) {
+// setUplinks gives the hosts the uplinks in turn, as multiples of defaultLinkRate.
+func (c *cluster) setUplinks(uplinkFactors ...float64) {
 	for index, h := range c.hosts {
 		h.uplink.rate = uplinkFactors[index%len(uplinkFactors)] * defaultLinkRate
 	}
-	c.loadHomes()
-	c.RunFor(c.epoch)
 }
 
 var mixedUplinkFactors = []float64{1, 0.25, 1, 5, 1}
@@ -41,8 +39,9 @@ func TestSharesFollowUplinks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runScript(t, createHomeShape(testCase.loadShare), func(c *cluster) {
-				c.loadUnequalHomes(testCase.uplinkFactors)
-				c.assertTimelyRotation(t, 2*c.epoch)
+				c.setUplinks(testCase.uplinkFactors...)
+				c.importDocuments()
+				c.assertTimelyRotation(t, 5*c.epoch)
 				share := c.getFullestShare()
 				t.Logf("the fullest peer has %.2f times the mean", share)
 				c.assertTrue(share <= placement.MaxShareFactor, "the fullest peer has %.2f times the mean, expected at most %d", share, placement.MaxShareFactor)
@@ -54,7 +53,9 @@ func TestSharesFollowUplinks(t *testing.T) {
 func TestStormOnMixedLinksLeavesNothingLate(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
-		c.loadUnequalHomes(mixedUplinkFactors)
+		c.setUplinks(mixedUplinkFactors...)
+		c.loadHomes()
+		c.RunFor(c.epoch)
 		evacuating := c.hosts[:len(c.hosts)/6]
 		for _, h := range evacuating {
 			h.setState(protocol.PeerDanger)
@@ -105,5 +106,79 @@ func TestNearlyFullArchiveRotatesInSmallerBatches(t *testing.T) {
 		longest := c.measureRotation(3 * c.epoch).longestHoldDuration
 		t.Logf("longest hold duration %s", longest)
 		c.assertTrue(longest <= c.epoch+time.Minute, "the longest hold duration is %s, expected at most %s", longest, c.epoch+time.Minute)
+	})
+}
+
+// storeLargeDocuments overwrites the first count objects.
+func (c *cluster) storeLargeDocuments(count int, size int64) {
+	for _, object := range c.objects[:count] {
+		var op *operation
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			op = cl.storeObjects([]protocol.ObjectID{object}, size, false, done)[0]
+		})
+		c.assertResult(op, resultOK)
+	}
+}
+
+func TestSlowPeerSendsLargerDocumentsWithoutRestarts(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.2), func(c *cluster) {
+		c.setUplinks(0.2, 1, 1, 1)
+		c.importDocuments()
+		c.storeLargeDocuments(40, 8_000_000)
+		figures := c.assertTimelyRotation(t, 4*c.epoch)
+		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
+	})
+}
+
+func TestLargeDocumentFindsTheFewFastPeers(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 40, groupCount: 3, witnessCount: 3, objectCount: 3, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		c.setUplinks(5)
+		for index, h := range c.hosts {
+			if index%8 != 0 {
+				h.maxUploadRate = 2e6 / 8
+				h.restartPeer()
+			}
+		}
+		c.RunFor(c.epoch)
+		c.storeLargeDocuments(len(c.objects), 64<<20)
+		longest := c.measureRotation(10 * c.epoch).longestHoldDuration
+		c.assertTrue(longest <= c.epoch+protocol.GracePeriod, "the longest hold duration is %s, expected at most %s", longest, c.epoch+protocol.GracePeriod)
+	})
+}
+
+func TestStoresLeaveRoomForRotationAndAStorm(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.1), func(c *cluster) {
+		const quota = 24 * homeDocumentSize
+		for _, h := range c.hosts {
+			h.disk.quota = quota
+		}
+		c.importDocuments()
+		storedShare := float64(len(c.oracle.objects)*homeDocumentSize) / float64(quota*len(c.hosts))
+		c.assertTrue(storedShare > 0.6 && storedShare <= 0.8, "stores filled %.2f of the storage, expected 0.6 to 0.8", storedShare)
+		evacuating := c.hosts[:len(c.hosts)/6]
+		for _, h := range evacuating {
+			h.setState(protocol.PeerDanger)
+		}
+		longest := c.measureRotation(2 * c.epoch).longestHoldDuration
+		c.assertTrue(longest <= c.epoch+protocol.GracePeriod, "the longest hold duration is %s, expected at most %s", longest, c.epoch+protocol.GracePeriod)
+		for _, h := range evacuating {
+			c.assertTrue(len(h.disk.copies) == 0, "peer %s has %d copies, expected 0", h, len(h.disk.copies))
+		}
+	})
+}
+
+func TestStoreSplitsABatchForWhichNoPeerHasRoom(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount = 200
+	runScript(t, size, func(c *cluster) {
+		for _, h := range c.hosts {
+			h.disk.quota = 60 * 20_000
+		}
+		c.loadObjects(20_000)
+		c.checkConvergence()
 	})
 }

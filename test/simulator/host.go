@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
 	"custody/internal/core/node"
 	"custody/internal/protocol"
@@ -42,7 +43,8 @@ type host struct {
 	table   *directory.Table
 	node    *node.Node
 
-	maxUploadRate int64 // Takes effect when the peer starts.
+	uplinkEstimate bandwidth.Estimate
+	maxUploadRate  int64 // Takes effect when the peer starts.
 }
 
 func (c *cluster) addHost() *host {
@@ -97,8 +99,8 @@ func (h *host) startPeer() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,
 			WitnessLog: h.disk, WitnessRecords: h.disk.records, Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
-			MaxUploadRate: h.maxUploadRate,
-			RecoveryDisk:  h, Generations: h.generations,
+			MaxUploadRate: h.maxUploadRate, UplinkEstimate: h.uplinkEstimate,
+			RecoveryDisk: h, Generations: h.generations,
 		})
 		c.assertNoError(err)
 		h.node = started
@@ -114,6 +116,7 @@ func (h *host) crashPeer(closesConnections bool) {
 	}
 	h.cluster.recordEvent("crash", "peer", h)
 	h.checkRetirements()
+	h.uplinkEstimate = h.node.Holder.GetUplinkEstimate()
 	// The directory is saved lazily, so the file may be from an earlier run.
 	if h.cluster.DrawChance(0.7) {
 		h.tableFile = h.table.Encode()

@@ -32,7 +32,7 @@ const (
 	storeDuration = 5 * time.Second
 )
 
-// measurementBackoff is the least pause after a measurement, by the number of those since the last change.
+// measurementBackoff is the least pause after a measurement, by the number of those since a settled estimate changed.
 var measurementBackoff = reactor.Backoff{Min: 8 * time.Second, Max: 2 * time.Minute}
 
 // Estimate is what a peer knows about its uplink.
@@ -50,13 +50,14 @@ type estimator struct {
 
 	allowedAt, dueAt reactor.Instant
 	repeatCount      int
+	isSettled        bool    // The estimate needs no confirmation.
 	usualRate        float64 // The highest result since the last confirmed one.
 }
 
 func (e *estimator) restoreEstimate(l *Link, saved Estimate) {
 	e.Estimate, e.link, e.timer = saved, l, l.reactor.NewTimer(e.renewEstimate)
 	if saved.IsMeasured {
-		e.usualRate = getRateOrInfinity(saved.Uplink)
+		e.usualRate, e.isSettled = getRateOrInfinity(saved.Uplink), true
 		e.scheduleRenewal(estimateLifetime)
 	}
 }
@@ -98,7 +99,7 @@ func (e *estimator) scheduleRenewal(delay time.Duration) {
 
 // renewEstimate measures again, or forgets an estimate that the load does not need.
 func (e *estimator) renewEstimate() {
-	if l := e.link; l.needsMeasurement(l.heldBytes) || e.Uplink > 0 && e.repeatCount < confirmationCount {
+	if l := e.link; l.needsMeasurement(l.heldBytes) || e.Uplink > 0 && !e.isSettled {
 		e.allowedAt = 0
 		e.scheduleRenewal(measurementBackoff.Max)
 		e.requestMeasurement()
@@ -127,22 +128,25 @@ func (e *estimator) raiseEstimate(provenRate float64) {
 func (e *estimator) recordResult(result Estimate) {
 	e.running = nil
 	e.repeatCount++
-	if result.IsMeasured {
+	wasSettled := e.isSettled
+	if e.isSettled = false; result.IsMeasured {
 		previous, rate := getRateOrInfinity(e.Uplink), getRateOrInfinity(result.Uplink)
-		if min(previous, rate) < unchangedShare*max(previous, rate) {
+		isChanged := min(previous, rate) < unchangedShare*max(previous, rate)
+		if isChanged && (wasSettled || !e.IsMeasured) {
 			e.repeatCount = 0
-		} else {
+		} else if !isChanged {
 			// Most disturbances lower a result.
 			result.Uplink = max(result.Uplink, (result.Uplink+3*e.Uplink)/4)
 		}
 		if e.Estimate = result; rate > e.usualRate || e.repeatCount >= confirmationCount {
 			e.usualRate = rate
 		}
+		e.isSettled = !isChanged && rate >= unchangedShare*e.usualRate || e.repeatCount >= confirmationCount
 		e.link.reactor.Logger.Info("uplink measured", "bytes_per_second", result.Uplink)
 	}
 	pause := measurementBackoff.GetDelay(e.repeatCount)
 	e.allowedAt = e.link.reactor.GetNow() + pause
-	if result.IsMeasured && e.repeatCount > 0 && getRateOrInfinity(e.Uplink) >= unchangedShare*e.usualRate {
+	if e.isSettled {
 		pause = estimateLifetime
 	}
 	e.scheduleRenewal(pause)
@@ -168,6 +172,10 @@ type sample struct {
 	time             reactor.Instant
 	sentBytes        int64
 	isNetworkLimited bool
+}
+
+func (s sample) getRateSince(earlier sample) float64 {
+	return float64(s.sentBytes-earlier.sentBytes) / (s.time - earlier.time).Seconds()
 }
 
 func (m *measurement) sendPadding(size int64) {
@@ -237,15 +245,15 @@ func (m *measurement) computeResult() Estimate {
 	case middle.sentBytes == first.sentBytes || middle.sentBytes == last.sentBytes:
 		return Estimate{} // A stall is no rate.
 	default:
-		return Estimate{IsMeasured: true, Uplink: int64(m.findPeakRate(len(samples) - 1))}
+		// Losses lower the final rate, and bursts of acknowledgements raise the peak.
+		return Estimate{IsMeasured: true, Uplink: int64(last.getRateSince(first)+m.findPeakRate(len(samples)-1)) / 2}
 	}
 }
 
 // findPeakRate returns the highest rate over intervalCount consecutive intervals between samples.
 func (m *measurement) findPeakRate(intervalCount int) (peakRate float64) {
 	for index, last := range m.samples[intervalCount:] {
-		first := m.samples[index]
-		peakRate = max(peakRate, float64(last.sentBytes-first.sentBytes)/(last.time-first.time).Seconds())
+		peakRate = max(peakRate, last.getRateSince(m.samples[index]))
 	}
 	return peakRate
 }

@@ -38,13 +38,14 @@ type ReadDelivery struct {
 	CopyErr error
 	// NeedsAnswer is set if CopyErr came before anything was sent. The holder then gives another answer for the same object.
 	NeedsAnswer bool
+	ByteCount   int64 // Of the body, as far as it was sent.
 	// IsDisconnected ends a batch.
 	IsDisconnected bool
 }
 
 // ReadCounters counts the objects that readers have asked for.
 type ReadCounters struct {
-	ServedCount, RefusedCount uint64
+	ServedCount, ServedByteCount, RefusedCount uint64
 }
 
 // ReadServer admits the requests of readers, and decides on each answer.
@@ -181,6 +182,7 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 	removeRead := s.budget.addRead(request.Object, length)
 	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate()}, func(delivery ReadDelivery) {
 		removeRead()
+		s.counters.ServedByteCount += uint64(delivery.ByteCount)
 		if isLarge {
 			s.largeCount--
 		}

@@ -15,12 +15,13 @@ type Status struct {
 	ActiveHandoffCount int
 	BlockedGroupCount  int           // Groups with copies here whose witness majority is unreachable.
 	Damaged            []DamagedCopy // Copies that can be neither sent nor wiped.
+	OverdueCount       int           // Copies that have been free to move for longer than the epoch and the grace period.
 	DamagedLabelCount  int           // Labels that are set aside. Their copies are unknown, or count as missing.
 	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
 	DownloadRate       int64         // Likewise, but only a lower bound.
 	HandoffPace        int64         // Bytes per second, or 0 if unlimited.
-	UplinkLimit        int64         // protocol.LoadReport.Uplink.
+	UplinkLimit        int64         // The lower of UploadRate and the volunteer's limit.
 	OldestHoldDuration time.Duration
 
 	SentCount          uint64
@@ -56,11 +57,16 @@ func (h *Holder) GetStatus() Status {
 	status.DamagedLabelCount = h.damage.labelCount
 	for _, b := range h.inventory.batches {
 		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)
+		if h.isOverdue(b) {
+			status.OverdueCount += b.currentCount
+		}
 		if b.currentCount == len(b.copies) {
 			continue
 		}
 		for _, held := range b.copies {
 			switch {
+			case held.state == stateSending && h.isOverdue(b):
+				status.OverdueCount++
 			case held.state == stateUnconfirmed:
 				status.UnconfirmedCount++
 			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked || !h.maySend()):
@@ -74,8 +80,17 @@ func (h *Holder) GetStatus() Status {
 	return status
 }
 
+// isOverdue ignores the time before a restart or the end of a pause, in which no copy could move.
+func (h *Holder) isOverdue(b *batch) bool {
+	isMovable := !b.group.isBlocked && !h.table.GetSettings().RotationPaused && h.maySend()
+	return isMovable && h.reactor.GetNow()-max(b.acquiredAt, h.scheduler.resumedAt) > h.scheduler.epoch+protocol.GracePeriod
+}
+
 // GetUplinkEstimate returns what the peer has measured of its uplink.
 func (h *Holder) GetUplinkEstimate() bandwidth.Estimate { return h.link.GetEstimate() }
+
+// GetUplink returns Status.UplinkLimit.
+func (h *Holder) GetUplink() int64 { return h.link.GetUplink() }
 
 // IsEmpty reports whether the peer has no copy and no damaged label, has lost none, and is receiving none.
 func (h *Holder) IsEmpty() bool {

@@ -59,18 +59,17 @@ func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
 	}
 }
 
-// countOutboundOnlyHolders counts the peers that can take no replica, but can rotate the group's objects among themselves.
-func (r *repairer) countOutboundOnlyHolders() int {
-	return r.table.EstimateCount(func(record protocol.PeerRecord) bool {
-		return record.Reachability.KeepsPorts && r.table.IsEligible(record.ID) && !r.leader.GetRoute().HasPeer(record.ID)
-	})
+func (r *repairer) hasOutboundOnlyHolder() bool {
+	return len(placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), 1,
+		func(id protocol.PeerID) bool { return r.table.IsOutboundOnly(id) && r.table.IsEligible(id) }, func(protocol.PeerRecord) int { return 0 })) > 0
 }
 
 // recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.
 func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason) {
 	candidates, requiredCount := r.chooseCandidates(replaced), r.getRequiredCandidateCount(reason)
-	if len(candidates) < requiredCount {
-		requiredCount = max(requiredCount-r.countOutboundOnlyHolders(), len(candidates), 1)
+	// One of the non-witnesses may be outbound-only. Two of them may have no path to each other.
+	if len(candidates) > 0 && len(candidates) < requiredCount && r.hasOutboundOnlyHolder() {
+		requiredCount--
 	}
 	if len(candidates) < requiredCount {
 		r.failRecruitment()

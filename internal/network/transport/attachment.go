@@ -18,8 +18,8 @@ const (
 
 // AttachRelay makes a dialable peer a relay of this one, until ctx ends or the connection fails.
 // lifetime ends then. Serve must have been called.
-func (e *Endpoint) AttachRelay(ctx context.Context, relay protocol.PeerID) (lifetime context.Context, err error) {
-	c, err := e.dialRelay(ctx, relay, &protocol.AttachRelay{})
+func (e *Endpoint) AttachRelay(ctx context.Context, relay protocol.PeerID, request protocol.AttachRelay) (lifetime context.Context, err error) {
+	c, err := e.dialRelay(ctx, relay, &request)
 	if err != nil {
 		return nil, err
 	}

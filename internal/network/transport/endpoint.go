@@ -92,6 +92,7 @@ type Endpoint struct {
 	links                 map[protocol.PeerID]*link
 	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.
 	attachments           map[protocol.PeerID]*attachedPeer // The peers for which this one relays.
+	isSlowRelay           bool
 	spliceCount           int
 	reversalWaiters       map[protocol.PeerID][]chan *connection
 	flushQueue            []*controlConnection

@@ -24,6 +24,7 @@ type link struct {
 	queue      sendQueue          // Envelopes that wait for a connection.
 	isDialling bool
 	failure    dialFailure
+	offers     []protocol.Envelope // Those that need a data connection. The first is being sent.
 }
 
 // dialFailure is the backoff state after a failed dial.
@@ -36,7 +37,7 @@ type dialFailure struct {
 }
 
 func (l *link) isUnused(now time.Time) bool {
-	return l.current == nil && !l.isDialling && now.Sub(l.failure.retryAt) > redialBackoff.Max
+	return l.current == nil && !l.isDialling && len(l.offers) == 0 && now.Sub(l.failure.retryAt) > redialBackoff.Max
 }
 
 // provesDirectPath reports whether an answer on the link would show that a handoff can connect too.
@@ -50,7 +51,7 @@ func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if l := e.getLinkLocked(peer); !l.provesDirectPath() && isHandoffOffer(envelope.Body.Message) {
-		e.startLocked(func() { e.sendOffer(peer, envelope) })
+		e.queueOfferLocked(peer, l, envelope)
 	} else {
 		e.sendOnLinkLocked(peer, l, envelope)
 	}

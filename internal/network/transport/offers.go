@@ -13,19 +13,33 @@ func isHandoffOffer(request protocol.Message) bool {
 	return isOffer && offer.Purpose != protocol.PurposeStore
 }
 
+// queueOfferLocked sends the offers to one peer in turn, so that an unreachable peer costs one dial at a time.
+func (e *Endpoint) queueOfferLocked(peer protocol.PeerID, l *link, envelope protocol.Envelope) {
+	const maxQueuedCount = 32
+	if len(l.offers) == maxQueuedCount {
+		e.statistics.DroppedCount++
+	} else if l.offers = append(l.offers, envelope); len(l.offers) == 1 {
+		e.startLocked(func() { e.sendOffer(peer, l, envelope) })
+	}
+}
+
 // sendOffer runs the call of an envelope as one exchange, and delivers the reply like that of a control connection.
-func (e *Endpoint) sendOffer(peer protocol.PeerID, envelope protocol.Envelope) {
+// A failure also discards the offers behind it.
+func (e *Endpoint) sendOffer(peer protocol.PeerID, l *link, envelope protocol.Envelope) {
 	remote, reply, err := e.exchangeMessage(e.lifetime, peer, envelope.Body.Message)
+	e.mutex.Lock()
+	if l.offers = l.offers[1:]; err != nil || len(l.offers) == 0 {
+		l.offers = nil
+	} else {
+		next := l.offers[0]
+		e.startLocked(func() { e.sendOffer(peer, l, next) })
+	}
+	isDisconnected := l.current == nil && !l.isDialling
+	e.mutex.Unlock()
 	if err == nil {
 		envelope.IsReply, envelope.Body.Message = true, reply
 		e.config.Deliver(remote, []protocol.Envelope{envelope}, func(protocol.Envelope) {})
-		return
-	}
-	e.mutex.Lock()
-	l := e.getLinkLocked(peer)
-	isDisconnected := l.current == nil && !l.isDialling
-	e.mutex.Unlock()
-	if isDisconnected {
+	} else if isDisconnected {
 		e.config.ReportDisconnect(peer, err)
 	}
 }

@@ -51,3 +51,19 @@ func TestOfferToAStoppedPeerReportsADisconnect(t *testing.T) {
 	sender.sendMessage(2, 7, &protocol.Offer{})
 	testassert.RequireCode(t, receiveValue(t, sender.disconnects), protocol.CodeUnreachable)
 }
+
+func TestOffersToOnePeerShareOneDial(t *testing.T) {
+	const offerCount = 20
+	archive := newTestArchive(t)
+	sender := archive.startPeer(1, Options{})
+	archive.startPeer(2, Options{})
+	for call := range uint64(offerCount) {
+		sender.sendMessage(2, call+1, &protocol.Offer{})
+	}
+	for range offerCount {
+		receiveValue(t, sender.arrivals)
+	}
+	if count := sender.GetStatistics().DialCount; count != 1 {
+		t.Errorf("dial count is %d, expected 1", count)
+	}
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// maxAttachmentCount suffices while at least 3% of the peers are dialable.
 	maxAttachmentCount = 64
+	// Below minRelayUplink bytes per second, a peer relays only for those that find no other.
+	minRelayUplink = 10e6 / 8
 	// maxSpliceCount bounds the connections that a relay carries, and maxTargetSpliceCount those to one peer.
 	maxSpliceCount       = 1024
 	maxTargetSpliceCount = 256
@@ -21,9 +23,10 @@ const (
 // attachedPeer is a relay's side of an attachment. Its mutable fields belong to the Endpoint's mutex.
 type attachedPeer struct {
 	*connection
-	writeMutex  sync.Mutex
-	legs        chan *connection // One is spare, so that a splice need not wait for a new one. It is closed with the attachment.
-	spliceCount int
+	writeMutex     sync.Mutex
+	legs           chan *connection // One is spare, so that a splice need not wait for a new one. It is closed with the attachment.
+	spliceCount    int
+	hasAlternative bool
 }
 
 // serveRelayRequest reports whether request is for a relay, and if so takes ownership of the connection.
@@ -31,7 +34,7 @@ func (e *Endpoint) serveRelayRequest(c *connection, request protocol.Message) bo
 	var serve func() error
 	switch request := request.(type) {
 	case *protocol.AttachRelay:
-		serve = func() error { return e.serveAttachment(c) }
+		serve = func() error { return e.serveAttachment(c, request) }
 	case *protocol.OfferRelayLeg:
 		serve = func() error { return e.acceptLeg(c) }
 	case *protocol.Splice:
@@ -49,8 +52,8 @@ func (e *Endpoint) serveRelayRequest(c *connection, request protocol.Message) bo
 }
 
 // serveAttachment returns the reason for a refusal, or nil once it has closed the connection.
-func (e *Endpoint) serveAttachment(c *connection) error {
-	attached := &attachedPeer{connection: c, legs: make(chan *connection, maxTargetSpliceCount)}
+func (e *Endpoint) serveAttachment(c *connection, request *protocol.AttachRelay) error {
+	attached := &attachedPeer{connection: c, legs: make(chan *connection, maxTargetSpliceCount), hasAlternative: request.HasAlternative}
 	c.socket.stallTimeout = attachmentTimeout
 	// No other message may precede the reply.
 	attached.writeMutex.Lock()
@@ -74,6 +77,9 @@ func (e *Endpoint) serveAttachment(c *connection) error {
 func (e *Endpoint) addAttachment(attached *attachedPeer) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.isSlowRelay && attached.hasAlternative {
+		return protocol.NewError(protocol.CodeOverloaded, "the uplink of peer %s is too slow for a relay", e.config.Identity.ID)
+	}
 	if previous := e.attachments[attached.remote.ID]; previous != nil {
 		previous.closeLocked(errClosed)
 	} else if len(e.attachments) >= maxAttachmentCount {
@@ -81,6 +87,20 @@ func (e *Endpoint) addAttachment(attached *attachedPeer) error {
 	}
 	e.attachments[attached.remote.ID] = attached
 	return nil
+}
+
+// UpdateUplink takes the uplink's bytes per second, or 0 if it has no known limit. While that is too slow for a relay, each call
+// ends one attachment that has an alternative. A peer thus seldom loses both of its relays at once.
+func (e *Endpoint) UpdateUplink(uplink int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSlowRelay = uplink > 0 && uplink < minRelayUplink
+	for _, attached := range e.attachments {
+		if e.isSlowRelay && attached.hasAlternative {
+			attached.closeLocked(errClosed)
+			return
+		}
+	}
 }
 
 func (e *Endpoint) removeAttachment(attached *attachedPeer) {
@@ -176,6 +196,8 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 		// The ends close an idle connection, so the relay need only detect that one has vanished.
 		c.socket.stallTimeout = 0
 		_ = c.socket.SetDeadline(time.Time{}) // If the socket is closed, the next read fails too.
+		c.socket.enableKeepAlive()
+		// The sender sees no progress while its last bytes wait here.
 		c.socket.enableKeepAlive(legKeepAliveDelay)
 		defer func() { _ = c.close(errClosed) }()
 	}

@@ -25,7 +25,7 @@ func (a *testArchive) startOutboundOnlyPeer(id protocol.PeerID, relays ...*testE
 	})
 	reachability := protocol.Reachability{IsOutboundOnly: true}
 	for slot, relay := range relays {
-		testassert.RequireValue(peer.AttachRelay(a.t.Context(), relay.id))
+		testassert.RequireValue(peer.AttachRelay(a.t.Context(), relay.id, protocol.AttachRelay{}))
 		reachability.Relays[slot] = relay.id
 	}
 	a.addresses.Delete(id)
@@ -125,6 +125,6 @@ func TestRelayRefusesAttachmentsBeyondItsLimit(t *testing.T) {
 	for index := range maxAttachmentCount {
 		archive.startOutboundOnlyPeer(protocol.PeerID(1000+index), relay)
 	}
-	_, err := archive.startPeer(2, Options{}).AttachRelay(t.Context(), relay.id)
+	_, err := archive.startPeer(2, Options{}).AttachRelay(t.Context(), relay.id, protocol.AttachRelay{})
 	testassert.RequireErrorText(t, err, "limit of 64 peers")
 }

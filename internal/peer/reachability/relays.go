@@ -13,6 +13,7 @@ import (
 const (
 	// relayCandidateCount random peers compete for each attachment, and the first to answer is the nearest.
 	relayCandidateCount = 3
+	relayDrawCount      = 3
 	candidateTimeout    = 3 * time.Second
 	// relayReviewInterval bounds how long a peer overlooks that its relay is evacuating.
 	relayReviewInterval = 5 * time.Second
@@ -60,7 +61,7 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 func (m *Monitor) restoreAttachments(ctx context.Context, attachments *[protocol.RelayCount]attachment) {
 	var dials sync.WaitGroup
 	for slot, relay := range m.getSelf().Reachability.Relays {
-		dials.Go(func() { attachments[slot] = m.attachTo(ctx, relay) })
+		dials.Go(func() { attachments[slot] = m.attachTo(ctx, relay, protocol.AttachRelay{HasAlternative: true}) })
 	}
 	dials.Wait()
 }
@@ -83,10 +84,7 @@ func (m *Monitor) repairAttachments(ctx context.Context, attachments *[protocol.
 			isSuitable = m.canRelay(record)
 		})
 		if !isSuitable {
-			candidates := m.choosePeers(relayCandidateCount, func(record protocol.PeerRecord) bool {
-				return m.canRelay(record) && !slices.Contains(relays[:], record.ID)
-			})
-			if next := m.attachToNearest(ctx, candidates); next.relay != 0 {
+			if next := m.findRelay(ctx, relays[:]); next.relay != 0 {
 				attachments[slot].replaceWith(next)
 				relays[slot] = next.relay
 			}
@@ -97,6 +95,17 @@ func (m *Monitor) repairAttachments(ctx context.Context, attachments *[protocol.
 		return attachmentDelay
 	}
 	return relayReviewInterval
+}
+
+// findRelay attaches to a peer that is not in excluded, or returns the zero value. Only its last draw accepts a slow uplink.
+func (m *Monitor) findRelay(ctx context.Context, excluded []protocol.PeerID) (found attachment) {
+	for draw := 1; draw <= relayDrawCount && found.relay == 0; draw++ {
+		candidates := m.choosePeers(relayCandidateCount, func(record protocol.PeerRecord) bool {
+			return m.canRelay(record) && !slices.Contains(excluded, record.ID)
+		})
+		found = m.attachToNearest(ctx, candidates, protocol.AttachRelay{HasAlternative: draw < relayDrawCount})
+	}
+	return found
 }
 
 func (m *Monitor) canRelay(record protocol.PeerRecord) bool {
@@ -112,7 +121,7 @@ func (m *Monitor) publishRelays(relays [protocol.RelayCount]protocol.PeerID) {
 }
 
 // attachToNearest tries the candidates in the order in which they answer a Ping. It returns the zero value if none accepts.
-func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.PeerRecord) attachment {
+func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.PeerRecord, request protocol.AttachRelay) attachment {
 	answers := make(chan protocol.PeerID, len(candidates)) // Zero for no answer.
 	m.Host.Run(func() {
 		for _, candidate := range candidates {
@@ -130,7 +139,7 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 		case relay = <-answers:
 		case <-ctx.Done():
 		}
-		if attached := m.attachTo(ctx, relay); attached.relay != 0 {
+		if attached := m.attachTo(ctx, relay, request); attached.relay != 0 {
 			return attached
 		}
 	}
@@ -138,12 +147,12 @@ func (m *Monitor) attachToNearest(ctx context.Context, candidates []protocol.Pee
 }
 
 // attachTo returns the zero value if relay is zero or does not accept.
-func (m *Monitor) attachTo(ctx context.Context, relay protocol.PeerID) attachment {
+func (m *Monitor) attachTo(ctx context.Context, relay protocol.PeerID, request protocol.AttachRelay) attachment {
 	if relay == 0 {
 		return attachment{}
 	}
 	ctx, detach := context.WithCancel(ctx)
-	lifetime, err := m.Host.Endpoint.AttachRelay(ctx, relay)
+	lifetime, err := m.Host.Endpoint.AttachRelay(ctx, relay, request)
 	if err != nil {
 		detach()
 		m.Logger.Debug("attaching to a relay failed", "relay", relay, "error", err)

@@ -77,7 +77,8 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{checkState(report)}}
 		if !report.IsRevoked { // No peer answers the probes of a revoked one.
 			diagnosis.Checks = append(diagnosis.Checks,
-				checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations), checkClock(report.Observations))
+				checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations), checkClock(report.Observations),
+				checkRotation(&report.Status))
 		}
 	} else {
 		obstacle := classifyMissingSocket(directory)
@@ -151,6 +152,24 @@ func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observ
 			withNextStep("if that lasts, correct 'advertise' in peer.toml")
 	}
 	return newCheck("network", health.LevelOK, "%d of %d other peers that answered connected to %s", len(reached), len(observations), address)
+}
+
+func checkRotation(status *protocol.PeerStatus) Check {
+	holder := &status.Holder
+	if holder.OverdueCount == 0 {
+		return newCheck("rotation", health.LevelOK, "no document that can move is overdue")
+	}
+	check := newCheck("rotation", health.LevelFailed, "%d documents are overdue although their witnesses answer", holder.OverdueCount)
+	switch {
+	case holder.LacksReceiver && status.Record.Reachability.IsOutboundOnly:
+		return check.withNextStep("forward this peer's port, or tell the administrator that no peer that it can reach accepts them")
+	case holder.LacksReceiver:
+		return check.withNextStep("tell the administrator that no peer accepts them")
+	case holder.UplinkLimit > 0:
+		return check.withNextStep("free the uplink or raise 'max_upload', because this peer sends at most %s", units.Rate(holder.UplinkLimit))
+	default:
+		return check.withNextStep("look for \"handoffs keep failing\" in the log, and tell the administrator")
+	}
 }
 
 func checkRelays(paths protocol.Reachability, port string) Check {
