@@ -33,7 +33,7 @@ func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
 	if held == nil {
 		return
 	}
-	if !held.batch.recordAnnouncement(announcement) || len(s.announced) == maxAnnouncementCount || s.budget.checkRead(held.label.Object, s.GetRate()) != nil {
+	if !held.batch.recordAnnouncement(announcement) || len(s.announced) == maxAnnouncementCount || s.limiter.checkRate(held.label.Object, s.GetRate()) != nil {
 		return
 	}
 	read := &announcedRead{object: held.label.Object, expiresAt: h.reactor.GetNow() + announcementLifetime}

@@ -6,18 +6,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// These limits bound memory on any link. On a measured one, readBudget usually refuses first.
-const (
-	maxReadCount = 1024
-	// maxLargeReadCount bounds the buffers that slow readers can occupy. A read of at most
-	// smallReadSize bytes fits a socket buffer, so it neither waits for its reader nor counts here.
-	maxLargeReadCount = 128
-	smallReadSize     = 32 << 10
-	// maxReadBatchCount is a limit of its own, so that batches take no slot from single reads.
-	maxReadBatchCount = 16
-	// maxConfirmationCount bounds how often one read follows a copy that is wiped after its confirmation.
-	maxConfirmationCount = 3
-)
+// maxConfirmationCount bounds how often one read follows a copy that is wiped after its confirmation.
+const maxConfirmationCount = 3
 
 // ReadResponder sends one answer on a reader's connection, and runs done as a later event.
 type ReadResponder func(answer ReadAnswer, done func(ReadDelivery))
@@ -50,11 +40,10 @@ type ReadCounters struct {
 
 // ReadServer admits the requests of readers, and decides on each answer.
 type ReadServer struct {
-	holder                              *Holder
-	activeCount, largeCount, batchCount int
-	counters                            ReadCounters
-	announced                           map[protocol.ReadAnnouncement]*announcedRead
-	budget                              readBudget
+	holder    *Holder
+	counters  ReadCounters
+	announced map[protocol.ReadAnnouncement]*announcedRead
+	limiter   readLimiter
 }
 
 // confirmation is the group's answer about one object.
@@ -76,17 +65,16 @@ func (s *ReadServer) GetCounters() ReadCounters { return s.counters }
 
 // ServeRead answers request with the copy, a redirect or a refusal.
 func (s *ReadServer) ServeRead(request *protocol.ReadRequest, respond ReadResponder) {
-	if s.activeCount == maxReadCount {
-		s.refuseRead(s.newOverloadError(maxReadCount, "reads"), respond, func(ReadDelivery) {})
-		return
+	// A refusal costs no confirmation.
+	err := s.limiter.checkRate(request.Object, s.GetRate())
+	if err == nil {
+		err = s.limiter.acquireSlot(slotRead)
 	}
-	// The refusal costs no confirmation.
-	if err := s.budget.checkRead(request.Object, s.GetRate()); err != nil {
+	if err != nil {
 		s.refuseRead(err, respond, func(ReadDelivery) {})
 		return
 	}
-	s.activeCount++
-	s.confirmAndAnswer(request, maxConfirmationCount-1, respond, func(ReadDelivery) { s.activeCount-- })
+	s.confirmAndAnswer(request, maxConfirmationCount-1, respond, func(ReadDelivery) { s.limiter.releaseSlot(slotRead) })
 }
 
 // ServeReadBatch answers each object of request in order, or returns the reason for which it answers none.
@@ -97,19 +85,19 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 		return protocol.NewError(protocol.CodeInvalid, "read batch has %d objects, expected 1 to %d", objectCount, protocol.MaxReadBatchCount)
 	}
 	confirmations, remainingCount := make([]confirmation, objectCount), objectCount
+	refusal := s.limiter.acquireSlot(slotBatch)
 	var answerFrom func(index int)
 	answerFrom = func(index int) {
 		single := &protocol.ReadRequest{Object: request.Objects[index], Length: request.Length}
 		s.answerRead(single, confirmations[index], 0, respond, func(delivery ReadDelivery) {
-			if index+1 == objectCount || delivery.IsDisconnected {
-				s.batchCount--
-			} else {
+			if index+1 < objectCount && !delivery.IsDisconnected {
 				answerFrom(index + 1)
+			} else if refusal == nil {
+				s.limiter.releaseSlot(slotBatch)
 			}
 		})
 	}
-	if s.batchCount++; s.batchCount > maxReadBatchCount {
-		refusal := s.newOverloadError(maxReadBatchCount, "read batches")
+	if refusal != nil {
 		for index := range confirmations {
 			confirmations[index].err = refusal
 		}
@@ -165,27 +153,16 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 }
 
 func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmation, respond ReadResponder, done func(ReadDelivery)) {
-	if err := s.budget.checkRead(request.Object, s.GetRate()); err != nil {
-		done(ReadDelivery{CopyErr: protocol.NewError(protocol.CodeOverloaded, "%v", err), NeedsAnswer: true})
+	offset, length := clampRange(request, confirmed.size)
+	releaseBody, err := s.limiter.admitBody(request.Object, length, s.GetRate())
+	if err != nil {
+		done(ReadDelivery{CopyErr: err, NeedsAnswer: true})
 		return
 	}
-	offset, length := clampRange(request, confirmed.size)
-	isLarge := length > smallReadSize
-	if isLarge {
-		if s.largeCount == maxLargeReadCount {
-			done(ReadDelivery{CopyErr: s.newOverloadError(maxLargeReadCount, "large reads"), NeedsAnswer: true})
-			return
-		}
-		s.largeCount++
-	}
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
-	removeRead := s.budget.addRead(request.Object, length)
 	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate()}, func(delivery ReadDelivery) {
-		removeRead()
+		releaseBody()
 		s.counters.ServedByteCount += uint64(delivery.ByteCount)
-		if isLarge {
-			s.largeCount--
-		}
 		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {
 			group := request.Object.GetGroup(s.holder.table.GetArchive().GroupCount)
 			s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})
@@ -199,9 +176,8 @@ func (s *ReadServer) refuseRead(cause error, respond ReadResponder, done func(Re
 	respond(ReadAnswer{Refusal: protocol.ConvertError(cause)}, done)
 }
 
-func (s *ReadServer) newOverloadError(limit int, requestKind string) error {
-	return protocol.NewError(protocol.CodeOverloaded, "peer %s is serving its limit of %d %s", s.holder.reactor.Self, limit, requestKind)
-}
+// GetRate returns the bytes per second that reads may use now, or 0 for no limit.
+func (s *ReadServer) GetRate() int64 { return s.holder.link.GetReadRate() }
 
 func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64) {
 	offset = min(max(request.Offset, 0), size)

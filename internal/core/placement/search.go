@@ -20,6 +20,8 @@ const (
 	// The first limitedOfferCount offers carry the ShareLimit, and more while all peers are full.
 	// Later ones go first to the least loaded peer that declined.
 	limitedOfferCount = 8
+	// On full links each offer is slow, and long searches would leave the uplink idle. After limitedDuration, nearly any peer will do.
+	limitedDuration = time.Second
 	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
 	minComparisonDelay = 250 * time.Millisecond
 	// While the size of a transfer would make every candidate late by more than toleratedLateness, a search
@@ -104,6 +106,8 @@ func (s *runningSearch) isLimitLifted() bool {
 	case len(s.declined) == 0:
 		return len(s.asked) >= limitedOfferCount
 	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
+		return true
+	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > limitedDuration && s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
 		return true
 	case s.Scale.getUtilization(s.declined[0].Load) >= 1:
 		return len(s.asked) >= CandidateCount

@@ -151,8 +151,8 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	search.DrawCandidates = func(isNew func(protocol.PeerID) bool) []protocol.PeerID {
 		return placement.ChoosePeers(p.reactor, p.table, route, placement.CandidateCount, isNew,
 			func(record protocol.PeerRecord) int {
-				// A store to an outbound-only peer uses the uplink of its relay.
-				if isLarge && record.Reachability.IsOutboundOnly {
+				// An import to outbound-only peers would fill the uplinks of their relays.
+				if isLarge && len(request.Items) > 1 && record.Reachability.IsOutboundOnly {
 					return 2*getPenalty(record.ID) + 1
 				}
 				return 2 * getPenalty(record.ID)

@@ -1,0 +1,85 @@
+package holder
+
+import "custody/internal/protocol"
+
+const (
+	// minReadRate is the bytes per second that each admitted read can count on, unless the link has less than minReadBudget.
+	minReadRate   = 32 << 10
+	minReadBudget = 4 * minReadRate
+	// A body of at most smallReadSize bytes fits a socket buffer, so it does not wait for its reader.
+	smallReadSize = 32 << 10
+)
+
+// readSlot is a kind of work whose concurrency is bounded on any link, which bounds memory.
+type readSlot uint8
+
+const (
+	slotRead      readSlot = iota
+	slotBatch              // So that batches take no slot from single reads.
+	slotLargeBody          // So that slow readers cannot occupy all buffers.
+)
+
+var readSlotLimits = [...]struct {
+	count       int
+	description string
+}{slotRead: {1024, "reads"}, slotBatch: {16, "read batches"}, slotLargeBody: {128, "large reads"}}
+
+// readLimiter decides which reads a holder admits. On a link with a limit, those are as many as the
+// rate that it leaves them can keep moving, and one document gets at most half of them.
+type readLimiter struct {
+	slotCounts [len(readSlotLimits)]int
+	total      int64 // Bytes per second, as are the values of byObject.
+	byObject   map[protocol.ObjectID]int64
+}
+
+// acquireSlot returns the reason for a refusal, or else the caller must call releaseSlot.
+func (l *readLimiter) acquireSlot(slot readSlot) error {
+	if limit := readSlotLimits[slot]; l.slotCounts[slot] == limit.count {
+		return protocol.NewError(protocol.CodeOverloaded, "the holder is serving its limit of %d %s", limit.count, limit.description)
+	}
+	l.slotCounts[slot]++
+	return nil
+}
+
+func (l *readLimiter) releaseSlot(slot readSlot) { l.slotCounts[slot]-- }
+
+// checkRate returns the reason for which a further read of object must be refused, or nil. A readRate of 0 is unlimited.
+func (l *readLimiter) checkRate(object protocol.ObjectID, readRate int64) error {
+	switch budget := max(readRate, minReadBudget); {
+	case readRate == 0:
+		return nil
+	case l.byObject[object] >= min(budget, int64(readSlotLimits[slotLargeBody].count)*minReadRate)/2:
+		return protocol.NewError(protocol.CodeObjectBusy,
+			"other reads of this document use its share of the %d bytes per second that the holder's uplink has for reads", readRate)
+	case l.total >= budget:
+		return protocol.NewError(protocol.CodeOverloaded, "other reads use the %d bytes per second that the holder's uplink has for reads", readRate)
+	default:
+		return nil
+	}
+}
+
+// admitBody counts a body of length bytes until release is called, or returns the reason for a refusal.
+func (l *readLimiter) admitBody(object protocol.ObjectID, length, readRate int64) (release func(), err error) {
+	if err := l.checkRate(object, readRate); err != nil {
+		return nil, protocol.NewError(protocol.CodeOverloaded, "%v", err)
+	}
+	if length > smallReadSize {
+		if err := l.acquireSlot(slotLargeBody); err != nil {
+			return nil, err
+		}
+	}
+	if l.byObject == nil {
+		l.byObject = map[protocol.ObjectID]int64{}
+	}
+	weight := min(length, minReadRate)
+	l.total += weight
+	l.byObject[object] += weight
+	return func() {
+		if l.total -= weight; length > smallReadSize {
+			l.releaseSlot(slotLargeBody)
+		}
+		if l.byObject[object] -= weight; l.byObject[object] == 0 {
+			delete(l.byObject, object)
+		}
+	}, nil
+}
