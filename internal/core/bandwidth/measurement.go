@@ -169,18 +169,16 @@ type measurement struct {
 }
 
 type sample struct {
-	time             reactor.Instant
-	sentBytes        int64
-	isNetworkLimited bool
-}
-
-func (s sample) getRateSince(earlier sample) float64 {
-	return float64(s.sentBytes-earlier.sentBytes) / (s.time - earlier.time).Seconds()
+	time                   reactor.Instant
+	sentBytes, servedBytes int64
+	isNetworkLimited       bool
 }
 
 func (m *measurement) sendPadding(size int64) {
 	m.startedAt = m.link.reactor.GetNow()
-	streams := m.link.config.SendPadding(paddingStreamCount, size, func(err error) {
+	// Running handoffs have no rate limit meanwhile, and replace some of the padding.
+	count := max(paddingStreamCount-len(m.link.listStreaming())/2, paddingStreamCount/2)
+	streams := m.link.config.SendPadding(count, size, func(err error) {
 		if m.pendingCount--; err == nil {
 			m.successCount++
 		}
@@ -202,7 +200,10 @@ func (m *measurement) takeSample() {
 			limitedCount++
 		}
 	}
-	latest := sample{l.reactor.GetNow(), l.deliveredBytes + int64(l.config.Shaper.GetByteCounts().Served), limitedCount > 0 && 2*limitedCount >= m.pendingCount}
+	latest := sample{
+		time: l.reactor.GetNow(), sentBytes: l.deliveredBytes, servedBytes: int64(l.config.Shaper.GetByteCounts().Served),
+		isNetworkLimited: limitedCount > 0 && 2*limitedCount >= m.pendingCount,
+	}
 	if limitedCount > 0 && !m.isPastTrial {
 		m.isPastTrial, m.samples = true, nil
 		m.sendPadding(protocol.MaxPaddingSize)
@@ -245,15 +246,17 @@ func (m *measurement) computeResult() Estimate {
 	case middle.sentBytes == first.sentBytes || middle.sentBytes == last.sentBytes:
 		return Estimate{} // A stall is no rate.
 	default:
-		// Losses lower the final rate, and bursts of acknowledgements raise the peak.
-		return Estimate{IsMeasured: true, Uplink: int64(last.getRateSince(first)+m.findPeakRate(len(samples)-1)) / 2}
+		// A burst of served bytes may still be in the kernel's buffers, so only their sustained rate counts.
+		servedRate := 2 * float64(min(middle.servedBytes-first.servedBytes, last.servedBytes-middle.servedBytes)) / (last.time - first.time).Seconds()
+		return Estimate{IsMeasured: true, Uplink: int64(m.findPeakRate(len(samples)-1) + servedRate)}
 	}
 }
 
 // findPeakRate returns the highest rate over intervalCount consecutive intervals between samples.
 func (m *measurement) findPeakRate(intervalCount int) (peakRate float64) {
 	for index, last := range m.samples[intervalCount:] {
-		peakRate = max(peakRate, last.getRateSince(m.samples[index]))
+		first := m.samples[index]
+		peakRate = max(peakRate, float64(last.sentBytes-first.sentBytes)/(last.time-first.time).Seconds())
 	}
 	return peakRate
 }

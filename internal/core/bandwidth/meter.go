@@ -13,8 +13,8 @@ const (
 	peakHalfLife   = 20 * time.Minute
 	relayHalfLife  = 4 * time.Second
 	// The uplink is measured again after the network has held most streams, and their sum, below slowShare of the expected rate for slowDuration.
-	slowShare    = 0.75
-	slowDuration = 3 * time.Second
+	slowShare    = 0.6
+	slowDuration = 4 * time.Second
 )
 
 // meter holds the rates of the peer's traffic.

@@ -107,7 +107,8 @@ func (s *runningSearch) isLimitLifted() bool {
 		return len(s.asked) >= limitedOfferCount
 	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
 		return true
-	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > limitedDuration && s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
+	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > cmp.Or(s.TimeLimit/2, limitedDuration) &&
+		s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
 		return true
 	case s.Scale.getUtilization(s.declined[0].Load) >= 1:
 		return len(s.asked) >= CandidateCount
