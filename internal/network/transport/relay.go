@@ -196,9 +196,9 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 		// The ends close an idle connection, so the relay need only detect that one has vanished.
 		c.socket.stallTimeout = 0
 		_ = c.socket.SetDeadline(time.Time{}) // If the socket is closed, the next read fails too.
-		c.socket.enableKeepAlive()
-		// The sender sees no progress while its last bytes wait here.
 		c.socket.enableKeepAlive(legKeepAliveDelay)
+		// The sender sees no progress while its last bytes wait here.
+		c.socket.limitUnsentBytes(shapedUnsentSize)
 		defer func() { _ = c.close(errClosed) }()
 	}
 	ended := make(chan struct{}, 2)
