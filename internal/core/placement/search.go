@@ -131,9 +131,9 @@ func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protoc
 		offer.ShareLimit = protocol.ShareLimit{}
 	}
 	if isLimitLifted && len(s.declined) > 0 {
-		// Concurrent searches choose the same peer, which must still decline those that would make it late.
-		if s.Scale.getUtilization(s.declined[0].Load) < 1 {
-			offer.ShareLimit.UploadDuration = s.Scale.GetUploadBudget()
+		// Concurrent searches choose the same peer, which must decline again once they have raised its load.
+		if utilization := s.Scale.getUtilization(s.declined[0].Load); utilization < 1 {
+			offer.ShareLimit.UploadDuration = time.Duration(min(utilization+loadTolerance/2, 1) * float64(s.Scale.GetUploadBudget()))
 		}
 		candidate, s.declined = s.declined[0].ID, s.declined[1:]
 	} else if len(s.Candidates) > 0 {
