@@ -109,9 +109,8 @@ func TestNearlyFullArchiveRotatesInSmallerBatches(t *testing.T) {
 	})
 }
 
-// storeLargeDocuments overwrites the first count objects.
-func (c *cluster) storeLargeDocuments(count int, size int64) {
-	for _, object := range c.objects[:count] {
+func (c *cluster) storeLargeDocuments(objects []protocol.ObjectID, size int64) {
+	for _, object := range objects {
 		var op *operation
 		c.runOperations(1, func(cl *client, _ int, done func()) {
 			op = cl.storeObjects([]protocol.ObjectID{object}, size, false, done)[0]
@@ -124,8 +123,10 @@ func TestSlowPeerSendsLargerDocumentsWithoutRestarts(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.2), func(c *cluster) {
 		c.setUplinks(0.2, 1, 1, 1)
+		objects := c.objects
+		c.objects = objects[:len(objects)-40]
 		c.importDocuments()
-		c.storeLargeDocuments(40, 8_000_000)
+		c.storeLargeDocuments(objects[len(c.objects):], 8_000_000)
 		figures := c.assertTimelyRotation(t, 4*c.epoch)
 		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 	})
@@ -142,7 +143,7 @@ func TestLargeDocumentFindsTheFewFastPeers(t *testing.T) {
 			}
 		}
 		c.RunFor(c.epoch)
-		c.storeLargeDocuments(len(c.objects), 64<<20)
+		c.storeLargeDocuments(c.objects, 64<<20)
 		longest := c.measureRotation(10 * c.epoch).longestHoldDuration
 		c.assertTrue(longest <= c.epoch+protocol.GracePeriod, "the longest hold duration is %s, expected at most %s", longest, c.epoch+protocol.GracePeriod)
 	})
