@@ -52,7 +52,7 @@ func (c *Client) startMonitor(peer protocol.PeerID, exchange Exchange, failureCo
 		client: c, ping: pingKey{peer, probeTimeouts.GetDelay(failureCount)},
 		exchange: exchange, stallTimeout: stallTimeout, startedAt: now, checkedAt: now, progressAt: now,
 	}
-	m.timer = c.reactor.RunAfter(min(probeInterval, stallTimeout), m.checkProgress)
+	m.timer = c.reactor.RunAfter(min(c.reactor.ScaleTimeout(probeInterval), stallTimeout), m.checkProgress)
 	return m
 }
 
@@ -110,7 +110,7 @@ func (c *Client) sharePing(key pingKey, done func(error)) {
 	if c.pings[key] = append(c.pings[key], done); len(c.pings[key]) > 1 {
 		return
 	}
-	reactor.Call(c.reactor, key.peer, &protocol.Ping{}, key.timeout, func(_ *protocol.Done, err error) {
+	reactor.Call(c.reactor, key.peer, &protocol.Ping{}, c.reactor.ScaleTimeout(key.timeout), func(_ *protocol.Done, err error) {
 		callbacks := c.pings[key]
 		delete(c.pings, key)
 		for _, callback := range callbacks {

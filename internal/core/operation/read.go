@@ -138,7 +138,7 @@ func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
 	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.suspects.hasPeer(r.location.Holder) {
-		r.cacheTimer = r.client.reactor.RunAfter(cacheCheckDelay, r.checkCachedHolder)
+		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
 		r.askHolder(r.location.Holder)
 	} else {
 		r.locateHolder()

@@ -143,7 +143,7 @@ func (d *readRound) askMajority() {
 	voters, hedgeDelay := r.rankVoters(d.group), time.Duration(0)
 	for rank, peer := range voters {
 		if rank == len(voters)/2 {
-			hedgeDelay = r.getReadHedgeDelay(peer)
+			hedgeDelay = r.getReadHedgeDelay(peer, voters[min(rank+1, len(voters)-1)])
 		}
 		if rank <= len(voters)/2 || r.needsMeasurement(peer, voters[len(voters)/2]) {
 			d.askVoter(peer)

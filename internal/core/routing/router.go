@@ -124,8 +124,8 @@ func (c *groupCall) sendNext() {
 		return
 	}
 	if isAnsweredLocally(&c.request) {
-		c.timer.Reset(min(c.router.getReadHedgeDelay(target), remaining))
 		c.askPeer(target, false)
+		c.timer.Reset(min(c.router.getReadHedgeDelay(target, c.chooseTarget()), remaining))
 		c.measureAnotherWitness()
 		return
 	}

@@ -90,9 +90,14 @@ func (r *Router) hasFailed(peer protocol.PeerID) bool {
 	return delay != nil && delay.hasFailed || r.reactor.IsSuspect(peer)
 }
 
-// getReadHedgeDelay returns the time after which a read no longer relies on peer.
-func (r *Router) getReadHedgeDelay(peer protocol.PeerID) time.Duration {
-	return min(minReadHedgeDelay+r.estimateDelay(peer)*3/2, r.reactor.ScaleTimeout(maxReadHedgeDelay))
+// getReadHedgeDelay returns the time after which a read no longer relies on peer, and asks next.
+// A handshake costs as much as ten calls, and would prolong an overload that has made peer late.
+func (r *Router) getReadHedgeDelay(peer, next protocol.PeerID) time.Duration {
+	delay := min(minReadHedgeDelay+r.estimateDelay(peer)*3/2, r.reactor.ScaleTimeout(maxReadHedgeDelay))
+	if !r.reactor.IsConnected(next) {
+		return max(delay, r.reactor.ScaleTimeout(coldRoundTripCount*assumedRoundTrip))
+	}
+	return delay
 }
 
 // needsMeasurement reports whether a read should ask peer although it relies on reliedOn instead.
