@@ -1,0 +1,48 @@
+package holder
+
+import "time"
+
+// In a saturated archive more handoffs at a time finish no sooner, and delay reads and heartbeats. Even one for each
+// peer can be too many. A holder therefore spreads a fair load over latencyGain times the latency of replies beyond
+// toleratedLatency. The limits keep a slow path from making it late. journal/start-pacing.md has the measurements.
+const (
+	toleratedLatency = 50 * time.Millisecond
+	latencyGain      = 150
+
+	maxRotationPeriod   = 45 * time.Second
+	maxEvacuationPeriod = 10 * time.Second
+	// minEvacuationPeriod lets the delay of a storm show before all its handoffs have started.
+	minEvacuationPeriod = 3 * time.Second
+
+	// minPacedLoad is the design load in objects. A smaller one costs less CPU, and takes a part of the period.
+	minPacedLoad = 3333
+)
+
+// getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
+func (h *Holder) getPacingPeriod() time.Duration {
+	period := latencyGain * max(h.reactor.GetLatency()-toleratedLatency, 0)
+	if h.isEvacuating() {
+		return min(max(period, minEvacuationPeriod), maxEvacuationPeriod)
+	}
+	return min(period, maxRotationPeriod)
+}
+
+// getPacingInterval returns the least time from the start of the last handoff to that of the next.
+func (h *Holder) getPacingInterval() time.Duration {
+	return time.Duration(h.scheduler.lastLoadShare * float64(h.getPacingPeriod()))
+}
+
+// recordHandoffStart takes a handoff of objectCount objects.
+func (h *Holder) recordHandoffStart(objectCount, fairLoad int) {
+	h.scheduler.lastStartAt, h.scheduler.lastLoadShare = h.reactor.GetNow(), float64(objectCount)/float64(max(fairLoad, minPacedLoad))
+}
+
+// isPacingDue reports whether the next handoff may start. Otherwise it schedules that start.
+func (h *Holder) isPacingDue() bool {
+	s := &h.scheduler
+	delay := s.lastStartAt + h.getPacingInterval() - h.reactor.GetNow()
+	if delay > 0 {
+		s.timer.RunWithin(delay)
+	}
+	return delay <= 0
+}
