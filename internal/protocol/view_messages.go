@@ -22,6 +22,8 @@ const (
 type GetView struct {
 	Groups []GroupID // Those whose routes the caller needs.
 	Peers  []PeerID  // Those of which the caller needs to know whether they are retired.
+	// ConfirmsLease delays the reply to a client until a check that began after the request has decided View.IsConnected.
+	ConfirmsLease bool
 }
 
 // View is the part of a peer's directory that any member of the archive may learn.

@@ -91,7 +91,23 @@ var mutations = []mutation{
 	},
 	{
 		name: "isolated client trusts a witness's lease", file: "core/routing/viewer.go", tests: "StoppedClocks",
-		original: "isIsolated || v.isIsolated", replacement: "isIsolated",
+		original: "if isIsolated || ", replacement: "if isIsolated || false && ",
+	},
+	{
+		name: "lease is not confirmed", file: "core/standing/requests.go", tests: "StoppedClocks",
+		original: "&& query.ConfirmsLease", replacement: "&& false",
+	},
+	{
+		name: "every view waits for a confirmation", file: "core/standing/requests.go", tests: "SlowSample",
+		original: " && query.ConfirmsLease", replacement: "",
+	},
+	{
+		name: "checks for clients have no budget", file: "core/standing/confirmation.go", tests: "ShareABudget",
+		original: ") + confirmationInterval", replacement: ")",
+	},
+	{
+		name: "started peer answers before its check", file: "core/standing/requests.go", tests: "RestartedWitnessRefuses",
+		original: "case !m.isAdmitted:", replacement: "case false:",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	viewTimeout = 30 * time.Second
+	viewTimeout         = 30 * time.Second
+	confirmationTimeout = 15 * time.Second
 	// pollHedgeDelay is the wait before a poll doubles the number of peers that it is asking.
 	pollHedgeDelay = 250 * time.Millisecond
-	// pollGracePeriod is how long a poll waits after its first view for the views that it requires.
+	// pollGracePeriod is how long an exhaustive poll waits for the views that it requires.
 	pollGracePeriod    = 1500 * time.Millisecond
 	maxPollGracePeriod = 5 * time.Second
 	// pollRepeatInterval is the wait before a poll asks the silent peers again, because a partition may have dropped its requests.
@@ -30,8 +31,10 @@ type peerView struct {
 	*protocol.View
 }
 
-// viewPoll asks more and more candidates for their views. It ends when enough connected peers have answered,
-// when every candidate has answered or failed, or pollGracePeriod after the first answer.
+// viewPoll asks more and more candidates for their views. It ends when enough of them have confirmed their leases,
+// when every candidate has answered or failed, or pollGracePeriod after it became exhaustive.
+//
+// A confirmation is a second call, so that it never delays the generations in an informed peer's view.
 type viewPoll struct {
 	viewer  *viewer
 	request *protocol.GetView
@@ -40,6 +43,12 @@ type viewPoll struct {
 	// done gets the views of the peers that no view shows as retired, in the order of arrival. It is nil afterwards.
 	done func([]peerView, error)
 
+	// isExhaustive means that the poll has a view, cannot wait for confirmations, and therefore asks every candidate.
+	isExhaustive    bool
+	confirmingCount int
+
+	connected                           []protocol.PeerID // Those that have confirmed their leases.
+	unconfirmed                         []Contact         // Those that have sent a view, and were not yet asked for a confirmation.
 	untried                             []Contact
 	asking                              []Contact
 	views                               []peerView
@@ -55,7 +64,12 @@ func (p *viewPoll) startPoll(askedCount int) {
 	p.graceTimer = r.NewTimer(p.finishPoll)
 	p.hedgeTimer = r.RunAfter(pollHedgeDelay, func() {
 		p.hedgeTimer.Reset(pollHedgeDelay)
-		p.askCandidates(len(p.asking))
+		if len(p.connected)+p.confirmingCount < max(p.requiredCount, 1) {
+			p.askCandidates(len(p.asking))
+		}
+		if p.viewer.hasWaiters() || p.confirmingCount == 0 {
+			p.askAllCandidates()
+		}
 	})
 	p.repeatTimer = r.RunAfter(pollRepeatInterval, func() {
 		p.repeatTimer.Reset(pollRepeatInterval)
@@ -84,8 +98,16 @@ func (p *viewPoll) askCandidates(count int) {
 		p.viewer.beginDial(candidate)
 		p.sendRequest(candidate)
 	}
-	if len(p.asking) == 0 {
+	if count > 0 && len(p.asking) == 0 {
 		p.graceTimer.Reset(0)
+	}
+}
+
+func (p *viewPoll) askAllCandidates() {
+	if !p.isExhaustive && len(p.views) > 0 {
+		p.isExhaustive = true
+		p.graceTimer.RunWithin(min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod))
+		p.askCandidates(2 * len(p.views))
 	}
 }
 
@@ -112,25 +134,47 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	}
 	p.viewer.mergeView(view)
 	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
-	p.graceTimer.RunWithin(min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod))
-	connectedCount := countConnectedViews(p.views)
-	switch {
-	case connectedCount >= p.requiredCount && len(p.views) > 0:
-		p.finishPoll()
-	case view.IsConnected:
-		p.askCandidates(p.requiredCount - connectedCount - len(p.asking))
-	default:
+	p.unconfirmed = append(p.unconfirmed, view.contact)
+	if p.advancePoll(); p.done != nil && (p.isExhaustive || len(p.untried) == 0 || len(p.views) == 0) {
 		p.askCandidates(2)
 	}
 }
 
-func countConnectedViews(views []peerView) (count int) {
-	for _, view := range views {
-		if view.IsConnected {
-			count++
-		}
+func (p *viewPoll) advancePoll() {
+	p.connected = slices.DeleteFunc(p.connected, p.viewer.isRetired)
+	if len(p.connected) >= p.requiredCount && len(p.views) > 0 {
+		p.finishPoll()
+		return
 	}
-	return count
+	for len(p.unconfirmed) > 0 && p.requiredCount > 0 && len(p.connected)+p.viewer.confirmingCount < comparedPeerCount {
+		p.requestConfirmation(p.unconfirmed[0])
+		p.unconfirmed = p.unconfirmed[1:]
+	}
+	if len(p.connected)+p.confirmingCount+len(p.asking) < p.requiredCount {
+		p.askAllCandidates()
+	}
+}
+
+// requestConfirmation also uses a reply that arrives after the poll has ended, so that a slow sample does not isolate the client.
+func (p *viewPoll) requestConfirmation(contact Contact) {
+	v := p.viewer
+	askedAt, askedAtWallTime := v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
+	p.confirmingCount++
+	v.confirmingCount++
+	reactor.CallInBackground(v.reactor, contact.ID, &protocol.GetView{ConfirmsLease: true}, confirmationTimeout, func(view *protocol.View, err error) {
+		p.confirmingCount--
+		v.confirmingCount--
+		if err == nil {
+			v.mergeView(peerView{contact, view})
+		}
+		if err == nil && view.IsConnected && !v.isRetired(contact.ID) {
+			p.connected = append(p.connected, contact.ID)
+			v.connectedAt, v.connectedAtWallTime = max(v.connectedAt, askedAt), max(v.connectedAtWallTime, askedAtWallTime)
+		}
+		if p.done != nil {
+			p.advancePoll()
+		}
+	})
 }
 
 func (p *viewPoll) finishPoll() {

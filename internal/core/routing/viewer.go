@@ -61,11 +61,14 @@ type viewer struct {
 	timer                       *reactor.Timer
 	comparison                  *viewPoll // The running or last one.
 	isComparing, isDue, hasView bool
-	isIsolated                  bool // The last successful comparison had no connected view.
 	finishedAt, comparedAt      reactor.Instant
 	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
 	startedAt, viewStartedAt              reactor.Instant
 	startedAtWallTime, comparedAtWallTime protocol.Timestamp
+	// connectedAt is the time of the last request for a confirmation that a peer answered as connected.
+	connectedAt         reactor.Instant
+	connectedAtWallTime protocol.Timestamp
+	confirmingCount     int // Of all polls. Each confirmation costs a check, so comparedPeerCount bounds it.
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
@@ -82,7 +85,7 @@ type routeWaiter struct {
 func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) *Router {
 	router := New(r, table)
 	router.viewer = &viewer{
-		ClientConfig: config, reactor: r, table: table,
+		ClientConfig: config, reactor: r, table: table, connectedAt: r.GetNow() - timing.MaxViewAge,
 		generations: map[protocol.GroupID]protocol.Generation{}, retired: map[protocol.PeerID]bool{}, dialCounts: map[protocol.PeerID]int{},
 	}
 	router.viewer.timer = r.NewTimer(router.viewer.compareViews)
@@ -113,9 +116,9 @@ func (v *viewer) compareSoon(done func(error)) {
 
 // getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
 // Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request.
-// An isolated client takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
+// A client without a recent confirmation takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
 func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
-	if isIsolated || v.isIsolated {
+	if isIsolated || v.getAge(v.connectedAt, v.connectedAtWallTime) >= timing.MaxViewAge {
 		return requestedAt
 	}
 	return requestedAt - timing.MaxViewAge
@@ -129,11 +132,16 @@ func (v *viewer) getComparisonStart() reactor.Instant {
 	return v.startedAt
 }
 
-// isViewFresh also reads the wall clock, because the monotonic one may stop while the machine is suspended.
-func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
-	age := max(v.reactor.GetNow()-v.comparedAt, v.reactor.Clock.GetWallTime().Sub(v.comparedAtWallTime))
-	return v.hasView && age < timing.MaxViewAge && v.viewStartedAt >= requiredStart
+// getAge also reads the wall clock, because the monotonic one may stop while the machine is suspended.
+func (v *viewer) getAge(instant reactor.Instant, wallTime protocol.Timestamp) time.Duration {
+	return max(v.reactor.GetNow()-instant, v.reactor.Clock.GetWallTime().Sub(wallTime))
 }
+
+func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
+	return v.hasView && v.getAge(v.comparedAt, v.comparedAtWallTime) < timing.MaxViewAge && v.viewStartedAt >= requiredStart
+}
+
+func (v *viewer) hasWaiters() bool { return len(v.runningWaiters)+len(v.waiters) > 0 }
 
 // awaitFreshView runs done at once if the last comparison is recent enough, and otherwise after one that is.
 func (v *viewer) awaitFreshView(requiredStart reactor.Instant, done func(error)) {
@@ -156,9 +164,6 @@ func (v *viewer) compareViews() {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
 	poll.done = func(views []peerView, err error) {
-		if err == nil {
-			v.isIsolated = countConnectedViews(views) == 0
-		}
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
 		} else {
@@ -189,7 +194,7 @@ func (v *viewer) finishComparison(err error) {
 		v.viewStartedAt = v.getComparisonStart()
 		v.SaveContacts(v.LearnedContacts)
 	}
-	v.timer.Reset(v.reactor.AddJitter(comparisonInterval))
+	v.timer.Reset(max(minComparisonInterval, v.startedAt+v.reactor.AddJitter(comparisonInterval)-v.finishedAt))
 	if v.isDue {
 		v.compareSoon(nil)
 	} else if len(v.waiters) > 0 {

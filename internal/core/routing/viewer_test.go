@@ -31,6 +31,7 @@ func newClientFixture() *clientFixture {
 		OverrideAddress: func(peer protocol.PeerID, address string) { f.overrides[peer] = address },
 		SaveContacts:    func([]protocol.PeerRecord) {},
 	})
+	f.viewer.connectedAt = f.now
 	f.viewer.finishComparison(nil)
 	return f
 }

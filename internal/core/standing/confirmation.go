@@ -1,50 +1,59 @@
 package standing
 
-import (
-	"time"
+import "time"
 
-	"custody/internal/core/reactor"
-)
-
-// The timeouts are below a client's grace period, so that the view of a peer with a slow sample still arrives in time.
+// Clients together can start one check in each confirmationInterval, after a burst of confirmationBurstCount.
 const (
-	confirmationTimeout    = 500 * time.Millisecond
-	maxConfirmationTimeout = time.Second
+	confirmationInterval   = time.Second
+	confirmationBurstCount = 10
 )
-
-// confirmation is one call of confirmLease.
-type confirmation struct {
-	timer *reactor.Timer
-	done  func(isConnected bool)
-}
 
 // confirmLease passes to done whether most of the sample answered a check that began after this call.
-// No clock shows the pause of a virtual machine, so the lease alone may predate a revocation. Concurrent calls share a check.
+// No clock shows the pause of a virtual machine, so the lease alone may predate a revocation.
+// Concurrent calls share a check, and a slow sample only delays done.
 func (m *Monitor) confirmLease(done func(isConnected bool)) {
-	if !m.isConnected() && (m.needsLease() || m.retryCount > 0) {
+	if m.hasFailedCheck() || len(m.confirmations) == maxHeldCount {
 		done(false)
 		return
 	}
-	timer := m.reactor.RunAfter(m.getConfirmationTimeout(), func() { done(false) })
-	if m.confirmations = append(m.confirmations, &confirmation{timer, done}); m.current.hasEnded {
-		m.startCheck()
+	m.confirmations = append(m.confirmations, done)
+	m.scheduleConfirmation()
+}
+
+func (m *Monitor) hasFailedCheck() bool {
+	return m.isRevoked() || m.retryCount > 0 && !m.current.awaitsLateReplies
+}
+
+func (m *Monitor) scheduleConfirmation() {
+	if len(m.confirmations) > 0 && m.current.hasEnded && m.retryCount == 0 {
+		m.checkTimer.RunWithin(max(0, m.budgetFullAt-(confirmationBurstCount-1)*confirmationInterval-m.reactor.GetNow()))
 	}
 }
 
-func (m *Monitor) getConfirmationTimeout() time.Duration {
-	return min(m.reactor.ScaleTimeout(confirmationTimeout), maxConfirmationTimeout)
+// takeConfirmations returns the calls of confirmLease that a new check answers, and charges that check to the budget.
+func (m *Monitor) takeConfirmations() (confirmations []func(bool)) {
+	if confirmations, m.confirmations = m.confirmations, nil; len(confirmations) > 0 {
+		m.budgetFullAt = max(m.budgetFullAt, m.reactor.GetNow()) + confirmationInterval
+	}
+	if m.current != nil {
+		confirmations = append(confirmations, m.current.confirmations...)
+	}
+	return confirmations
 }
 
-func (m *Monitor) finishConfirmations(round *check) {
-	confirmations := round.confirmations
+// resolveConfirmations does not wait for the rest of the sample if most of a majority is connected, and so has not just returned.
+func (m *Monitor) resolveConfirmations() {
+	round := m.current
+	isConnected := m.lease == round || 2*round.answeredCount > len(round.sample) && 2*len(round.connected) > round.answeredCount
+	if !isConnected && !m.hasFailedCheck() {
+		return
+	}
+	if !isConnected {
+		round.confirmations, m.confirmations = append(round.confirmations, m.confirmations...), nil
+	}
+	for _, done := range round.confirmations {
+		done(isConnected)
+	}
 	round.confirmations = nil
-	for _, waiting := range confirmations {
-		if waiting.timer.IsRunning() {
-			waiting.timer.Stop()
-			waiting.done(m.lease == round)
-		}
-	}
-	if len(m.confirmations) > 0 {
-		m.startCheck()
-	}
+	m.scheduleConfirmation()
 }

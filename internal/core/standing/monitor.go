@@ -56,12 +56,15 @@ type Monitor struct {
 	lease *check
 	// lastConnected is check.connected of the last check that has ended, or nil after a pause that outlasted a lease.
 	lastConnected []protocol.PeerID
+	// lastDuration is that of the call that last completed a majority. It delays the hedge, so that a slow sample gets no more calls.
+	lastDuration time.Duration
 
 	tickedAt         reactor.Instant
 	tickedAtWallTime protocol.Timestamp
 
 	// confirmations wait for a check that has not started.
-	confirmations []*confirmation
+	confirmations []func(isConnected bool)
+	budgetFullAt  reactor.Instant // When clients can start a whole burst of checks again.
 
 	// heldRequests are the group requests that wait for the first check after a pause, during which isResuming is set.
 	heldRequests []func()
@@ -76,13 +79,14 @@ type check struct {
 	startedAtWallTime protocol.Timestamp
 	timer             *reactor.Timer
 	hasEnded          bool
+	awaitsLateReplies bool // It has ended without a majority, which its pending calls can still complete.
 	sample            []protocol.PeerID
 	unasked           []protocol.PeerID
 	pendingCount      int
 	answeredCount     int
 	connected         []protocol.PeerID // Those that answered as connected.
 	unresponsive      []protocol.PeerID
-	confirmations     []*confirmation
+	confirmations     []func(isConnected bool)
 	proxies           []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
 }
 
@@ -136,12 +140,14 @@ func (m *Monitor) needsLease() bool {
 }
 
 // isIdle reports whether no check is running or scheduled. Only a request or a new replica then starts one.
-func (m *Monitor) isIdle() bool { return m.current.hasEnded && !m.checkTimer.IsRunning() }
+func (m *Monitor) isIdle() bool {
+	return m.current.hasEnded && !m.current.awaitsLateReplies && !m.checkTimer.IsRunning()
+}
 
 // repeatCheck spares the smaller side of a lasting split most of its calls. The first answer from the other side starts a full check.
 func (m *Monitor) repeatCheck() {
 	round := m.current
-	if m.retryCount == 0 && !m.needsLease() {
+	if m.retryCount == 0 && !m.needsLease() && len(m.confirmations) == 0 {
 		return
 	}
 	if m.retryCount < fullCheckCount || !m.isAdmitted || m.isRevoked() || len(round.unresponsive) == 0 ||
@@ -175,14 +181,14 @@ func (m *Monitor) startCheck() {
 	}
 	round := &check{startedAt: m.reactor.GetNow(), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
 	round.startedAtWallTime = m.reactor.Clock.GetWallTime()
-	round.confirmations, m.confirmations = m.confirmations, nil
+	round.confirmations = m.takeConfirmations()
 	first := m.selectMajority(sample)
 	round.unasked = slices.DeleteFunc(slices.Clone(sample), func(peer protocol.PeerID) bool { return slices.Contains(first, peer) })
 	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.continueCheck)
 	if len(round.unasked) > 0 && len(round.confirmations) > 0 {
-		round.timer.Reset(m.getConfirmationTimeout() / 2)
+		round.timer.Reset(m.lastDuration + min(m.reactor.ScaleTimeout(hedgeDelay/4), checkPeriod))
 	} else if len(round.unasked) > 0 {
-		round.timer.Reset(min(m.reactor.ScaleTimeout(hedgeDelay), 2*checkPeriod))
+		round.timer.Reset(m.lastDuration + min(m.reactor.ScaleTimeout(hedgeDelay), 2*checkPeriod))
 	}
 	m.checkTimer.Stop()
 	m.askSample(first)
@@ -200,11 +206,11 @@ func (m *Monitor) selectMajority(sample []protocol.PeerID) []protocol.PeerID {
 }
 
 func (m *Monitor) askSample(peers []protocol.PeerID) {
-	round := m.current
+	round, askedAt := m.current, m.reactor.GetNow()
 	for _, peer := range peers {
 		m.askPeer(peer, func(reply protocol.Message) {
 			if m.current == round {
-				m.recordReply(peer, reply)
+				m.recordReply(peer, reply, askedAt)
 			}
 		})
 	}
@@ -262,7 +268,7 @@ func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, do
 	})
 }
 
-func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
+func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message, askedAt reactor.Instant) {
 	round := m.current
 	round.pendingCount--
 	switch reply := reply.(type) {
@@ -270,6 +276,9 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 		round.unresponsive = slices.DeleteFunc(round.unresponsive, func(other protocol.PeerID) bool { return other == peer })
 		if round.answeredCount++; reply.IsConnected {
 			round.connected = append(round.connected, peer)
+		}
+		if round.answeredCount == len(round.sample)/2+1 {
+			m.lastDuration = m.reactor.GetNow() - askedAt
 		}
 	case *protocol.Revocation:
 		if reply.IsProxy {
@@ -283,6 +292,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message) {
 	} else if len(round.unasked) > 0 && !slices.Contains(round.connected, peer) {
 		m.continueCheck()
 	}
+	m.resolveConfirmations()
 }
 
 // finishCheck runs again after each late reply.
@@ -296,12 +306,18 @@ func (m *Monitor) finishCheck() {
 		m.lease, m.retryCount = round, 0
 		renewalAge := minRenewalAge + time.Duration(uint64(m.reactor.Self)%uint64(maxRenewalAge-minRenewalAge))
 		m.checkTimer.Reset(max(0, round.startedAt+renewalAge-m.reactor.GetNow()))
-	} else if isFirstEnd {
-		m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount)))
-		m.retryCount++
+	} else if isFirstEnd || round.awaitsLateReplies {
+		if isFirstEnd {
+			round.awaitsLateReplies = m.retryCount == 0 && m.isAdmitted && (m.isConnected() || !m.needsLease()) && !m.isRevoked()
+			m.retryCount++
+		}
+		// Another check would only add to the load of a slow sample.
+		if round.awaitsLateReplies = round.awaitsLateReplies && 2*(round.answeredCount+round.pendingCount) > len(round.sample); !round.awaitsLateReplies {
+			m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount - 1)))
+		}
 	}
 	m.releaseRequests()
-	m.finishConfirmations(round)
+	m.resolveConfirmations()
 }
 
 func (m *Monitor) isRevoked() bool { return m.table.IsRevoked(m.reactor.Self) }

@@ -17,8 +17,7 @@ const (
 
 func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView) {
 	m.detectPause()
-	// A client stops comparing views once it has enough connected ones. Its requests for routes are no comparison.
-	if caller := request.Caller; caller.Role != protocol.RolePeer && !caller.IsRestricted() && len(query.Groups) == 0 {
+	if caller := request.Caller; caller.Role != protocol.RolePeer && !caller.IsRestricted() && query.ConfirmsLease {
 		m.confirmLease(func(isConnected bool) { m.sendView(request, query, isConnected) })
 	} else {
 		m.sendView(request, query, m.isConnected())
