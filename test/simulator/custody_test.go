@@ -51,7 +51,8 @@ func TestRepeatedStreamDoesNotReplaceFinishedCopy(t *testing.T) {
 	for _, restartsReceiver := range []bool{false, true} {
 		runPausedScript(t, spareShape, func(c *cluster) {
 			sender, receiver, deliverCommit := c.startHandoff()
-			if restartsReceiver { // Only its inventory then knows of the first stream.
+			if restartsReceiver { // Only its inventory then knows of the first stream. Its Abort would have the copy wiped.
+				c.holdMessages(isGroupRequest[*protocol.Abort])
 				receiver.restartPeer()
 				c.RunFor(time.Second)
 			}

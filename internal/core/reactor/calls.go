@@ -38,8 +38,15 @@ type pendingCall struct {
 	timer        *Timer
 	startedAt    Instant
 	isBackground bool
-	isPing       bool                          // A ping costs its receiver nothing, so its reply time would hide congestion.
+	isMeasured   bool
 	callback     func(protocol.Message, error) // Nil after the timeout.
+}
+
+// isLatencyMeasured excludes a ping, which costs its receiver nothing and would hide congestion, and a confirmation, which waits for other peers.
+func isLatencyMeasured(request protocol.Message) bool {
+	_, isPing := request.(*protocol.Ping)
+	query, isView := request.(*protocol.GetView)
+	return !isPing && (!isView || !query.ConfirmsLease)
 }
 
 // Call sends a request and later runs callback exactly once, never before Call returns.
@@ -49,13 +56,12 @@ func Call[Reply protocol.Message](
 ) {
 	r.lastCallID++
 	id := r.lastCallID
-	_, isPing := request.(*protocol.Ping)
 	r.calls[id] = &pendingCall{
-		peer:      peer,
-		startedAt: r.GetNow(),
-		isPing:    isPing,
-		callback:  func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
-		timer:     r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
+		peer:       peer,
+		startedAt:  r.GetNow(),
+		isMeasured: isLatencyMeasured(request),
+		callback:   func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+		timer:      r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
 	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
 }
@@ -129,7 +135,7 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 	}
 	if envelope.IsReply {
 		if call := r.calls[envelope.Call]; call != nil && call.peer == caller.ID {
-			if !call.isPing && isLatencySample(message) {
+			if call.isMeasured && isLatencySample(message) {
 				_, isGroup := message.(*protocol.GroupResponse)
 				r.recordLatency(latencySource{caller.ID, isGroup}, r.GetNow()-call.startedAt)
 			}
