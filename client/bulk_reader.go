@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"time"
+	"golang.org/x/sync/semaphore"
 
 	"custody/internal/access/sealing"
 	"custody/internal/network/stream"
@@ -33,7 +34,13 @@ type BulkReader struct {
 	fetches errgroup.Group
 	ready   chan *bulkRead
 	workers sync.WaitGroup
-	load    ownLoad
+
+	// Reads wait for the presence check of their holder without a worker, so absent holders delay no others, and their timeouts overlap.
+	presenceChecks sync.Map // For each PeerID, a func() that returns when its check has ended.
+	checkSlots     *semaphore.Weighted
+	waitingSlots   *semaphore.Weighted // One for each read.
+	waiters        sync.WaitGroup
+	load           ownLoad
 
 	mutex       sync.Mutex
 	open        map[readDestination]*readBatch // The batches that are not full.
@@ -64,6 +71,7 @@ type bulkRead struct {
 func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 	b := &BulkReader{
 		client: c, ctx: ctx, ready: make(chan *bulkRead, protocol.MaxReadBatchCount), open: map[readDestination]*readBatch{},
+		checkSlots: semaphore.NewWeighted(maxActiveCheckCount), waitingSlots: semaphore.NewWeighted(maxQueuedReadCount),
 		load: ownLoad{holders: map[PeerID]*holderLoad{}},
 	}
 	b.fetches.SetLimit(maxActiveReadBatchCount)
@@ -79,12 +87,14 @@ func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 // consume runs exactly once, on another goroutine and concurrently with others, with the result that Client.Get
 // would return. It must not call the BulkReader. The Reader is closed when consume returns.
 func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
-	if record.Holder == 0 || record.Size > maxBatchedDocumentSize || checkName(record.Name) != nil {
+	if record.Holder == 0 || checkName(record.Name) != nil {
 		b.ready <- &bulkRead{object: target{name: record.Name}, holder: record.Holder, consume: consume}
 		return
 	}
 	read := &bulkRead{object: b.client.resolveName(record.Name), holder: record.Holder, consume: consume}
-	if oldest := b.addRead(read, readDestination{peer: record.Holder, group: read.object.group}, record.Size); oldest != nil {
+	if record.Size > maxBatchedDocumentSize {
+		b.runAfterPresenceCheck(record.Holder, []*bulkRead{read}, func() { b.ready <- read })
+	} else if oldest := b.addRead(read, readDestination{peer: record.Holder, group: read.object.group}, record.Size); oldest != nil {
 		b.startFetch(oldest)
 	}
 }
@@ -95,6 +105,7 @@ func (b *BulkReader) Close() {
 		b.startFetch(queued)
 	}
 	b.queue = nil
+	b.waiters.Wait()
 	_ = b.fetches.Wait() // A fetch returns no error.
 	close(b.ready)
 	b.workers.Wait()
@@ -126,13 +137,31 @@ func (b *readBatch) isFull() bool {
 	return len(b.reads) == protocol.MaxReadBatchCount || b.byteCount >= maxReadBatchSize
 }
 
+// runAfterPresenceCheck blocks only while too many reads are waiting. It runs start on another goroutine.
+func (b *BulkReader) runAfterPresenceCheck(holder PeerID, reads []*bulkRead, start func()) {
+	uncancelled, heldObject := context.WithoutCancel(b.ctx), reads[0].object.id // Every read must reach its consumer, so Acquire must not fail.
+	waitForCheck, _ := b.presenceChecks.LoadOrStore(holder, sync.OnceFunc(func() {
+		_ = b.checkSlots.Acquire(uncancelled, 1)
+		defer b.checkSlots.Release(1)
+		_ = b.client.checkPresence(b.ctx, holder, heldObject) // The client records an absence.
+	}))
+	_ = b.waitingSlots.Acquire(uncancelled, int64(len(reads)))
+	b.waiters.Go(func() {
+		defer b.waitingSlots.Release(int64(len(reads)))
+		waitForCheck.(func())()
+		start()
+	})
+}
+
 func (b *BulkReader) startFetch(started *readBatch) {
-	b.fetches.Go(func() error {
-		b.fetchPrefixes(started.destination.peer, started.reads)
-		for _, read := range started.reads {
-			b.ready <- read
-		}
-		return nil
+	b.runAfterPresenceCheck(started.destination.peer, started.reads, func() {
+		b.fetches.Go(func() error {
+			b.fetchPrefixes(started.destination.peer, started.reads)
+			for _, read := range started.reads {
+				b.ready <- read
+			}
+			return nil
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -21,6 +22,13 @@ func callGroup[Reply protocol.Message](
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return session.CallGroup[Reply](ctx, c.session, group, body)
+}
+
+// checkPresence is operation.Client.CheckPresence for a goroutine.
+func (c *Client) checkPresence(ctx context.Context, peer PeerID, heldObject ObjectID) error {
+	results := make(chan error, 1)
+	c.session.RunEvent(func() { c.operations.CheckPresence(peer, heldObject, func(err error) { results <- err }) })
+	return cmp.Or(awaitValue(ctx, c, results))
 }
 
 func (c *Client) openStream(ctx context.Context, peer PeerID) (*transport.Stream, error) {

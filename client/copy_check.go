@@ -22,9 +22,8 @@ const (
 	maxActiveCheckCount = 256
 	maxRefetchCount     = 64
 	// A holder that has not replied after checkPingDelay gets a ping, which tells a slow disk from a paused process.
-	checkPingDelay   = 500 * time.Millisecond
-	checkPingTimeout = 4500 * time.Millisecond
-	checkRetryDelay  = 100 * time.Millisecond
+	checkPingDelay  = 10 * time.Millisecond
+	checkRetryDelay = 100 * time.Millisecond
 )
 
 // CopyChecker asks holders whether they have the copies that the witnesses record. It remembers which holders
@@ -133,7 +132,7 @@ func (k *CopyChecker) findRetiredPeers(group GroupID, peers []PeerID) ([]PeerID,
 	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
 	defer cancel()
 	for {
-		reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, connection, connection.GetLeader(group), &protocol.FindRetiredPeers{Peers: peers})
+		reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, connection.GetLeader(group), ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
 		if err == nil {
 			return reply.Peers, nil
 		}
@@ -224,7 +223,7 @@ func (k *CopyChecker) requestVerification(holder PeerID, request *protocol.Verif
 	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
 	defer cancel()
 	for {
-		absent, err := callResponsivePeer[*protocol.AbsentCopies](ctx, k.client.session, holder, request)
+		absent, err := callResponsivePeer[*protocol.AbsentCopies](ctx, k.client, holder, request.Copies[0].Object, request)
 		if GetCode(err) != CodeOverloaded || concurrency.SleepFor(ctx, checkRetryDelay) != nil {
 			return absent, err
 		}
@@ -259,21 +258,19 @@ func (k *CopyChecker) confirmDamage(records []*Record) {
 }
 
 // callResponsivePeer sends an idempotent request, and gives up early if the peer does not answer a ping.
-func callResponsivePeer[Reply protocol.Message](ctx context.Context, connection *session.Session, peer PeerID, request protocol.Message) (Reply, error) {
+func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, peer PeerID, heldObject ObjectID, request protocol.Message) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pingTimer := time.AfterFunc(checkPingDelay, func() {
-		pingContext, cancelPing := context.WithTimeout(ctx, checkPingTimeout)
-		defer cancelPing()
-		if _, err := session.Call[*protocol.Done](pingContext, connection, peer, &protocol.Ping{}); err != nil {
+		if c.checkPresence(ctx, peer, heldObject) != nil {
 			cancel()
 		}
 	})
 	defer pingTimer.Stop()
-	reply, err := session.Call[Reply](ctx, connection, peer, request)
+	reply, err := session.Call[Reply](ctx, c.session, peer, request)
 	if GetCode(err) == CodeUnreachable && ctx.Err() == nil {
 		// The first call fails at once on a connection that predates a restart of the peer.
-		return session.Call[Reply](ctx, connection, peer, request)
+		return session.Call[Reply](ctx, c.session, peer, request)
 	}
 	return reply, err
 }

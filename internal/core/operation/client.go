@@ -42,6 +42,10 @@ type Client struct {
 	readSlots   readLimiter
 	writeQueues map[protocol.GroupID]*writeQueue // Only those of the groups that are preparing a store.
 	pings       map[pingKey][]func(error)
+
+	absences           map[protocol.PeerID]reactor.Instant // The time of the last evidence.
+	presenceChecks     map[protocol.PeerID]*presenceCheck
+	slowAnswerDuration time.Duration // A decaying maximum over the answers of witnesses and holders.
 }
 
 // NewClient returns a Client without running operations.
@@ -54,6 +58,8 @@ func NewClient(config Config) *Client {
 		readSlots:   readLimiter{reactor: config.Reactor, queues: map[readDestination]*readQueue{}},
 		writeQueues: map[protocol.GroupID]*writeQueue{},
 		pings:       map[pingKey][]func(error){},
+
+		absences: map[protocol.PeerID]reactor.Instant{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
 	}
 }
 

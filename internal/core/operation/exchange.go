@@ -119,10 +119,10 @@ func (c *Client) sharePing(key pingKey, done func(error)) {
 	})
 }
 
-// AttemptExchange monitors an exchange that has no retry, such as a batched read. It returns nil if peer is suspect.
+// AttemptExchange monitors an exchange that has no retry, such as a batched read. It returns nil if peer is suspect or absent.
 // Otherwise the caller runs the exchange, and passes its result to finish in a later event.
 func (c *Client) AttemptExchange(peer protocol.PeerID, exchange Exchange, stallTimeout time.Duration) (finish func(error)) {
-	if c.suspects.hasPeer(peer) {
+	if c.suspects.hasPeer(peer) || c.isAbsent(peer) {
 		return nil
 	}
 	m := c.startMonitor(peer, exchange, 0, stallTimeout)

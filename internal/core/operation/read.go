@@ -195,13 +195,38 @@ func (r *Read) acceptAnswer(location *protocol.Location, err error) bool {
 		r.failOpen(err)
 	default:
 		r.location = *location
+		r.client.recordLocation(location, r.enteredAt)
 		return true
 	}
 	return false
 }
 
+// askHolder sends no request to an absent peer unless it answers a ping.
 func (r *Read) askHolder(peer protocol.PeerID) {
-	r.peer = peer
+	if r.peer = peer; !r.isPeerAbsent() {
+		r.acquireSlot()
+		return
+	}
+	r.enterState(awaitingHolder)
+	r.client.CheckPresence(peer, protocol.ObjectID{}, func(err error) {
+		switch {
+		case r.done == nil:
+		case r.retrier.isExpired():
+			r.Cancel()
+		case err != nil:
+			r.handleFailure(err)
+		default:
+			r.acquireSlot()
+		}
+	})
+}
+
+// isPeerAbsent is false for a read that has begun, which outlasts a restart of its holder, and for one that names its peer.
+func (r *Read) isPeerAbsent() bool {
+	return r.selection.Version == 0 && r.options.ViaPeer == 0 && r.client.isAbsent(r.peer)
+}
+
+func (r *Read) acquireSlot() {
 	r.enterState(awaitingSlot)
 	r.client.readSlots.acquireSlot(r.getDestination(), r.retrier.getRemaining(), func(err error) {
 		if r.retrier.isExpired() {
@@ -242,6 +267,7 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 	case err == nil:
 		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
 		slots.releaseSlot(destination, nil)
+		r.client.recordAnswer(r.enteredAt)
 		r.handleHeader(header)
 	case errors.Is(err, errHolderChanged):
 		slots.releaseSlot(destination, nil)
@@ -311,7 +337,8 @@ func (r *Read) handleFailure(cause error) {
 		switch {
 		case holder != r.peer:
 			r.followRedirect(holder)
-		case isUnreachable && r.recordHolderFailure():
+		case errors.Is(cause, errPeerAbsent) || isUnreachable && r.recordHolderFailure():
+			r.client.markAbsent(holder)
 			r.failOpen(r.lastError)
 		default:
 			r.scheduleRetry(r.lastError, func() { r.askHolder(holder) })

@@ -17,9 +17,9 @@ const (
 
 var errHolderChanged = protocol.NewError(protocol.CodeSuperseded, "a witness names another holder")
 
-// checkCachedHolder keeps a former holder that is switched off, as after an evacuation, from delaying the read until a ping fails.
+// checkCachedHolder keeps an absent holder, or a former one that is switched off, from delaying the read until a ping fails.
 func (r *Read) checkCachedHolder() {
-	running := r.monitor
+	running, requestedAt := r.monitor, r.client.reactor.GetNow()
 	if running == nil {
 		return
 	}
@@ -28,8 +28,15 @@ func (r *Read) checkCachedHolder() {
 			return
 		}
 		r.location = *location
+		r.client.recordLocation(location, requestedAt)
 		if location.Holder != 0 && location.Holder != r.peer {
 			running.cancelExchange(errHolderChanged)
+		} else if r.isPeerAbsent() {
+			r.client.CheckPresence(r.peer, protocol.ObjectID{}, func(err error) {
+				if err != nil && r.done != nil && r.monitor == running {
+					running.cancelExchange(err)
+				}
+			})
 		}
 	})
 }

@@ -1,0 +1,114 @@
+package operation
+
+import (
+	"errors"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+)
+
+const (
+	// presenceTimeout is the timeout of the ping that finds out whether a peer is absent.
+	presenceTimeout = 5 * time.Second
+	// absenceLifetime is the time after its last evidence at which an absence is discarded.
+	absenceLifetime = 10 * time.Minute
+	// An absent peer is awaited for absenceWaitFactor times a slow recent answer, between minAbsenceWait and noWaitPeriod.
+	absenceWaitFactor = 4
+	minAbsenceWait    = 30 * time.Millisecond
+)
+
+var errPeerAbsent = errors.New("it answers no ping")
+
+// presenceCheck is the running ping that all callers of CheckPresence for one peer share.
+type presenceCheck struct {
+	callbacks []func(error)
+	timer     *reactor.Timer // Ends the wait for an absent peer. The ping continues, so that its return is noticed at once.
+	err       error          // Not nil once the timer has expired.
+}
+
+// markAbsent records that a witness lists peer as absent, or that it has not answered this client.
+// That only shortens the wait for the peer: no read is refused without an unanswered ping.
+func (c *Client) markAbsent(peer protocol.PeerID) {
+	c.absences[peer] = c.reactor.GetNow()
+	if check := c.presenceChecks[peer]; check != nil {
+		c.limitWait(check)
+	}
+}
+
+func (c *Client) limitWait(check *presenceCheck) {
+	check.timer.RunWithin(min(max(absenceWaitFactor*c.slowAnswerDuration, minAbsenceWait), noWaitPeriod))
+}
+
+func (c *Client) isAbsent(peer protocol.PeerID) bool {
+	markedAt, isMarked := c.absences[peer]
+	return isMarked && c.reactor.GetNow()-markedAt < absenceLifetime
+}
+
+// recordAnswer updates slowAnswerDuration with an answer to a request that was sent at requestedAt.
+func (c *Client) recordAnswer(requestedAt reactor.Instant) {
+	c.slowAnswerDuration = max(c.reactor.GetNow()-requestedAt, c.slowAnswerDuration*7/8)
+}
+
+func (c *Client) recordLocation(location *protocol.Location, requestedAt reactor.Instant) {
+	if c.recordAnswer(requestedAt); location.IsHolderAbsent {
+		c.markAbsent(location.Holder)
+	}
+}
+
+// CheckPresence passes nil to done once peer answers a ping, or an error with CodeUnreachable.
+// heldObject, unless it is zero, is an object of peer, whose witnesses are asked whether they list its holder as absent.
+func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectID, done func(error)) {
+	if check := c.presenceChecks[peer]; check != nil {
+		if check.err != nil {
+			done(check.err)
+		} else {
+			check.callbacks = append(check.callbacks, done)
+		}
+		return
+	}
+	check := &presenceCheck{callbacks: []func(error){done}}
+	check.timer = c.reactor.NewTimer(func() {
+		check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
+	})
+	c.presenceChecks[peer] = check
+	c.sendPresencePing(peer, check, c.reactor.GetNow()+presenceTimeout, c.reactor.IsConnected(peer))
+	if c.isAbsent(peer) {
+		c.limitWait(check)
+	} else if requestedAt := c.reactor.GetNow(); heldObject != (protocol.ObjectID{}) {
+		routing.Call(c.router, c.getGroup(heldObject), &protocol.Locate{Object: heldObject}, presenceTimeout, func(location *protocol.Location, err error) {
+			if err == nil && c.presenceChecks[peer] == check {
+				c.recordLocation(location, requestedAt)
+			}
+		})
+	}
+}
+
+// sendPresencePing repeats a ping that fails on an open connection, which may predate a restart of the peer.
+func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, deadline reactor.Instant, mayRepeat bool) {
+	reactor.Call(c.reactor, peer, &protocol.Ping{}, deadline-c.reactor.GetNow(), func(_ *protocol.Done, err error) {
+		switch {
+		case err == nil || protocol.GetCode(err) == protocol.CodeOverloaded:
+			err = nil
+			delete(c.absences, peer)
+		case mayRepeat && c.reactor.GetNow() < deadline:
+			c.sendPresencePing(peer, check, deadline, false)
+			return
+		default:
+			err = ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "%v", err)
+			c.markAbsent(peer)
+		}
+		delete(c.presenceChecks, peer)
+		check.reportResult(err)
+	})
+}
+
+func (p *presenceCheck) reportResult(err error) {
+	callbacks := p.callbacks
+	p.callbacks, p.err = nil, err
+	p.timer.Stop()
+	for _, callback := range callbacks {
+		callback(err)
+	}
+}
