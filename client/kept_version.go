@@ -13,7 +13,7 @@ func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Versi
 	defer func() { err = wrapError("read a kept version of", id.String(), err) }()
 	reply, body, err := c.requestRead(ctx, holder, &protocol.ReadRequest{Object: id, Length: -1, KeptVersion: version})
 	if err != nil {
-		return "", err
+		return "", addContextError(ctx, err)
 	}
 	defer body.Close()
 	if location := reply.Location; location.Holder != holder || location.Copy.Version != version {
