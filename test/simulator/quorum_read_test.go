@@ -208,11 +208,11 @@ func TestHolderStaysConnectedToAMajorityOfItsWitnessesWithoutCalls(t *testing.T)
 	})
 }
 
-// readWithoutWaiting returns the code and the duration of a read with NoWait by a new client.
-func (c *cluster) readWithoutWaiting() (code protocol.Code, duration time.Duration) {
-	cl, startedAt, isDone := c.startClient(protocol.RoleReader), c.GetNow(), false
+// measureRead returns the code and the duration of a read of the first object.
+func (c *cluster) measureRead(cl *client, noWait bool) (code protocol.Code, duration time.Duration) {
+	startedAt, isDone := c.GetNow(), false
 	cl.process.Post(0, func() {
-		options := clientcore.ReadOptions{Object: c.objects[0], Timeout: operationTimeout, Downloader: &readCall{client: cl}, NoWait: true}
+		options := clientcore.ReadOptions{Object: c.objects[0], Timeout: operationTimeout, Downloader: &readCall{client: cl}, NoWait: noWait}
 		cl.operations.NewRead(options).Open(clientcore.Range{Length: 1}, nil, func(_ *protocol.ReadHeader, err error) {
 			code, isDone = protocol.GetCode(err), true
 		})
@@ -237,7 +237,7 @@ func TestNoWaitRefusesQuicklyOnlyIfAPartyIsKnownToBeAway(t *testing.T) {
 					h.process.Pause()
 				}
 				c.RunFor(5 * time.Minute)
-				code, duration := c.readWithoutWaiting()
+				code, duration := c.measureRead(c.startClient(protocol.RoleReader), true)
 				c.assertTrue(code == expected && duration <= time.Second, "the read had code %s after %s, expected %s within 1s", code, duration, expected)
 			})
 		})

@@ -32,13 +32,11 @@ type presenceCheck struct {
 // That only shortens the wait for the peer: no read is refused without an unanswered ping.
 func (c *Client) markAbsent(peer protocol.PeerID) {
 	c.absences[peer] = c.reactor.GetNow()
-	if check := c.presenceChecks[peer]; check != nil {
-		c.limitWait(check)
-	}
 }
 
-func (c *Client) limitWait(check *presenceCheck) {
-	check.timer.RunWithin(min(max(absenceWaitFactor*c.slowAnswerDuration, minAbsenceWait), noWaitPeriod))
+// getAnswerTimeout returns the time within which a running peer is expected to answer, also on a new connection.
+func (c *Client) getAnswerTimeout() time.Duration {
+	return min(max(absenceWaitFactor*c.slowAnswerDuration, minAbsenceWait), noWaitPeriod)
 }
 
 func (c *Client) isAbsent(peer protocol.PeerID) bool {
@@ -46,13 +44,13 @@ func (c *Client) isAbsent(peer protocol.PeerID) bool {
 	return isMarked && c.reactor.GetNow()-markedAt < absenceLifetime
 }
 
-// recordAnswer updates slowAnswerDuration with an answer to a request that was sent at requestedAt.
-func (c *Client) recordAnswer(requestedAt reactor.Instant) {
-	c.slowAnswerDuration = max(c.reactor.GetNow()-requestedAt, c.slowAnswerDuration*7/8)
+// RecordAnswer takes the time in which a witness or holder has answered.
+func (c *Client) RecordAnswer(duration time.Duration) {
+	c.slowAnswerDuration = max(min(duration, noWaitPeriod), c.slowAnswerDuration*7/8)
 }
 
 func (c *Client) recordLocation(location *protocol.Location, requestedAt reactor.Instant) {
-	if c.recordAnswer(requestedAt); location.IsHolderAbsent {
+	if c.RecordAnswer(c.reactor.GetNow() - requestedAt); location.IsHolderAbsent {
 		c.markAbsent(location.Holder)
 	}
 }
@@ -69,14 +67,17 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 		return
 	}
 	check := &presenceCheck{callbacks: []func(error){done}}
-	check.timer = c.reactor.NewTimer(func() {
-		check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
+	requestedAt := c.reactor.GetNow()
+	check.timer = c.reactor.RunAfter(minAbsenceWait, func() {
+		if c.isAbsent(peer) && c.reactor.GetNow()-requestedAt >= c.getAnswerTimeout() {
+			check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
+		} else {
+			check.timer.Reset(minAbsenceWait)
+		}
 	})
 	c.presenceChecks[peer] = check
-	c.sendPresencePing(peer, check, c.reactor.GetNow()+presenceTimeout, c.reactor.IsConnected(peer))
-	if c.isAbsent(peer) {
-		c.limitWait(check)
-	} else if requestedAt := c.reactor.GetNow(); heldObject != (protocol.ObjectID{}) {
+	c.sendPresencePing(peer, check, requestedAt+presenceTimeout, c.reactor.IsConnected(peer))
+	if !c.isAbsent(peer) && heldObject != (protocol.ObjectID{}) {
 		routing.Call(c.router, c.getGroup(heldObject), &protocol.Locate{Object: heldObject}, presenceTimeout, func(location *protocol.Location, err error) {
 			if err == nil && c.presenceChecks[peer] == check {
 				c.recordLocation(location, requestedAt)
@@ -92,6 +93,7 @@ func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, de
 		case err == nil || protocol.GetCode(err) == protocol.CodeOverloaded:
 			err = nil
 			delete(c.absences, peer)
+			c.RecordAnswer(c.reactor.GetNow() + presenceTimeout - deadline)
 		case mayRepeat && c.reactor.GetNow() < deadline:
 			c.sendPresencePing(peer, check, deadline, false)
 			return

@@ -60,6 +60,7 @@ func NewClient(config Config) *Client {
 		pings:       map[pingKey][]func(error){},
 
 		absences: map[protocol.PeerID]reactor.Instant{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
+		slowAnswerDuration: noWaitPeriod / absenceWaitFactor, // The first answers may all come from near peers.
 	}
 }
 

@@ -138,7 +138,7 @@ func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
 	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.suspects.hasPeer(r.location.Holder) {
-		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
+		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(min(cacheCheckDelay, r.client.getAnswerTimeout())), r.checkCachedHolder)
 		r.askHolder(r.location.Holder)
 	} else {
 		r.locateHolder()
@@ -267,7 +267,7 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 	case err == nil:
 		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
 		slots.releaseSlot(destination, nil)
-		r.client.recordAnswer(r.enteredAt)
+		r.client.RecordAnswer(r.client.reactor.GetNow() - r.enteredAt)
 		r.handleHeader(header)
 	case errors.Is(err, errHolderChanged):
 		slots.releaseSlot(destination, nil)
@@ -337,7 +337,7 @@ func (r *Read) handleFailure(cause error) {
 		switch {
 		case holder != r.peer:
 			r.followRedirect(holder)
-		case errors.Is(cause, errPeerAbsent) || isUnreachable && r.recordHolderFailure():
+		case errors.Is(cause, errPeerAbsent) && r.isPeerAbsent() || isUnreachable && r.recordHolderFailure():
 			r.client.markAbsent(holder)
 			r.failOpen(r.lastError)
 		default:

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// cacheCheckDelay is the wait for a cached holder after which a read asks a witness whether the object has moved.
+	// cacheCheckDelay is the longest wait for a cached holder after which a read asks a witness whether the object has moved.
 	cacheCheckDelay = 400 * time.Millisecond
 	// With NoWait, a party that is known to be away gets noWaitPeriod to answer nevertheless.
 	noWaitPeriod        = 900 * time.Millisecond
