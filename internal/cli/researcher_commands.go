@@ -16,7 +16,7 @@ import (
 // standardStream is the FILE argument that denotes stdin or stdout.
 const standardStream = "-"
 
-const lossAdvice = "waiting does not help, so store the contents again from the originals"
+const lossAdvice = "waiting does not help, so store the contents again from the originals, with a writer's profile"
 
 func newResearcherCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{

@@ -62,6 +62,7 @@ func newEmptyPrefixError(prefix string) error {
 // treeJob prints the progress, the failures and the summary of an import, export or verification.
 type treeJob struct {
 	app          *application
+	restarts     bool // A second run begins again instead of resuming.
 	printSummary func(filetree.Summary) error
 	emptyErr     error // The result if the source has nothing. Nil makes that a warning.
 
@@ -84,6 +85,8 @@ func (j *treeJob) runJob(ctx context.Context, processTree func(*client.Client, *
 		summary := j.tracker.GetSummary()
 		err := j.printSummary(summary)
 		switch {
+		case ctx.Err() != nil && j.restarts:
+			return newExitError(exitFailure, errorInterrupted, "interrupted: another run starts from the beginning, so a longer PREFIX checks a part")
 		case ctx.Err() != nil:
 			return newExitError(exitFailure, errorInterrupted, "interrupted: run the command again to resume")
 		case treeErr != nil:
@@ -91,6 +94,8 @@ func (j *treeJob) runJob(ctx context.Context, processTree func(*client.Client, *
 		case j.lostCount > 0:
 			return newExitError(j.exit, j.code, "%d of %d files failed, and %d of those documents are lost: %s",
 				j.failureCount, summary.FoundCount, j.lostCount, lossAdvice)
+		case j.code == errorCode(client.CodeHolderUnreachable.String()):
+			return newExitError(j.exit, j.code, "%d of %d files failed, because their holders do not answer: run the command again later", j.failureCount, summary.FoundCount)
 		case j.failureCount > 0:
 			return newExitError(j.exit, j.code,
 				"%d of %d files failed: remove the causes listed above, and run the command again", j.failureCount, summary.FoundCount)

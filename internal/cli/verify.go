@@ -36,7 +36,7 @@ Each problem is listed on stderr. The exit code is 0 only if there is none, 4 if
 			if options.Prefix = arguments[0]; options.Directory == "" && command.Flags().Changed("against") {
 				return newUsageError("--against is empty, expected a directory")
 			}
-			job := treeJob{app: app, printSummary: app.printVerification, emptyErr: newEmptyPrefixError(options.Prefix)}
+			job := treeJob{app: app, restarts: true, printSummary: app.printVerification, emptyErr: newEmptyPrefixError(options.Prefix)}
 			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
 				return filetree.Verify(command.Context(), archive, options, tracker)
 			})

@@ -30,7 +30,7 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodePreconditionFailed:
 		return protocol.NewError(code, "the current version is not the expected version %d", precondition.Version)
 	case code == protocol.CodeDenied:
-		return protocol.NewError(code, "the document exists, and role %s does not permit replacing it", protocol.RoleDepositor)
+		return protocol.NewError(code, "the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
 	case code == protocol.CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
 	case code == protocol.CodeUnrecovered:

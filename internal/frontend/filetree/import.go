@@ -34,7 +34,7 @@ type ImportOptions struct {
 }
 
 var errDocumentConflict = protocol.NewError(client.CodePreconditionFailed,
-	"the document exists with other contents: choose another prefix, or pass --overwrite to replace its only copy")
+	"the document exists with other contents: choose another prefix, or as a writer pass --overwrite to replace its only copy")
 
 // Validate checks the options without network access.
 func (o ImportOptions) Validate() error {
@@ -190,7 +190,7 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 	case isEqual && record.Damage == client.CodeOK:
 		j.tracker.recordSuccess(OutcomeUnchanged, 0)
 	case isEqual && record.Damage == client.CodeHolderUnreachable:
-		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or pass --force", record.CheckDamage()))
+		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	default:
 		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
 		j.writer.Put(name, file, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
@@ -216,7 +216,7 @@ func (j *importer) recordStore(ctx context.Context, relative string, info client
 	case errors.Is(err, client.ErrPreconditionFailed):
 		j.compareWithConcurrentStore(ctx, relative)
 	case client.GetCode(err) == client.CodeUnrecovered && !j.Force && !j.Overwrite:
-		j.recordFailure(ctx, OutcomeFailed, relative, fmt.Errorf("%w: retry after the recovery, or pass --overwrite to replace any document of that name", err))
+		j.recordFailure(ctx, OutcomeFailed, relative, fmt.Errorf("%w: retry after the recovery, or as a writer pass --overwrite to replace any document of that name", err))
 	default:
 		j.recordFailure(ctx, OutcomeFailed, relative, err)
 	}
