@@ -41,7 +41,7 @@ func TestAuditIsExactDuringRotation(t *testing.T) {
 	for handoffCount := firstCount; handoffCount < firstCount+5*documentCount; {
 		report, err := cluster.Admin.AuditArchive(t.Context(), admin.AuditOptions{RecheckPeriod: testcluster.Timeout})
 		testassert.RequireNoError(t, err)
-		if report.CheckedCount != documentCount || len(report.Findings) > 0 || !report.IsComplete() {
+		if report.CheckedCount != documentCount || len(report.Findings) > 0 || !report.IsComplete() || report.UnreachablePeerCount > 0 {
 			t.Fatalf("the audit of %d healthy documents reported %+v", documentCount, report)
 		}
 		handoffCount = cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true }).Status.HandoffCount

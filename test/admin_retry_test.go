@@ -41,7 +41,7 @@ func startAudit(t *testing.T, auditor *admin.Admin) (waitForReport func() *admin
 
 func expectCompleteAudit(t *testing.T, report *admin.AuditReport, documentCount int64) {
 	t.Helper()
-	if !report.IsComplete() || report.HasViolation() || report.CheckedCount != documentCount || report.CheckedCopyCount != documentCount {
+	if !report.IsComplete() || report.UnreachablePeerCount > 0 || report.HasViolation() || report.CheckedCount != documentCount || report.CheckedCopyCount != documentCount {
 		t.Fatalf("the audit reported %+v, expected a complete one of %d records and copies", report, documentCount)
 	}
 }

@@ -18,10 +18,11 @@ func newAuditCommand(app *application) *cobra.Command {
 or pending. Rotation may continue. The report lists up to 1,000 findings of each kind.
 
 A peer or group that fails is asked again for five times --reply-timeout, or for half of what remains of --timeout
-if that is less.
+if that is less. A peer that is listed as absent is not waited for.
 
 The exit code is 1 if an object is lost with a revoked holder, missing, corrupt, duplicated or overdue.
-Otherwise it is 4 if a peer or a group did not answer; objects on an unreachable holder count as stranded, not as missing.`,
+Otherwise it is 4 if a holder or a group did not answer; objects on an unreachable holder count as stranded, not as missing.
+The report lists every disk that was not checked, also with exit code 0.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().Var(&options.Shard, "shard", "audit only one of COUNT disjoint parts, from 0")
@@ -40,7 +41,7 @@ func printAuditReport(app *application, report *admin.AuditReport) error {
 		return err
 	}
 	if len(report.UnreachablePeers) > 0 {
-		app.printNotice("Unreachable peers: %v", report.UnreachablePeers)
+		app.printNotice("Unreachable peers, whose disks were not checked: %v", report.UnreachablePeers)
 	}
 	if len(report.IncompleteGroups) > 0 {
 		app.printNotice("Groups that have no majority or are recovering: %v", report.IncompleteGroups)

@@ -54,6 +54,7 @@ type Peer struct {
 	config       Config
 	logger       *slog.Logger
 	startedAt    protocol.Timestamp
+	stateSince   protocol.Timestamp
 	disk         *disk
 	control      *control.Server
 	host         *eventloop.Host
@@ -105,6 +106,7 @@ func (p *Peer) startServices() (err error) {
 	if p.disk, contents, err = openDisk(p.config); err != nil {
 		return err
 	}
+	p.stateSince = p.disk.GetStateTime()
 	p.control = control.NewServer(p.disk.Path, p.answerControlRequest)
 	listener, err := transport.Listen(p.config.Settings.Listen)
 	if err != nil {

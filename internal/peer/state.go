@@ -47,6 +47,7 @@ func (p *Peer) announceState(state protocol.PeerState) {
 		return
 	}
 	p.logger.Info("state changed", "state", state.String())
+	p.stateSince = p.host.Reactor.Clock.GetWallTime()
 	p.node.SetState(state)
 	if state == protocol.PeerLeft {
 		p.tableSaver.runAfterReduction(func() { p.host.Reactor.RunAfter(departureDelay, func() { p.stop(errLeft) }) })

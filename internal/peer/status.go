@@ -35,6 +35,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		IsEvacuating:      p.node.IsEvacuating(),
 		IsEmpty:           p.node.IsEmpty(),
 		RefusalReason:     p.node.Holder.GetRefusalReason(),
+		StateSince:        p.stateSince,
 		StartedAt:         p.startedAt,
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
 		Witness: protocol.WitnessCounters{

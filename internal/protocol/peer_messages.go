@@ -39,6 +39,7 @@ type PeerStatus struct {
 	Overlap Histogram
 	// RefusalReason is RefusalNone while the peer accepts transfers.
 	RefusalReason RefusalReason
+	StateSince    Timestamp // When the volunteer set Record.State. Zero is unknown.
 }
 
 // IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.

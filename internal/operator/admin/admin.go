@@ -80,6 +80,15 @@ func (a *Admin) GetArchive() directory.Archive { return a.session.GetArchive() }
 // RefreshDirectory pulls the peers, routes and orders that the local directory lacks.
 func (a *Admin) RefreshDirectory(ctx context.Context) error { return a.session.Refresh(ctx) }
 
+// measureRefresh is RefreshDirectory. It returns the reply timeout for peers that the directory lists as absent,
+// which follows the duration of the refresh, and lets a peer answer that has just returned.
+func (a *Admin) measureRefresh(ctx context.Context) (absentPeerTimeout time.Duration, err error) {
+	const durationFactor, minTimeout, maxTimeout = 8, 50 * time.Millisecond, time.Second
+	startedAt := time.Now()
+	err = a.RefreshDirectory(ctx)
+	return min(max(durationFactor*time.Since(startedAt), minTimeout), maxTimeout), err
+}
+
 // copyWithTimeoutFactor returns an Admin on the same session whose reply timeout is factor times as long.
 func (a *Admin) copyWithTimeoutFactor(factor int) *Admin {
 	extended := new(*a)

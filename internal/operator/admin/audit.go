@@ -32,12 +32,13 @@ type AuditOptions struct {
 // AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
 // is current or pending. It is exact during rotation, and its memory does not grow with the number of objects.
 // A peer or group that fails is asked again for five reply timeouts, or for half of the time until the deadline
-// of ctx if that is less. Those that still do not reply are part of the report, not an error.
+// of ctx if that is less; an absent peer is not. Those that still do not reply are part of the report, not an error.
 func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditReport, error) {
 	if err := a.checkAdministrator(); err != nil {
 		return nil, err
 	}
-	if err := a.RefreshDirectory(ctx); err != nil {
+	absentPeerTimeout, err := a.measureRefresh(ctx)
+	if err != nil {
 		return nil, err
 	}
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
@@ -45,28 +46,43 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	defer cancel()
 	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
 	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
-	var peers []protocol.PeerID
+	var peers, probedPeers, absentPeers []protocol.PeerID
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
-		} else if options.Shard.ContainsNumber(uint64(peer.ID)) {
+			continue
+		}
+		isInShard := options.Shard.ContainsNumber(uint64(peer.ID))
+		if isInShard {
 			peers = append(peers, peer.ID)
+		}
+		if !peer.AbsentSince.IsZero() {
+			absentPeers = append(absentPeers, peer.ID)
+		} else if isInShard {
+			probedPeers = append(probedPeers, peer.ID)
 		}
 	}
 	for _, id := range a.listExpiredPeers() {
+		run.admin.peerRetrier.markDown(id, protocol.NewError(protocol.CodeUnreachable, "the address of peer %s has expired", id))
 		if options.Shard.ContainsNumber(uint64(id)) {
 			run.unlistedPeers.addElement(id)
 		}
 	}
-	// Only the shard's peers are probed, because N shards that each dial every peer overload the archive.
+	peerRetrier, groupRetrier := run.admin.peerRetrier, run.admin.groupRetrier
+	// Of the present peers only the shard's are probed, because N shards that each dial every peer overload the archive.
 	if err := concurrency.RunTasks(ctx,
-		func(ctx context.Context) error { return run.admin.peerRetrier.probeTargets(ctx, peers, a.replyTimeout) },
 		func(ctx context.Context) error {
-			return run.admin.groupRetrier.probeTargets(ctx, groups, a.replyTimeout)
+			return peerRetrier.probeTargets(ctx, probedPeers, a.replyTimeout, peerRetrier.beginOutage)
+		},
+		func(ctx context.Context) error {
+			return peerRetrier.probeTargets(ctx, absentPeers, absentPeerTimeout, peerRetrier.markDown)
+		},
+		func(ctx context.Context) error {
+			return groupRetrier.probeTargets(ctx, groups, a.replyTimeout, groupRetrier.beginOutage)
 		}); err != nil {
 		return nil, err
 	}
-	err := concurrency.RunTasks(ctx,
+	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
 	if err == nil {

@@ -51,7 +51,8 @@ func (r *AuditReport) HasViolation() bool {
 	return r.LostCount+r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
 }
 
-// IsComplete reports whether every record and every disk of the shard was compared.
+// IsComplete reports whether every record of the shard, and every disk that answered, was compared.
+// An unreachable peer that holds no document is ordinary churn, and appears only in UnreachablePeers.
 func (r *AuditReport) IsComplete() bool {
-	return r.StrandedCount+r.UndecidedCount == 0 && r.UnreachablePeerCount+r.IncompleteGroupCount == 0
+	return r.StrandedCount+r.UndecidedCount == 0 && r.IncompleteGroupCount == 0
 }

@@ -42,6 +42,7 @@ type Status struct {
 	UnreachablePeerCount       int            `json:"unreachable_peer_count"`
 	UnpolledPeerCount          int            `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
 	EvacuatingPeerCount        int            `json:"fleeing_peer_count"`
+	DangerPeerCount            int            `json:"danger_peer_count"`      // See Peer.HasReportedDanger.
 	ExpiredPeerCount           int            `json:"expired_peer_count"`     // Absent for so long that their addresses have expired, and without objects. Nothing else counts or lists them.
 	ShortestEpochSeconds       int64          `json:"shortest_epoch_seconds"` // That the uplinks can carry. Zero is unknown.
 	Settings                                  // In effect at Time.
@@ -107,6 +108,8 @@ type Peer struct {
 	IsAccepting       bool                   `json:"is_accepting"`
 	Reason            protocol.RefusalReason `json:"reason"` // Why it accepts nothing: its own report, or else its State.
 	AbsentSince       time.Time              `json:"absent_since,omitzero" table:"-"`
+	HasReportedDanger bool                   `json:"has_reported_danger" table:"-"`   // Its volunteer did, as opposed to an alert.
+	DangerSince       time.Time              `json:"danger_since,omitzero" table:"-"` // Of that report. Known only if the peer answers.
 	IsAlerted         bool                   `json:"is_alerted" table:"-"`
 	IsEmpty           bool                   `json:"is_empty" table:"-"` // It replied that its disk has no copy and no custody log.
 	ObjectCount       int64                  `json:"object_count"`
@@ -121,10 +124,15 @@ type Peer struct {
 	// UplinkBitsPerSecond is the measured goodput, at most --max-upload. Until the link has limited the peer it is the highest rate seen, or 0.
 	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second"`
 
+	name               string // From the local register. Set only for a peer in danger.
+	startedAt          time.Time
 	isUnpolled         bool
 	isUplinkMeasured   bool
 	availableByteCount int64
 }
+
+// GetMovableOverdueCount returns the number of overdue documents that are not damaged.
+func (p *Peer) GetMovableOverdueCount() int64 { return max(p.OverdueCount-p.DamagedCount, 0) }
 
 // Transfer describes a pending handoff or store.
 type Transfer struct {

@@ -74,12 +74,12 @@ func (r *retrier[ID]) runRequest(ctx context.Context, target ID, send func() err
 }
 
 // probeTargets pings each target once within timeout, so that the outages of all unresponsive ones overlap.
-func (r *retrier[ID]) probeTargets(ctx context.Context, targets []ID, timeout time.Duration) error {
+func (r *retrier[ID]) probeTargets(ctx context.Context, targets []ID, timeout time.Duration, onFailure func(ID, error)) error {
 	return concurrency.VisitItems(ctx, targets, r.maxPingCount, func(ctx context.Context, _ int, target ID) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if err := r.sendPing(ctx, target); r.isTransient(err) {
-			r.beginOutage(target, err)
+			onFailure(target, err)
 		}
 		return nil
 	})

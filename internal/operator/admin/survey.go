@@ -53,18 +53,19 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	if err := a.checkAdministrator(); err != nil {
 		return nil, err
 	}
-	if err := a.RefreshDirectory(ctx); err != nil {
+	absentPeerTimeout, err := a.measureRefresh(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var groups *groupSweep
 	var peers []Peer
-	err := concurrency.RunTasks(ctx,
+	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) (err error) {
 			groups, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
 			return err
 		},
 		func(ctx context.Context) (err error) {
-			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod)
+			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
 			return err
 		})
 	if err != nil {
@@ -79,11 +80,24 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
+	a.addNamesOfPeersInDanger(survey)
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
 	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	survey.AddVerdict()
 	return survey, nil
+}
+
+func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
+	if survey.Status.EvacuatingPeerCount == 0 {
+		return
+	}
+	credentials, _ := a.register.ListCredentials() // Without the register, the verdict still has the IDs.
+	for _, credential := range credentials {
+		if peer := survey.getPeer(credential.ID); peer.State.IsEvacuating() {
+			peer.name = credential.Name
+		}
+	}
 }
 
 // countBucketMarkers returns the number of records that are not documents. They are the first ones of the first group.
@@ -161,6 +175,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	case record.AbsentSince != 0:
 		peer.State = StateAbsent
 	}
+	peer.HasReportedDanger = record.State == protocol.PeerDanger && !peer.State.IsRetired()
 	if record.AbsentSince != 0 {
 		peer.AbsentSince = record.AbsentSince.GetTime()
 	}
@@ -169,7 +184,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 
 // pollPeers adds to each peer that is not retired what it says about itself. It asks
 // them in random order, and marks those whose turn comes after pollPeriod as unpolled.
-func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Duration) ([]Peer, error) {
+func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentPeerTimeout time.Duration) ([]Peer, error) {
 	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
 	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
 		peer := peers[index]
@@ -181,12 +196,20 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod time.Dur
 			peers[index].isUnpolled = true
 			return nil
 		}
+		if !peer.AbsentSince.IsZero() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, absentPeerTimeout)
+			defer cancel()
+		}
 		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
 			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
 			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
 			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
 			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
+			if peer.startedAt = status.StartedAt.GetTime(); peer.HasReportedDanger && status.StateSince != 0 {
+				peer.DangerSince = status.StateSince.GetTime()
+			}
 		} else {
 			if peer.State == StateActive {
 				peer.State = StateUnreachable
@@ -204,6 +227,7 @@ func (s *Survey) countPeers() {
 		s.Status.PeerCount += countIf(!peer.State.IsRetired())
 		s.Status.UnreachablePeerCount += countIf(!peer.State.IsRetired() && !peer.IsReachable && !peer.isUnpolled)
 		s.Status.UnpolledPeerCount += countIf(peer.isUnpolled)
+		s.Status.DangerPeerCount += countIf(peer.HasReportedDanger)
 		s.Status.EvacuatingPeerCount += countIf(peer.State.IsEvacuating())
 	}
 }

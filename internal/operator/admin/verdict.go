@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"custody/internal/base/health"
@@ -16,10 +17,12 @@ type verdictRule func(*Survey) health.Finding
 
 // verdictRules lists every condition that status and the dashboard report. Within one level, the earlier rule leads.
 var verdictRules = append([]verdictRule{
+	findDangerReports,
+	findBlockedEvacuations,
 	findLostGroups,
 	findUnavailableGroups,
-	findBlockedEvacuations,
 	findLostDocuments,
+	findAlertedPeers,
 	findRecoveringGroups,
 	findEvacuations,
 	findStrandedDocuments,
@@ -30,7 +33,6 @@ var verdictRules = append([]verdictRule{
 	findSlowHolders,
 	findFaultyPeers,
 	findDegradedGroups,
-	findUnreachablePeers,
 }, warningRules...)
 
 // warningRules also fill Status.Warnings.
@@ -43,7 +45,7 @@ func (s *Survey) AddVerdict() {
 	for _, rule := range verdictRules {
 		findings = append(findings, rule(s))
 	}
-	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and peer answers, and no document is overdue or known to be lost", findings)
+	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and holder answers, and no document is known to be lost", findings)
 	for _, rule := range warningRules {
 		if finding := rule(s); finding != (health.Finding{}) {
 			s.Status.Warnings = append(s.Status.Warnings, finding.Summary+": "+finding.NextStep)
@@ -67,6 +69,64 @@ func countMatches[Element any](elements []Element, isMatch func(*Element) bool) 
 		count += countIf(isMatch(&elements[index]))
 	}
 	return count
+}
+
+// listPeers returns the peers that isMatch accepts, in ID order.
+func (s *Survey) listPeers(isMatch func(*Peer) bool) (peers []*Peer) {
+	for index := range s.Peers {
+		if peer := &s.Peers[index]; isMatch(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func findDangerReports(s *Survey) health.Finding {
+	peers := s.listPeers(func(peer *Peer) bool { return peer.HasReportedDanger })
+	return appendPeersInDanger(reportCount(len(peers), "volunteer", health.LevelFailed, "peers_in_danger", "%s reported danger",
+		"find out whether each is safe, and run 'custody alert' for the peers that could be next. A volunteer ends the report with 'custody danger --clear'"), peers)
+}
+
+func findAlertedPeers(s *Survey) health.Finding {
+	peers := s.listPeers(func(peer *Peer) bool { return peer.IsAlerted && !peer.HasReportedDanger && !peer.State.IsRetired() })
+	return appendPeersInDanger(reportCount(len(peers), "peer", health.LevelWarning, "peers_alerted", "an alert has put %s in danger",
+		"when the threat has passed, repeat 'custody alert' with --clear"), peers)
+}
+
+// appendPeersInDanger adds the peers with the latest reports to the summary of finding.
+func appendPeersInDanger(finding health.Finding, peers []*Peer) health.Finding {
+	const maxNamedCount = 5
+	slices.SortStableFunc(peers, func(left, right *Peer) int { return right.DangerSince.Compare(left.DangerSince) })
+	var descriptions []string
+	for _, peer := range peers[:min(len(peers), maxNamedCount)] {
+		descriptions = append(descriptions, peer.describeDanger())
+	}
+	if len(peers) > maxNamedCount {
+		descriptions = append(descriptions, fmt.Sprintf("%d more in 'custody peers'", len(peers)-maxNamedCount))
+	}
+	if len(peers) > 0 {
+		finding.Summary += ": " + strings.Join(descriptions, "; ")
+	}
+	return finding
+}
+
+func (p *Peer) describeDanger() string {
+	description := p.ID.String()
+	if p.name != "" {
+		description = fmt.Sprintf("%q (%s)", p.name, p.ID)
+	}
+	if !p.DangerSince.IsZero() {
+		description += " at " + p.DangerSince.UTC().Format(time.RFC3339)
+	}
+	switch {
+	case p.IsEmpty:
+		return description + ", disk empty"
+	case p.IsReachable:
+		return description + ", disk not empty"
+	case !p.AbsentSince.IsZero():
+		return description + ", absent since " + p.AbsentSince.UTC().Format(time.RFC3339)
+	}
+	return description + ", disk not checked"
 }
 
 func findLostGroups(s *Survey) health.Finding {
@@ -121,13 +181,18 @@ func findPausedRotation(s *Survey) health.Finding {
 	return health.NewFinding(health.LevelWarning, "rotation_paused", "rotation is paused").WithNextStep("run 'custody settings set rotation=on'")
 }
 
-// findSlowHolders omits the documents that are overdue because they are lost, stranded or paused.
+// ListSlowHolders returns the peers whose overdue documents could have moved, in ID order.
+// It omits a peer that has been running for less than an epoch, whose documents became overdue while it was off.
+func (s *Survey) ListSlowHolders() []*Peer {
+	return s.listPeers(func(peer *Peer) bool {
+		return peer.IsReachable && peer.GetMovableOverdueCount() > 0 && s.Status.Rotation != RotationPaused && s.Status.Time.Sub(peer.startedAt) >= s.Status.GetEpoch()
+	})
+}
+
 func findSlowHolders(s *Survey) health.Finding {
 	var count int64
-	for index := range s.Peers {
-		if peer := &s.Peers[index]; peer.IsReachable && s.Status.Rotation != RotationPaused {
-			count += max(peer.OverdueCount-peer.DamagedCount, 0)
-		}
+	for _, peer := range s.ListSlowHolders() {
+		count += peer.GetMovableOverdueCount()
 	}
 	return reportCount(count, "document", health.LevelWarning, "holders_slow",
 		"%s overdue: the holder answers, but is slow to hand off",
@@ -141,16 +206,12 @@ func findFaultyPeers(s *Survey) health.Finding {
 		"read the reason in 'custody peers', and ask each volunteer to run 'custody doctor'")
 }
 
+// findDegradedGroups omits a group that can lose another witness, because under churn some group always lacks one.
 func findDegradedGroups(s *Survey) health.Finding {
-	return reportCount(s.Status.DegradedGroupCount, "group", health.LevelWarning, "groups_degraded",
-		"%s would survive fewer failures than a full one",
+	count := countMatches(s.Groups, func(group *Group) bool { return group.IsDegraded && group.ToleratedFailureCount == 0 })
+	return reportCount(count, "group", health.LevelWarning, "groups_degraded",
+		"one more failed witness would stop %s",
 		"wait for the witnesses to be replaced. If it lasts, add peers that accept inbound connections")
-}
-
-func findUnreachablePeers(s *Survey) health.Finding {
-	return reportCount(s.Status.UnreachablePeerCount, "peer", health.LevelWarning, "peers_unreachable",
-		"%s did not answer",
-		"see 'custody peers': no other peer reaches an absent one either, while an unreachable one may only be slow")
 }
 
 func findExpiringPeers(s *Survey) health.Finding {

@@ -36,6 +36,10 @@ func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
 		"corrupt, absent":  {Peer{ID: 1, State: StateAbsent}, damaged, Status{}, 2, 3, []health.Code{"documents_lost", "documents_stranded"}},
 		"not yet adopted":  {reachable, damaged, Status{RecoveringGroupCount: 1}, 0, 0, []health.Code{"groups_recovering"}},
 		"absent in danger": {Peer{ID: 1, State: StateDanger}, overdue, Status{}, 0, 5, []health.Code{"evacuation_blocked", "documents_stranded"}},
+		"absent, empty":    {Peer{ID: 1, State: StateAbsent}, protocol.HolderLoad{}, Status{UnreachablePeerCount: 1}, 0, 0, []health.Code{"healthy"}},
+		"alerted, empty":   {Peer{ID: 1, State: StateDanger, IsAlerted: true, IsEmpty: true}, protocol.HolderLoad{}, Status{}, 0, 0, []health.Code{"peers_alerted"}},
+		"danger, corrupt":  {Peer{ID: 1, HasReportedDanger: true, IsReachable: true}, damaged, Status{}, 2, 0, []health.Code{"peers_in_danger", "documents_lost"}},
+		"just started":     {reachable, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"healthy"}},
 		"unpolled":         {Peer{ID: 1, isUnpolled: true}, overdue, Status{UnpolledPeerCount: 1}, 0, 0, []health.Code{"peers_unpolled"}},
 	} {
 		survey := Survey{Status: testCase.status, Peers: []Peer{testCase.peer}, isRevoked: func(protocol.PeerID) bool { return true }}

@@ -43,6 +43,15 @@ func (d *Directory) ReadState() (protocol.PeerState, error) {
 		d.getFilePath(stateFileName), text)
 }
 
+// GetStateTime returns the time at which the state was last recorded, or zero if it is unknown.
+func (d *Directory) GetStateTime() protocol.Timestamp {
+	status, err := os.Stat(d.getFilePath(stateFileName))
+	if err != nil {
+		return 0
+	}
+	return protocol.NewTimestamp(status.ModTime())
+}
+
 // WriteState durably records a state. A peer that is running applies it at its next check.
 func (d *Directory) WriteState(state protocol.PeerState) error {
 	if err := d.writeValue(stateFileName, state.String()); !fsutil.IsNoSpace(err) {
