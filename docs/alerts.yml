@@ -1,76 +1,57 @@
-# Example Prometheus alert rules for peers that run with --metrics and are scraped as job "custody".
+# Prometheus alert rules for a whole archive. Scrape only 'custody dashboard --token-file dashboard.token':
+#
+#   rule_files: [alerts.yml]
+#   scrape_configs:
+#     - job_name: custody-archive
+#       authorization: {credentials_file: dashboard.token}
+#       static_configs: [{targets: ["127.0.0.1:7098"]}]
 groups:
-  - name: custody
+  - name: custody-archive
     rules:
-      - alert: CustodyPeerDown
-        expr: up{job="custody"} == 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} is down, so its objects cannot be read. 'custody ls --stranded' lists them."
-
-      - alert: CustodyDamagedCopies
-        expr: custody_damaged_copies > 0
+      - alert: CustodyVolunteerInDanger
+        expr: custody_archive_peers_in_danger > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} missing or corrupt objects. Store them again from their originals."
+          summary: "{{ $value }} volunteers have reported danger. 'custody status' names them."
 
-      - alert: CustodyDamagedDisk
-        expr: custody_disk_damaged == 1
-        labels: {severity: warning}
+      - alert: CustodyDocumentsLost
+        expr: custody_archive_lost_documents > 0
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} accepts nothing. Its volunteer should test the disk, then run 'custody doctor --clear-damage'."
+          summary: "{{ $value }} documents are lost. 'custody ls --stranded' lists them."
 
-      - alert: CustodyGroupsUnreachable
-        expr: custody_blocked_groups > 0
+      - alert: CustodyGroupWithoutMajority
+        expr: custody_archive_groups_without_majority > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach a witness majority of {{ $value }} groups. Run 'custody groups'."
+          summary: "{{ $value }} groups have no majority, and refuse every request. Run 'custody status'."
 
-      - alert: CustodyObjectsOverdue
-        expr: custody_oldest_tenure_seconds > custody_epoch_seconds + 60 and custody_rotation_paused == 0
-        for: 1m
+      # A holder that returns is overdue until it has handed off, so the duration applies to each holder. Set it to two epochs.
+      - alert: CustodyDocumentsOverdue
+        expr: custody_archive_holder_overdue_documents > 0
+        for: 20m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} holds objects more than 60 s past their epoch."
+          summary: "Peer {{ $labels.peer }} answers, but keeps {{ $value }} overdue documents. Its volunteer should run 'custody doctor'."
 
-      - alert: CustodyNoReceiver
-        expr: custody_no_receiver == 1 and custody_copies > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "No peer accepts the objects of {{ $labels.instance }}. Add peers, or raise their limits."
-
-      - alert: CustodyEvacuationUnfinished
-        expr: custody_evacuating == 1 and custody_disk_empty == 0
-        for: 10m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} has been evacuating for 10 minutes and is not empty."
-
-      - alert: CustodyPeerFault
-        expr: custody_accepting == 0 and custody_evacuating == 0 and custody_disk_damaged == 0 and custody_available_bytes > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} accepts nothing because of its disk or its connection. Its volunteer should run 'custody doctor'."
-
-      - alert: CustodyStorageFull
-        expr: custody_available_bytes < 16 * 1024 * 1024
+      - alert: CustodyManyDocumentsStranded
+        expr: custody_archive_stranded_documents > custody_archive_documents / 3
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no room for another batch."
+          summary: "Over a third of the documents are on holders that do not answer. Run 'custody peers'."
 
-      - alert: CustodyDiskRolledBack
-        expr: increase(custody_retired_replicas_total[15m]) > 0
+      - alert: CustodyMaintenanceDue
+        expr: custody_archive_finding{code=~"groups_recovering|rotation_paused|epoch_too_short|storage_nearly_full|peers_expiring|profile_expiring"}
+        for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} started on an old copy of its disk, or its disk ignores fsync."
+          summary: "'custody status' reports {{ $labels.code }}, and names the next step."
 
-      - alert: CustodyCertificateExpiring
-        expr: custody_certificate_expiry_timestamp_seconds - time() < 30 * 86400
-        labels: {severity: warning}
+      - alert: CustodySurveyMissing
+        expr: absent(custody_archive_survey_age_seconds < 300)
+        for: 5m
+        labels: {severity: critical}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run 'custody renew'."
+          summary: "The dashboard is down or reaches no peer, so no other alert can fire."

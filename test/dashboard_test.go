@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -203,9 +204,11 @@ func TestDashboardPagesALargeArchiveBehindAToken(t *testing.T) {
 	page.waitForExpression(`document.querySelector("#object-summary bdi").getBoundingClientRect().right <=
 		document.querySelector("#object-summary span").getBoundingClientRect().left + 1`)
 
-	page.runActions(chromedp.EmulateViewport(320, 640))
-	page.waitForExpression(`innerWidth === 320 && [...document.querySelectorAll("html, .panel, .totals div")].every((box) => box.scrollWidth <= box.clientWidth)`)
-	page.saveScreenshot("narrow")
+	for _, width := range []int64{1281, 1024, 320} {
+		page.runActions(chromedp.EmulateViewport(width, 640))
+		page.waitForExpression(fmt.Sprintf(`innerWidth === %d && [...document.querySelectorAll("html, .panel, .totals div")].every((box) => box.scrollWidth <= box.clientWidth)`, width))
+		page.saveScreenshot(fmt.Sprint("width-", width))
+	}
 
 	page.submitForm("#object-form", blockedName)
 	page.waitForExpression(`document.getElementById("object-summary").textContent.includes("Looking up") && !document.querySelector("#history li")`)
@@ -226,4 +229,38 @@ func TestDashboardLabelsFiguresAsOldBehindASilentLink(t *testing.T) {
 
 	restoreLink()
 	page.waitForText("#age", "Surveyed")
+}
+
+func TestDashboardSharesItsTokenWithATabAndClearsThePageWithoutIt(t *testing.T) {
+	t.Parallel()
+	page, _ := openLargeArchive(t)
+	page.submitForm("#token-form", dashboardToken)
+	page.waitForText("#object-count", "40,000,000")
+	ctx, closeTab := chromedp.NewContext(page.ctx)
+	defer closeTab()
+	second := &browserPage{t: t, ctx: ctx}
+	second.runActions(chromedp.Navigate(testassert.RequireValue(chromedp.Run(page.ctx, chromedp.Evaluate[string]("location.href")))))
+	second.waitForText("#object-count", "40,000,000")
+
+	page.runActions(chromedp.Navigate("about:blank"))
+	testassert.RequireValue(chromedp.Run(ctx, chromedp.Evaluate[string](`sessionStorage.token = "outdated"`)))
+	second.waitForExpression(`document.body.textContent.includes("needs its access token") && !/40,000,000|town-/.test(document.body.textContent)`)
+}
+
+func TestDashboardExplainsLookupsAndAPeerThatEmptiedUnobserved(t *testing.T) {
+	t.Parallel()
+	chromiumPath := findTool(t, "chromium")
+	cluster := testcluster.Start(t, testcluster.Options{Weight: browserWeight})
+	peer := cluster.GetPeers()[0]
+	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(0)
+	cluster.StopPeer(peer)
+	pageURL, _ := startHTTPServer(t, "dashboard", "--profile", cluster.GetAdminProfilePath())
+	page := openPage(t, chromiumPath, pageURL)
+	page.waitForText("#status", "1 volunteer reported danger")
+	page.waitForText("#evacuations tbody", "nothing recorded")
+	page.submitForm("#object-form", "letters/unknown")
+	page.waitForText("#object-summary", "No document has this name")
+	page.submitForm("#object-form", "letters")
+	page.waitForText("#object-summary", "Not a valid name")
+	page.saveScreenshot("danger")
 }

@@ -148,7 +148,7 @@ func TestMetricsIncludeEveryAlertRuleInput(t *testing.T) {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	testassert.RequireNoError(t, err)
-	rules, err := os.ReadFile("../docs/alerts.yml")
+	rules, err := os.ReadFile("../docs/peer-alerts.yml")
 	testassert.RequireNoError(t, err)
 	expectOutputText(t, string(metrics), "\ncustody_two_copy_seconds_bucket{")
 	expectOutputText(t, string(metrics), `custody_sent_messages_total{cause="CompareDirectory"}`)

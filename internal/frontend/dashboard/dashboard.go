@@ -1,6 +1,6 @@
 // Package dashboard serves the operator page. The page and its assets are embedded.
 //
-// One poller surveys the archive while a browser is watching. All browsers read its latest
+// One poller surveys the archive while a browser or Prometheus asks. All browsers read its latest
 // snapshot, as totals and as pages of tables, so no response grows with the number of peers.
 package dashboard
 
@@ -69,6 +69,7 @@ func newHandler(ctx context.Context, config Config) (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("GET /api/", requireToken(config.Token, newAPI(surveys, config.Catalog)))
+	mux.Handle("GET /metrics", requireToken(config.Token, serveMetrics(surveys)))
 	return protectPage(mux), nil
 }
 
@@ -92,7 +93,7 @@ func newAPI(surveys *poller, catalog Catalog) http.Handler {
 func serveView[View any](surveys *poller, getView func(*http.Request, *snapshot) (View, error)) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		var view View
-		latest, err := surveys.getSnapshot(request.Context())
+		latest, err := surveys.getSnapshot(request.Context(), firstResultTimeout)
 		if err == nil {
 			view, err = getView(request, latest)
 		}

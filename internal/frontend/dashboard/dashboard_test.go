@@ -7,6 +7,9 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,7 +36,9 @@ func (s *countingSurveyor) SurveyArchive(context.Context) (*admin.Survey, error)
 	}
 	survey := &admin.Survey{Status: admin.Status{ObjectCount: s.surveyCount.Add(1), Time: time.Now()}}
 	for index := range s.peerCount {
-		survey.Peers = append(survey.Peers, admin.Peer{ID: protocol.PeerID(index + 1), ObjectCount: int64(index), State: admin.StateDanger})
+		survey.Peers = append(survey.Peers, admin.Peer{
+			ID: protocol.PeerID(index + 1), ObjectCount: int64(index), State: admin.StateDanger, IsReachable: true, OverdueCount: 1,
+		})
 	}
 	return survey, nil
 }
@@ -63,6 +68,7 @@ func TestAccess(t *testing.T) {
 		{"http://127.0.0.1:7098/api/overview", testToken, http.StatusOK},
 		{"http://127.0.0.1:7098/api/overview", "wrong", http.StatusUnauthorized},
 		{"http://127.0.0.1:7098/api/peers", "", http.StatusUnauthorized},
+		{"http://127.0.0.1:7098/metrics", "", http.StatusUnauthorized},
 		{"http://localhost/api/history", "", http.StatusUnauthorized},
 		{"http://site.example/api/overview", "", http.StatusUnauthorized},
 	} {
@@ -98,7 +104,7 @@ func TestPollerIsSharedAndRunsOnlyWhileWatched(t *testing.T) {
 		surveys := &poller{lifetime: t.Context(), surveyor: surveyor}
 		var watchers sync.WaitGroup
 		for range 100 {
-			watchers.Go(func() { _, _ = surveys.getSnapshot(t.Context()) })
+			watchers.Go(func() { _, _ = surveys.getSnapshot(t.Context(), firstResultTimeout) })
 		}
 		watchers.Wait()
 		if count := surveyor.surveyCount.Load(); count != 1 {
@@ -109,12 +115,12 @@ func TestPollerIsSharedAndRunsOnlyWhileWatched(t *testing.T) {
 		if expected := int64(watchTimeout / minPollInterval); idleCount != expected {
 			t.Fatalf("%d surveys after an hour without watchers, expected %d", idleCount, expected)
 		}
-		if latest, err := surveys.getSnapshot(t.Context()); err != nil || latest.overview.Status.ObjectCount != idleCount+1 {
+		if latest, err := surveys.getSnapshot(t.Context(), firstResultTimeout); err != nil || latest.overview.Status.ObjectCount != idleCount+1 {
 			t.Fatalf("a returning watcher got %+v and error %v, expected a new survey", latest, err)
 		}
 		surveyor.isFailing.Store(true)
 		time.Sleep(2 * minPollInterval)
-		if latest, err := surveys.getSnapshot(t.Context()); err != nil || !latest.overview.IsStale || latest.overview.Status.Verdict.Level != health.LevelUnknown {
+		if latest, err := surveys.getSnapshot(t.Context(), firstResultTimeout); err != nil || !latest.overview.IsStale || latest.overview.Status.Verdict.Level != health.LevelUnknown {
 			t.Errorf("a failed survey gave %+v and error %v, expected a stale snapshot with an unknown verdict", latest, err)
 		}
 	})
@@ -165,5 +171,21 @@ func TestEmptyReportDoesNotOutliveAGap(t *testing.T) {
 	history.markGap()
 	if row := history.trackEvacuation(unreachable, status); !row.EmptyAt.IsZero() {
 		t.Errorf("EmptyAt is %s after a period without surveys, expected zero", row.EmptyAt)
+	}
+}
+
+func TestMetricsAreBoundedAndIncludeEveryAlertRuleInput(t *testing.T) {
+	metrics := sendRequest(newTestHandler(t, &countingSurveyor{peerCount: 12_000}), "http://localhost/metrics", testToken).Body.String()
+	rules, err := os.ReadFile("../../../docs/alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`custody_\w+`).FindAllString(string(rules), -1) {
+		if !strings.Contains(metrics, "# TYPE "+name+" gauge") {
+			t.Errorf("the metrics lack %s", name)
+		}
+	}
+	if count := strings.Count(metrics, "{peer="); count != maxSlowHolderCount {
+		t.Errorf("%d series name a peer, expected %d", count, maxSlowHolderCount)
 	}
 }

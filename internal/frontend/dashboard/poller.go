@@ -37,8 +37,8 @@ type poller struct {
 }
 
 // getSnapshot returns the latest successful survey, marked as stale if its successor has failed or is late.
-// If the poller was stopped, it first waits up to firstResultTimeout for a new survey.
-func (p *poller) getSnapshot(ctx context.Context) (*snapshot, error) {
+// If the poller was stopped, it first waits up to maxWait for a new survey.
+func (p *poller) getSnapshot(ctx context.Context, maxWait time.Duration) (*snapshot, error) {
 	p.mutex.Lock()
 	p.requestedAt = time.Now()
 	if p.hasResult == nil {
@@ -50,7 +50,7 @@ func (p *poller) getSnapshot(ctx context.Context) (*snapshot, error) {
 
 	select {
 	case <-hasResult:
-	case <-time.After(firstResultTimeout):
+	case <-time.After(maxWait):
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

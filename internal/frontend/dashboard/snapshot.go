@@ -23,6 +23,8 @@ const (
 // snapshot is one survey, sorted for display. It is immutable.
 type snapshot struct {
 	overview        overview
+	verdict         health.Verdict // Of the survey, also once it is stale.
+	slowHolders     []*admin.Peer
 	peers           []*admin.Peer // Unreachable first, then those that accept nothing, then the fullest. Without retired peers.
 	impairedHolders []*admin.Peer // Those with lost or stranded objects.
 	evacuations     []evacuationRow
@@ -55,7 +57,7 @@ type transferRow struct {
 // newSnapshot also adds survey to history.
 func newSnapshot(survey *admin.Survey, history *trends) *snapshot {
 	epoch := survey.Status.GetEpoch()
-	result := &snapshot{overview: overview{
+	result := &snapshot{verdict: survey.Status.Verdict, slowHolders: survey.ListSlowHolders(), overview: overview{
 		Status:          survey.Status,
 		EpochSeconds:    epoch.Seconds(),
 		DeadlineSeconds: (epoch + protocol.GracePeriod).Seconds(),

@@ -10,6 +10,13 @@ const damageDescriptions = {
   corrupt: ["critical", "Lost: the copy is corrupt"],
 };
 
+// The keys are HTTP statuses.
+const lookupFailures = {
+  400: "Not a valid name. Enter bucket/key, such as letters/june.txt.",
+  404: "No document has this name.",
+  503: "Its witnesses have not answered, or are recovering. The lookup is repeated.",
+};
+
 let followedName = ""; // While it is empty, the server selects an object.
 
 function createTenure(tenure, isCurrent, object) {
@@ -38,7 +45,7 @@ export async function refreshHistory() {
   const requestedName = followedName;
   const object = await fetchJSON("history", { name: requestedName }).catch((error) => error);
   if (requestedName !== followedName) return;
-  if (object instanceof RequestError) return showHistory(requestedName, requestedName ? object.message : formatSentence(object.message));
+  if (object instanceof RequestError) return showHistory(requestedName, (requestedName && lookupFailures[object.status]) || formatSentence(object.message));
   if (object instanceof Error) return showHistory(requestedName, "The dashboard server has not answered.");
   followedName = object.name;
   showHistory(

@@ -4,7 +4,7 @@ import { refreshHistory } from "./history.js";
 import { refreshOverview } from "./overview.js";
 import { refreshTables } from "./tables.js";
 import { getToken, rejectToken } from "./token.js";
-import { createUnknownVerdict, showFailure, showSurvey, silentServerVerdict } from "./verdict.js";
+import { createUnknownVerdict, hasFigures, showFailure, showSurvey, silentServerVerdict } from "./verdict.js";
 
 const refreshIntervalMilliseconds = 1000;
 const unauthorizedStatus = 401;
@@ -26,6 +26,7 @@ async function refreshArchive() {
   } catch (error) {
     isUnauthorized = error.status === unauthorizedStatus;
     if (isUnauthorized) rejectToken(token);
+    if (isUnauthorized && hasFigures()) location.reload(); // That removes every figure, name and address from the page.
     showFailure(describeFailure(error));
   }
   getElement("token-form").hidden = !isUnauthorized;

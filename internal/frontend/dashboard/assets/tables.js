@@ -27,9 +27,12 @@ function createGroupWitnesses({ outage, ...group }) {
   return createLines(`Needs ${outage.required_count} of these:`, ...outage.unreachable_witnesses.map(createID));
 }
 
-function createEvacuationProgress(peer) {
+function createEvacuationProgress(peer, page) {
   if (peer.progress === 1) return createBadge("disk empty", "healthy");
   if (peer.empty_at) return createLines(createBadge("reported empty", "healthy"), createDetail(`${formatTime(peer.empty_at)}, no answer since`));
+  if (!peer.is_reachable && !page.is_partial && peer.object_count + peer.seat_count === 0) {
+    return createLines(createBadge("nothing recorded", "unknown"), createDetail("no answer, so the disk is not checked"));
+  }
   if (!peer.is_reachable) return createBadge("no answer", peer.object_count > 0 ? "critical" : "unknown");
   if (peer.progress === null || peer.object_count === 0) return createBadge("not empty", "warning");
   return createElement("progress", { className: "warning", value: peer.progress, title: `${Math.floor(peer.progress * 100)}%` });

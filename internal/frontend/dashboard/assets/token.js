@@ -31,3 +31,11 @@ getElement("token-form").addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", readTokenFromURL);
 readTokenFromURL();
+
+// A tab without a token gets it from the open tabs, so that the token need not outlast them in local storage.
+const tabs = new BroadcastChannel("token");
+tabs.onmessage = ({ data: offeredToken }) => {
+  if (!offeredToken && getToken()) tabs.postMessage(getToken());
+  else if (offeredToken && !getToken()) saveToken(offeredToken);
+};
+tabs.postMessage(getToken());

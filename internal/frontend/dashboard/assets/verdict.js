@@ -17,6 +17,8 @@ export const silentServerVerdict = createUnknownVerdict(
 let latest = { verdict: createUnknownVerdict("surveying the archive", "wait"), isStale: true, receivedAt: Date.now() };
 let surveyedAt = null; // Of the figures on the page.
 
+export const hasFigures = () => surveyedAt !== null;
+
 // showSurvey records that the page now has the figures of overview.
 export function showSurvey(overview) {
   surveyedAt = Date.now() - overview.age_seconds * 1000;
@@ -44,7 +46,7 @@ function renderVerdict() {
   updateChildren(getElement("findings"), (verdict.other_findings ?? []).map(createFinding));
 
   const main = document.querySelector("main");
-  main.hidden = surveyedAt === null;
+  main.hidden = !hasFigures();
   if (main.hidden) return;
   const isStale = isSilent || latest.isStale;
   const age = formatDuration(Math.round(getElapsedSeconds(surveyedAt)));
