@@ -11,6 +11,10 @@ import (
 // It requires an administrator's profile. After an error, destination may have a part of the contents.
 func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Version, holder PeerID, destination io.Writer) (name string, err error) {
 	defer func() { err = wrapError("read a kept version of", id.String(), err) }()
+	// The holder needs the group's confirmation, so wait for a majority as every other read does.
+	if _, err := callGroup[*protocol.RecordPage](ctx, c, id.GetGroup(c.groupCount), protocol.NewMajorityProbe(), c.options.Timeout); GetCode(err) == CodeNoMajority {
+		return "", err
+	}
 	reply, body, err := c.requestRead(ctx, holder, &protocol.ReadRequest{Object: id, Length: -1, KeptVersion: version})
 	if err != nil {
 		return "", addContextError(ctx, err)
