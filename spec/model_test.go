@@ -15,6 +15,7 @@ import (
 const (
 	custodyModel    = "custody.pml"
 	quorumReadModel = "quorum_read.pml"
+	standingModel   = "standing.pml"
 )
 
 // expectedViolations maps each weakened variant to the property that it breaks.
@@ -51,6 +52,12 @@ var expectedViolations = map[string]string{
 	"WEAKEN_MINORITY_CONFIRMS":            "readIsLatest",
 	"WEAKEN_ROLLED_BACK_REPLICA_REPORTS":  "readIsLatest",
 	"WEAKEN_ROUND_PRECEDES_READ":          "readIsLatest",
+
+	"WEAKEN_LEASE_SUFFICES":                   "readIsLatest",
+	"WEAKEN_MINORITY_OF_SAMPLE_SUFFICES":      "readIsLatest",
+	"WEAKEN_RUNNING_CHECK_CONFIRMS":           "readIsLatest",
+	"WEAKEN_UNCONFIRMED_COMPARISON_IS_REUSED": "readIsLatest",
+	"WEAKEN_VIEW_AWAITS_CHECK":                "readIsLatest",
 }
 
 var (
@@ -109,6 +116,7 @@ func TestProtocolHasNoViolation(t *testing.T) {
 		"2 peers and 4 transfers":                   {custodyModel, "-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
 		"3 peers, 3 transfers and 2 corrupt copies": {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
 		"a quorum read beside 3 entries":            {quorumReadModel},
+		"a client beside 2 revoked peers":           {standingModel},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -139,7 +147,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 func mapVariantsToModels(t *testing.T) map[string]string {
 	t.Helper()
 	models := map[string]string{}
-	for _, model := range []string{custodyModel, quorumReadModel} {
+	for _, model := range []string{custodyModel, quorumReadModel, standingModel} {
 		for _, variant := range variantPattern.FindAllString(string(readModel(t, model)), -1) {
 			models[variant] = model
 		}
