@@ -113,17 +113,19 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			if report.IsOpen || report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
 				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
 			}
-			cluster.StartPeer(holder)
-			for _, name := range []string{"papers/0", "papers/absent"} {
+			expectRefusal := func(name string) {
 				if _, err := cluster.Client.Stat(t.Context(), name); !errors.Is(err, client.ErrRefused) {
 					t.Fatalf("Stat(%s) before the recovery has finished = %v, expected a refusal", name, err)
 				}
 			}
+			expectRefusal("papers/0")
+			cluster.StartPeer(holder)
+			expectRefusal("papers/absent")
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
 			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
-			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != len(documents) {
-				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects", report, len(documents))
+			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount && report.AdoptedCount != 0 {
+				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects, or none if its leader was first", report, absentCount)
 			}
 			expectWorkingArchive(t, cluster, documents, destroyed...)
 		})

@@ -5182,8 +5182,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -5297,6 +5297,7 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.AcceptedLossCount)
 	o = msgp.AppendBool(o, z.ConfirmsAbsence)
+	o = msgp.AppendUint64(o, uint64(z.UnprovenBelow))
 	return
 }
 
@@ -5796,6 +5797,18 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0027 uint64
+			zb0027, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnprovenBelow")
+				return
+			}
+			z.UnprovenBelow = Version(zb0027)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5846,7 +5859,7 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0013 := range z.KeptVersions {
 		s += 1 + z.KeptVersions[za0013].Record.Msgsize() + msgp.Uint8Size
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -6672,8 +6685,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -6696,6 +6709,8 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.LacksSurvivor)
 	o = msgp.AppendUint64(o, uint64(z.WithheldBelow))
+	o = msgp.AppendUint64(o, uint64(z.UnprovenBelow))
+	o = msgp.AppendBool(o, z.KeepsVersions)
 	return
 }
 
@@ -6810,6 +6825,26 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnprovenBelow")
+				return
+			}
+			z.UnprovenBelow = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepsVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6828,7 +6863,7 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 	for za0003 := range z.Objects {
 		s += z.Objects[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -13472,8 +13507,8 @@ func (z *StreamHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -13494,6 +13529,11 @@ func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint8(o, uint8(z.KeptVersions[za0002].Verdict))
+	}
+	o, err = z.Limits.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limits")
+		return
 	}
 	return
 }
@@ -13603,6 +13643,14 @@ func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Limits.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13621,6 +13669,7 @@ func (z *SurvivorObject) Msgsize() (s int) {
 	for za0002 := range z.KeptVersions {
 		s += 1 + z.KeptVersions[za0002].Record.Msgsize() + msgp.Uint8Size
 	}
+	s += z.Limits.Msgsize()
 	return
 }
 
@@ -13655,10 +13704,15 @@ func (z Timestamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tombstone) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendUint64(o, uint64(z.MinVersion))
+	o, err = z.Limits.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limits")
+		return
+	}
 	return
 }
 
@@ -13691,6 +13745,14 @@ func (z *Tombstone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Limits.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13705,7 +13767,7 @@ func (z *Tombstone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tombstone) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Limits.Msgsize()
 	return
 }
 
@@ -14032,6 +14094,67 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Verdict) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z VerdictLimits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.WithheldBelow))
+	o = msgp.AppendUint64(o, uint64(z.UnprovenBelow))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VerdictLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WithheldBelow")
+				return
+			}
+			z.WithheldBelow = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnprovenBelow")
+				return
+			}
+			z.UnprovenBelow = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z VerdictLimits) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

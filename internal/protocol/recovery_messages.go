@@ -56,6 +56,8 @@ type MergeSurvivor struct {
 	RecoveryHorizons []Position // As in LedgerSnapshot.
 	LacksSurvivor    bool       // Unused.
 	WithheldBelow    Version    // As in LedgerSnapshot.
+	UnprovenBelow    Version    // As in LedgerSnapshot.
+	KeepsVersions    bool       // The witness runs a release that lists displaced versions.
 }
 
 // SurvivorObject is what a surviving replica knows about one object.
@@ -64,6 +66,7 @@ type SurvivorObject struct {
 	MinVersion         Version // As in Tombstone, or zero.
 	UndecidedTransfers []TransferID
 	KeptVersions       []KnownVersion
+	Limits             VerdictLimits
 }
 
 // Verdict is what a rebuilt group may do with one version of an object. Of two verdicts the higher holds.

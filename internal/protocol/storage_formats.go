@@ -37,12 +37,22 @@ type LedgerSnapshot struct {
 	AwaitedPeers      []PeerID       // As in RecoveryProgress.
 	AcceptedLossCount int            // As in RecordProgress.
 	ConfirmsAbsence   bool           // As in RecordProgress.
+	UnprovenBelow     Version        // As in VerdictLimits, for every object.
+}
+
+// VerdictLimits make the lower versions of one object VerdictWithheld.
+type VerdictLimits struct {
+	// WithheldBelow excludes VerdictCandidate, because a delete may have ended those versions.
+	WithheldBelow Version
+	// UnprovenBelow excludes a VerdictObsolete that follows only from a version's absence from the ledger.
+	UnprovenBelow Version
 }
 
 // Tombstone records a delete during a recovery, or a later delete or overwrite of a recovered version.
 type Tombstone struct {
 	Object     ObjectID
 	MinVersion Version // The lowest version that a store can commit after the delete.
+	Limits     VerdictLimits
 }
 
 // PendingTransfer is a transfer that was prepared and is neither committed nor aborted.

@@ -43,11 +43,19 @@ var mutations = []mutation{
 	},
 	{
 		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "SkipsANumber",
-		original: "if replaced > l.applied.GetGeneration() {", replacement: "if route.Position.GetGeneration() > l.applied.GetGeneration()+1 {",
+		original: "replaced > l.applied.GetGeneration() {", replacement: "route.Position.GetGeneration() > l.applied.GetGeneration()+1 {",
 	},
 	{
 		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "CombinedRecoveryFaultSeeds",
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
+	},
+	{
+		name: "unconfirmed delete wipes", file: "core/ledger/recovery.go", tests: "TruncatedDelete",
+		original: "raiseTombstone(id, 0, ", replacement: "raiseTombstone(id, minVersion, ",
+	},
+	{
+		name: "uncommitted copy of an evacuation is not offered", file: "core/recovery/candidates.go", tests: "InterruptedEvacuation",
+		original: "Position(label.Version)", replacement: "Position(label.Transfer)",
 	},
 	{
 		name: "poll is not confirmed", file: "core/recovery/generation.go", tests: "DuringThePoll",
@@ -108,6 +116,10 @@ var mutations = []mutation{
 	{
 		name: "started peer answers before its check", file: "core/standing/requests.go", tests: "RestartedWitnessRefuses",
 		original: "case !m.isAdmitted:", replacement: "case false:",
+	},
+	{
+		name: "connections to witnesses expire", file: "core/holder/witness_links.go", tests: "HolderStaysConnected",
+		original: "h.router.RetainConnections(b.group.id)", replacement: "",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",

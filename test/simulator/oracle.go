@@ -37,10 +37,12 @@ type oracle struct {
 	replacedAt map[copyKey]time.Duration
 	// storedValues holds the values that a store has committed.
 	storedValues map[value]bool
+	// origins has the survivor's ledger from which each generation of group 0 started.
+	origins map[protocol.Generation]*ledger.Ledger
 	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
 	acceptsStale bool
-	// acceptsAbsence is set if the administrator also lets that group answer "not found".
-	acceptsAbsence bool
+	// verifiedCopies holds the copies that their own generation has listed as intact.
+	verifiedCopies map[copyKey]bool
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -66,6 +68,10 @@ type objectState struct {
 	observedAt protocol.Position
 	heldSince  time.Duration // The last change of holder.
 	newest     newestCopy
+	// provisional is the last copy of a version above newest that the group vouched for while it awaited a witness.
+	provisional protocol.CopyRef
+	// overwrittenAt is the last position at which a store replaced a record of an earlier generation.
+	overwrittenAt protocol.Position
 	// storedVersion is that of the last committed store, whatever later generations know of it, or zero after a delete.
 	storedVersion protocol.Version
 }
@@ -77,6 +83,7 @@ func newOracle(c *cluster) *oracle {
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
+		verifiedCopies: map[copyKey]bool{}, origins: map[protocol.Generation]*ledger.Ledger{},
 	}
 	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{
@@ -180,7 +187,19 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
 	if record.Label.Version <= object.newest.ref.Version || !isInherited || !state.ledger.IsAwaitingWitness() {
 		object.newest.observeRecord(record)
+		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
+		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {
+			lost := newestCopy{ref: object.provisional}
+			if o.isProtected(object) {
+				lost.predecessor = object.newest.ref
+			}
+			object.newest = lost
+		}
+		object.provisional = protocol.CopyRef{}
+	} else if record.Damage != protocol.CodeUnrecovered {
+		object.provisional = record.Label.GetRef()
 	}
+	o.observeVerification(record)
 	if !isInherited {
 		object.storedVersion = record.Label.Version
 	}
@@ -206,6 +225,9 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 		if o.storedValues[getValue(label.Digest)] {
 			c.failRun("the store of value %d to object %s applied twice", getValue(label.Digest), label.Object)
 		}
+		if object.exists && protocol.Position(previous.Version).GetGeneration() < state.position.GetGeneration() {
+			object.overwrittenAt = state.position
+		}
 		o.storedValues[getValue(label.Digest)] = true
 		c.recordEvent("store committed", "copy", label.GetRef(), "holder", h)
 	case !object.exists || label.Version != previous.Version || label.Digest != previous.Digest || label.Transfer <= previous.Transfer:
@@ -224,7 +246,7 @@ func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 		object := o.objects[id]
 		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
 		isKept := index < len(pending.KeptLabels) && pending.KeptLabels[index].Version != 0 &&
-			protocol.Position(pending.KeptLabels[index].Version).GetGeneration() < protocol.Position(pending.ID).GetGeneration()
+			o.mayBeKept(pending.KeptLabels[index], protocol.Position(pending.ID))
 		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.isRescuable(object) {
 			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
 		}
@@ -263,7 +285,10 @@ func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
 	if o.isProtected(object) && object.newest.ref == ref {
 		o.cluster.failRun("peer %s wipes copy %+v, which no generation has superseded", h, ref)
 	}
-	if object != nil && object.storedVersion == ref.Version && o.isLastCopy(ref) && !o.hasOpenDelete(ref.Object) {
+	if object != nil && object.newest.predecessor.Version == ref.Version && !object.newest.isDeleted && !o.lostCopies[getCopyKey(ref)] && o.isLastCopy(h, ref) {
+		o.cluster.failRun("peer %s wipes copy %+v, whose only successor %+v is lost", h, ref, object.newest.ref)
+	}
+	if object != nil && object.storedVersion == ref.Version && o.isLastCopy(h, ref) && !o.hasOpenDelete(ref.Object) {
 		o.cluster.failRun("peer %s wipes the last copy %+v of a committed store, which no committed write has ended", h, ref)
 	}
 	for pending := range o.getGroupState(ref.Object).ledger.IterateTransfers() {

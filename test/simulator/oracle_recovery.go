@@ -12,6 +12,8 @@ import (
 type newestCopy struct {
 	ref       protocol.CopyRef
 	isDeleted bool
+	// predecessor is set if ref was lost before its adoption became final. It may be the last acknowledged version.
+	predecessor protocol.CopyRef
 }
 
 func (n *newestCopy) observeRecord(record *protocol.Record) {
@@ -33,6 +35,9 @@ func (o *oracle) isProtected(object *objectState) bool {
 // never vouches for an older version, and has adopted every protected copy once the recovery has finished.
 func (o *oracle) checkRecoveredGroup(state *groupState) {
 	for _, kept := range state.ledger.ListKeptRecords() {
+		if o.observeVerification(&kept); !o.mayBeKept(kept.Label, state.position) {
+			o.cluster.failRun("P3: copy %+v is kept, although its group knows that its version has ended", kept.Label.GetRef())
+		}
 		if ref := kept.Label.GetRef(); o.durableCopies[getCopyKey(ref)] != o.cluster.hostsByID[kept.GetHolder()] {
 			o.cluster.failRun("I1: copy %+v is kept, but holder %s has not made it durable", ref, kept.GetHolder())
 		} else if object := o.objects[ref.Object]; o.isProtected(object) && object.newest.ref.Version == ref.Version {
@@ -49,7 +54,7 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 		case state.ledger.IsAwaitingWitness() && !o.acceptsStale && (err == nil || err.Code != protocol.CodeUnrecovered):
 			o.cluster.failRun("the group awaits a witness, but answers for object %s with %+v, error %v", id, record.Label.GetRef(), err)
 		case !o.isProtected(object):
-		case err != nil && o.hasOpenDelete(id) && isObsolete(state.ledger, object.newest.ref):
+		case err != nil && o.hasOpenDelete(id) && (isObsolete(state.ledger, object.newest.ref) || !object.exists && isKeptVersion(state.ledger, object.newest.ref) || isAbsent && o.isGivenUp(object)):
 			// A delete applied in this generation, or was in the survivor's log.
 			object.newest.isDeleted = true
 		case object.exists && object.record.Label.Version > object.newest.ref.Version && isKeptVersion(state.ledger, object.newest.ref):
@@ -58,9 +63,37 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 			o.cluster.failRun("the recovery finished without copy %+v: the record has %+v, error %v", object.newest.ref, record.Label.GetRef(), err)
 		case err == nil && record.Label.Version < object.newest.ref.Version && !o.acceptsStale:
 			o.cluster.failRun("the group vouches for copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
-		case isAbsent && !o.acceptsAbsence:
+		case isAbsent && !o.isGivenUp(object):
 			o.cluster.failRun("copy %+v is not found, although no client is deleting it", object.newest.ref)
 		}
+	}
+}
+
+// isGivenUp reports whether the administrator lets the group answer without the holder of an object's newest copy.
+func (o *oracle) isGivenUp(object *objectState) bool {
+	progress := o.getGroupState(object.newest.ref.Object).ledger.GetProgress()
+	return o.acceptsStale && !progress.IsFinished && !slices.Contains(progress.AskedPeers, o.durableCopies[getCopyKey(object.newest.ref)].record.ID)
+}
+
+// mayBeKept reports whether a version is inherited at position, and neither the generation nor its origin has seen it end.
+func (o *oracle) mayBeKept(label protocol.Label, position protocol.Position) bool {
+	generation := position.GetGeneration()
+	if object := o.objects[label.Object]; object != nil && object.overwrittenAt.GetGeneration() == generation && object.overwrittenAt <= position {
+		return false
+	}
+	origin := o.origins[generation]
+	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || len(o.groups) > 1 || !hasSeenEnd(origin, label))
+}
+
+func hasSeenEnd(known *ledger.Ledger, label protocol.Label) bool {
+	store := protocol.CopyRef{Object: label.Object, Transfer: protocol.TransferID(label.Version), Version: label.Version}
+	recorded, _ := known.FindRecordedCopy(store.Object)
+	return recorded.Version != store.Version && isObsolete(known, store) && !isKeptVersion(known, store)
+}
+
+func (o *oracle) observeVerification(record *protocol.Record) {
+	if label := record.Label; record.Damage == protocol.CodeOK && protocol.Position(label.Transfer).GetGeneration() == o.getGroupState(label.Object).position.GetGeneration() {
+		o.verifiedCopies[getCopyKey(label.GetRef())] = true
 	}
 }
 
@@ -83,10 +116,15 @@ func getVersionKey(ref protocol.CopyRef) copyKey {
 	return copyKey{ref.Object, protocol.TransferID(ref.Version)}
 }
 
-// isLastCopy reports whether the archive has wiped every other copy of a version.
-func (o *oracle) isLastCopy(ref protocol.CopyRef) bool {
+// isLastCopy reports whether a version has no other readable copy. A lost one counts only if
+// it was verified in a generation from which h accepts copy statuses, because its loss may be undetected.
+func (o *oracle) isLastCopy(h *host, ref protocol.CopyRef) bool {
 	for _, key := range slices.Backward(o.versionCopies[getVersionKey(ref)]) {
-		if _, exists := o.durableCopies[key].disk.copies[key]; key != getCopyKey(ref) && (exists || o.lostCopies[key]) {
+		_, isCounted := o.durableCopies[key].disk.copies[key]
+		if o.lostCopies[key] {
+			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration()
+		}
+		if isCounted && key != getCopyKey(ref) {
 			return false
 		}
 	}
@@ -96,6 +134,9 @@ func (o *oracle) isLastCopy(ref protocol.CopyRef) bool {
 func (o *oracle) recordDiscard(label protocol.Label) {
 	if object := o.objects[label.Object]; object != nil {
 		object.newest.isDeleted = object.newest.isDeleted || object.newest.ref.Version == label.Version
+		if object.newest.predecessor.Version == label.Version {
+			object.newest.predecessor = protocol.CopyRef{}
+		}
 		if object.storedVersion == label.Version {
 			object.storedVersion = 0
 		}

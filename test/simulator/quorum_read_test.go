@@ -204,7 +204,15 @@ func TestHolderStaysConnectedToAMajorityOfItsWitnessesWithoutCalls(t *testing.T)
 			c.assertTrue(!isGroupRequest[*protocol.ReadReplica](from, to, message), "peer %s called witness %s without a read", from, to)
 			return false
 		})
-		c.RunFor(3 * time.Minute)
+		const idleTimeout = time.Minute
+		for range 6 {
+			expiring := slices.Clone(connected)
+			holder.process.ObserveRetention = func(peer protocol.PeerID) {
+				expiring = slices.DeleteFunc(expiring, func(witness *host) bool { return witness.record.ID == peer })
+			}
+			c.RunFor(idleTimeout / 2)
+			c.assertTrue(len(connected)-len(expiring) >= 3, "the holder did not retain %v of %v, expected at least 3 retained connections", expiring, connected)
+		}
 	})
 }
 

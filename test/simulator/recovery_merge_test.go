@@ -129,9 +129,7 @@ func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
 // checkKnowledgeIsKept checks that the recovered group has no version that known saw end, and lacks none that known records.
 func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
 	for _, kept := range s.group.ledger.ListKeptRecords() {
-		store := protocol.CopyRef{Object: kept.Label.Object, Transfer: protocol.TransferID(kept.Label.Version), Version: kept.Label.Version}
-		recorded, _ := known.FindRecordedCopy(store.Object)
-		s.assertTrue(recorded.Version == store.Version || !isObsolete(known, store), "version %+v is kept, although a witness knew it to be gone", store)
+		s.assertTrue(!hasSeenEnd(known, kept.Label), "copy %+v is kept, although a witness knew its version to be gone", kept.Label.GetRef())
 	}
 	for _, id := range s.objects {
 		expected, _ := known.GetRecord(id)

@@ -218,20 +218,24 @@ func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 
 func TestAdoptedCorruptCopyIsReportedAgain(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		holder := c.getHolder(c.objects[0])
-		holder.disk.corruptCopy(holder.disk.listCopyKeys()[0])
-		c.assertResult(c.readFirstObject(), resultRefused)
-		c.waitUntil(10*time.Second, c.checkDamageReports)
-		c.RunFor(time.Second)
-		c.destroyWitnesses()
-		c.holdMessages(isGroupRequest[*protocol.CheckCopies])
-		c.recoverGroup(c.findRunningHost(holder))
-		run := c.listCandidates(holder).requireThrough(recovery.StepAdopt)
-		c.passMessages()
-		run.requireFinish()
-		c.waitUntil(10*time.Second, c.checkDamageReports)
-	})
+	for _, holdsChecks := range []bool{false, true} {
+		runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+			holder := c.getHolder(c.objects[0])
+			holder.disk.corruptCopy(holder.disk.listCopyKeys()[0])
+			c.assertResult(c.readFirstObject(), resultRefused)
+			c.waitUntil(10*time.Second, c.checkDamageReports)
+			c.RunFor(time.Second)
+			c.destroyWitnesses()
+			if holdsChecks {
+				c.holdMessages(isGroupRequest[*protocol.CheckCopies])
+			}
+			c.recoverGroup(c.findRunningHost(holder))
+			run := c.listCandidates(holder).requireThrough(recovery.StepAdopt)
+			c.passMessages()
+			run.requireFinish()
+			c.waitUntil(10*time.Second, c.checkDamageReports)
+		})
+	}
 }
 
 func TestHolderOfUnrecoveredLostCopyCanEvacuate(t *testing.T) {

@@ -46,7 +46,6 @@ func runRecoveryScenario(c *cluster) {
 	load := c.startWorkload(8 * time.Second >> c.Random.IntN(4))
 	s := &recoveryScenario{injector: c.startFaults(16 * time.Second >> c.Random.IntN(4)), group: c.oracle.groups[0]}
 	s.keepsDisks, c.oracle.acceptsStale = true, c.DrawChance(0.3)
-	c.oracle.acceptsAbsence = c.oracle.acceptsStale && len(c.objects)%2 == 0
 	c.RunFor(c.DrawDuration(0, 20*time.Second))
 	s.loseMajority()
 	for end := c.GetNow() + c.DrawDuration(0, 2*time.Minute); c.GetNow() < end; {
@@ -166,9 +165,7 @@ func (s *recoveryScenario) runAdministrator() {
 
 // planRun returns a run that has found a recovering generation or has planned the next one, or else nil.
 func (s *recoveryScenario) planRun() *recoveryRun {
-	options := recovery.Options{AcceptsStale: s.oracle.acceptsStale && !s.isStopped}
-	options.AcceptsLoss = !options.AcceptsStale || s.oracle.acceptsAbsence
-	run := s.startRecovery(s.hosts[s.Random.IntN(len(s.hosts))], options)
+	run := s.startRecovery(s.hosts[s.Random.IntN(len(s.hosts))], recovery.Options{AcceptsStale: s.oracle.acceptsStale, AcceptsLoss: true})
 	// With acceptsStale the promises exclude a new generation while a majority lives.
 	if !run.runThrough(recovery.StepPlan) || s.oracle.acceptsStale && !run.getResult().IsResumed && !s.isMajorityLost() {
 		return nil

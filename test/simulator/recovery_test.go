@@ -172,27 +172,32 @@ func TestWitnessesOfReplacedGenerationDeleteTheirReplicas(t *testing.T) {
 
 func TestRecoveryFromDeposedLeaderIgnoresItsUncommittedEntries(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		deposed, followers := c.getRoles()
-		c.holdMessages(func(from, to *host, message protocol.Message) bool {
-			return (from == deposed || to == deposed) && hasRaftMessage(message)
+	for _, storesAgain := range []bool{false, true} {
+		runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+			deposed, followers := c.getRoles()
+			c.holdMessages(func(from, to *host, message protocol.Message) bool {
+				return (from == deposed || to == deposed) && hasRaftMessage(message)
+			})
+			// These entries never commit. The majority uses their indexes for a store and a handoff.
+			for range 6 {
+				c.proposeEntry(deposed)
+			}
+			c.waitForCondition(20*time.Second, "the majority has a leader", func() bool { return slices.ContainsFunc(followers, isLeader) })
+			expected := value(1)
+			if storesAgain {
+				expected = c.assertResult(c.storeFirstObject(), resultOK).value
+			}
+			sender := c.getHolder(c.objects[0])
+			sender.setState(protocol.PeerDanger)
+			c.waitForCondition(20*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
+			for _, h := range followers {
+				h.destroyHost()
+			}
+			c.passMessages()
+			c.finishRecovery(c.recoverGroup(deposed))
+			c.assertFirstObjectIs(expected)
 		})
-		// These entries never commit. The majority uses their indexes for a store and a handoff.
-		for range 6 {
-			c.proposeEntry(deposed)
-		}
-		c.waitForCondition(20*time.Second, "the majority has a leader", func() bool { return slices.ContainsFunc(followers, isLeader) })
-		stored := c.assertResult(c.storeFirstObject(), resultOK)
-		sender := c.getHolder(c.objects[0])
-		sender.setState(protocol.PeerDanger)
-		c.waitForCondition(20*time.Second, "the sender has wiped", func() bool { return len(sender.disk.copies) == 0 })
-		for _, h := range followers {
-			h.destroyHost()
-		}
-		c.passMessages()
-		c.finishRecovery(c.recoverGroup(deposed))
-		c.assertFirstObjectIs(stored.value)
-	})
+	}
 }
 
 func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) {

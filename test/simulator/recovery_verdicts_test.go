@@ -186,7 +186,7 @@ func TestCreateKeepsTheCopyOfAnUnaskedPeer(t *testing.T) {
 		holder, unasked := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
 		holder.crashPeer(false)
 		c.destroyWitnesses()
-		c.oracle.acceptsStale, c.oracle.acceptsAbsence, c.history.operations = true, true, nil
+		c.oracle.acceptsStale, c.history.operations = true, nil
 		c.startRecovery(c.findRunningHost(), recovery.Options{AcceptsStale: true, AcceptsLoss: true}).requireThrough(recovery.StepFinish)
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		var created *operation

@@ -151,12 +151,6 @@ func (s *revocationScenario) removeHosts() (returnHost func(*host)) {
 }
 
 func (s *revocationScenario) giveUpHosts() {
-	for _, h := range s.listRunningHosts() {
-		// Nobody could find a peer that has lost its address, its directory file and every contact of its invitation.
-		if !slices.ContainsFunc(h.contacts, func(contact protocol.PeerRecord) bool { return !s.isAbsent(s.hostsByID[contact.ID]) }) {
-			h.tableFile = h.table.Encode()
-		}
-	}
 	for _, h := range s.absent {
 		for _, key := range h.disk.listCopyKeys() {
 			s.oracle.lostCopies[key] = true

@@ -71,6 +71,7 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 			}
 			reportedCount := 0
 			for index, held := range selected {
+				held.hasSentDamage = held.state == stateDamaged
 				isCurrent := statuses[index] == protocol.CopyStatusCurrent || statuses[index] == protocol.CopyStatusLeaving
 				if held.isReported = isCurrent && held.state == stateDamaged; held.isReported {
 					reportedCount++
@@ -168,7 +169,7 @@ func (h *Holder) applyVerification(verified []*heldCopy, readable []protocol.Cop
 
 func (h *Holder) restoreCopy(held *heldCopy) {
 	held.setState(stateUnconfirmed)
-	held.damage, held.isReported, held.isRetained = protocol.CodeOK, false, false
+	held.damage, held.isReported, held.isRetained, held.hasSentDamage = protocol.CodeOK, false, false, false
 	// The pause bounds the rate of attempts if the only receiver keeps rejecting an intact copy.
 	held.batch.retryAt = max(held.batch.retryAt, h.reactor.GetNow()+minVerificationDelay)
 	h.requestCheck(held.batch, 0)

@@ -108,7 +108,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 		copyStatus := statuses[index]
 		held.isUnknown = copyStatus == protocol.CopyStatusUnknown
 		held.isRetained = held.isRetained && held.state == stateDamaged
-		isInherited := protocol.Position(held.label.Transfer).GetGeneration() < generation
+		isInherited := protocol.Position(held.label.Version).GetGeneration() < generation
 		// An evacuation does not wait for the listing of a recovery. A salvage offers such copies itself.
 		if held.isUnknown && isInherited && (held.isAbsent || h.isEvacuating() && !h.table.IsRevoked(h.reactor.Self)) {
 			copyStatus = protocol.CopyStatusOrphaned
@@ -132,6 +132,9 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 		case protocol.CopyStatusPending:
 			pending, undecided = append(pending, held), append(undecided, held)
 		case protocol.CopyStatusSpare, protocol.CopyStatusUnadopted, protocol.CopyStatusOrphaned:
+			if held.state == stateDamaged && !held.hasSentDamage && statuses[index] == protocol.CopyStatusOrphaned {
+				unreported = append(unreported, held)
+			}
 			switch {
 			case held.isAbsent:
 				unrecoverable = append(unrecoverable, held)
@@ -209,7 +212,7 @@ func (h *Holder) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
 					wiping = append(wiping, held.label.GetRef())
 				} else if held.state == stateDamaged {
 					// An adoption clears the damage in the record.
-					held.isReported = false
+					held.isReported, held.hasSentDamage = false, false
 					h.requestCheck(b, 0)
 				}
 			}

@@ -138,6 +138,8 @@ func (l *Ledger) recordDamage(holder protocol.PeerID, command *protocol.ReportDa
 	for _, ref := range command.Copies {
 		if held := l.findObject(ref.Object); l.isHeld(held, holder, ref) {
 			l.setDamage(held, command.Damage)
+		} else if kept := findVersion(l.recovery.kept[ref.Object], ref.Version); kept != nil && kept.Record.Label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder {
+			kept.Record.Damage = command.Damage
 		}
 	}
 	return l.CheckCopies(command.Copies)

@@ -3,7 +3,7 @@ package ledger
 import "custody/internal/protocol"
 
 // A generation that a release without kept versions started has log entries whose effects must not change.
-// This file only replays them: a leader of this release proposes no such entry before upgradeRecovery has applied.
+// This file replays them: a leader of this release proposes no such entry before upgradeRecovery has applied.
 
 // NeedsUpgrade reports whether the group was rebuilt, and does not keep versions yet.
 func (l *Ledger) NeedsUpgrade() bool { return l.recovery.hasEvidence() && !l.KeepsVersions() }
@@ -15,10 +15,22 @@ func (l *Ledger) upgradeRecovery() {
 	if !l.NeedsUpgrade() {
 		return
 	}
-	l.recovery.kept = map[protocol.ObjectID][]protocol.KnownVersion{}
+	l.recovery.kept = versionsByObject{}
 	if l.recovery.retainsEvidence {
 		l.recovery.withheldBelow = l.getFirstVersion()
 	}
+	l.ascendObjects(protocol.ObjectID{}, func(current *object) bool {
+		l.recovery.raiseTombstone(current.Label.Object, 0, l.recovery.getLegacyLimits(l.applied, current.Label))
+		return true
+	})
+}
+
+// getLegacyLimits protects the versions that the adoption of a record's label may have displaced, which that release did not list.
+func (e *evidence) getLegacyLimits(applied protocol.Position, recorded protocol.Label) (limits protocol.VerdictLimits) {
+	if protocol.Position(recorded.Version).GetGeneration() < applied.GetGeneration() && !e.isDecided(recorded.Object, protocol.TransferID(recorded.Version)) {
+		limits.UnprovenBelow = recorded.Version
+	}
+	return limits
 }
 
 // replayLegacyEntry returns nil for an entry whose effect does not depend on KeepsVersions.
@@ -42,7 +54,7 @@ func (l *Ledger) replayLegacyEntry(entry *protocol.LogEntry) protocol.Message {
 
 func (l *Ledger) replayAdoption(label protocol.Label, command *protocol.Adopt, now protocol.Timestamp) protocol.Code {
 	state, target := &l.recovery, l.findObject(label.Object)
-	isAdoptable := state.isActive && !state.isDecided(label.Object, label.Transfer) && label.Version >= state.tombstones[label.Object]
+	isAdoptable := state.isActive && !state.isDecided(label.Object, label.Transfer) && label.Version >= state.tombstones[label.Object].MinVersion
 	switch {
 	case target == nil:
 	case target.Label.Version == label.Version:
@@ -65,13 +77,13 @@ func (l *Ledger) replayAdoption(label protocol.Label, command *protocol.Adopt, n
 	return protocol.CodeOK
 }
 
-func (l *Ledger) replayMerge(page *protocol.MergeSurvivor, merged evidence) {
+func (l *Ledger) replayMerge(page *protocol.MergeSurvivor, merged *evidence) {
 	isGone := func(known evidence, label protocol.Label) bool {
 		return source{evidence: known}.judgeVersion(label.Object, label.Version) == protocol.VerdictObsolete
 	}
 	versions, isRemoved := listPageVersions(page), map[protocol.ObjectID]bool{}
 	for _, id := range l.listRecordedIDs(page) {
-		if current := l.findObject(id); findVersion(versions[id], current.Label.Version) == nil && isGone(merged, current.Label) {
+		if current := l.findObject(id); findVersion(versions[id], current.Label.Version) == nil && isGone(*merged, current.Label) {
 			l.replaceRecord(current, nil)
 			isRemoved[id] = true
 		}
@@ -97,7 +109,7 @@ func (l *Ledger) replayFinish(command *protocol.FinishRecovery) {
 		l.recovery = recoveryState{retainsEvidence: true, evidence: l.recovery.evidence}
 		for record := range l.IterateRecords() {
 			if !l.isInherited(protocol.Position(record.Label.Version)) {
-				l.recovery.tombstones[record.Label.Object] = l.getFirstVersion()
+				l.recovery.tombstones[record.Label.Object] = protocol.Tombstone{Object: record.Label.Object, MinVersion: l.getFirstVersion()}
 			}
 		}
 	}

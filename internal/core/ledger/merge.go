@@ -51,7 +51,10 @@ func (l *Ledger) CreateMergePages(witness protocol.Member, deletes []*protocol.D
 	generation := l.applied.GetGeneration()
 	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(generation+1, 0)}, generation, deletes)
 	state := &converted.recovery
-	template := protocol.MergeSurvivor{Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons, WithheldBelow: state.withheldBelow}
+	template := protocol.MergeSurvivor{
+		Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons,
+		WithheldBelow: state.withheldBelow, UnprovenBelow: state.unprovenBelow, KeepsVersions: true,
+	}
 	page, pageSize := new(template), 0
 	pages := []*protocol.MergeSurvivor{page}
 	for _, known := range converted.listSurvivorObjects() {
@@ -84,8 +87,8 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 	for id, versions := range l.recovery.kept {
 		getObject(id).KeptVersions = versions
 	}
-	for id, version := range l.recovery.tombstones {
-		getObject(id).MinVersion = version
+	for id, tombstone := range l.recovery.tombstones {
+		getObject(id).MinVersion, getObject(id).Limits = tombstone.MinVersion, tombstone.Limits
 	}
 	for ref := range l.recovery.undecided {
 		known := getObject(ref.Object)
@@ -97,7 +100,7 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 	})
 }
 
-func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*protocol.MergeSurvivor, evidence)) protocol.Message {
+func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*protocol.MergeSurvivor, *evidence)) protocol.Message {
 	state := &l.recovery
 	if refusal := state.checkAwaited(page.Witness); refusal != nil {
 		return refusal
@@ -107,11 +110,12 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*
 	}
 	state.mergingReplica, state.mergeCursor = page.Witness.Replica, page.End
 	merged := decodeEvidence(page)
-	mergeObjects(page, merged)
+	mergeObjects(page, &merged)
 	state.mergeExceptions(page, &merged)
 	if page.End == (protocol.ObjectID{}) {
 		state.base, state.horizons = max(state.base, merged.base), slices.Concat(state.horizons, merged.horizons)
 		state.withheldBelow, l.lastOutcome = max(state.withheldBelow, merged.withheldBelow), l.applied
+		state.unprovenBelow = max(state.unprovenBelow, merged.unprovenBelow)
 		state.releaseWitnesses(page.Witness)
 	}
 	return &protocol.Done{}
@@ -120,12 +124,10 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*
 // decodeEvidence returns evidence that is valid for the objects in the range of page.
 func decodeEvidence(page *protocol.MergeSurvivor) evidence {
 	decoded := newEvidence(page.RecoveryBase)
-	decoded.horizons, decoded.withheldBelow = page.RecoveryHorizons, page.WithheldBelow
+	decoded.horizons, decoded.withheldBelow, decoded.unprovenBelow = page.RecoveryHorizons, page.WithheldBelow, page.UnprovenBelow
 	for _, known := range page.Objects {
 		id := known.Record.Label.Object
-		if known.MinVersion != 0 {
-			decoded.tombstones[id] = known.MinVersion
-		}
+		decoded.raiseTombstone(id, known.MinVersion, known.Limits)
 		for _, transfer := range known.UndecidedTransfers {
 			decoded.undecided[protocol.CopyRef{Object: id, Transfer: transfer}] = true
 		}
@@ -148,11 +150,11 @@ func (l *Ledger) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.O
 	return ids
 }
 
-func listPageVersions(page *protocol.MergeSurvivor) map[protocol.ObjectID][]protocol.KnownVersion {
-	versions := map[protocol.ObjectID][]protocol.KnownVersion{}
+func listPageVersions(page *protocol.MergeSurvivor) versionsByObject {
+	versions := versionsByObject{}
 	for _, known := range page.Objects {
 		label := known.Record.Label
-		if versions[label.Object] = slices.Clip(known.KeptVersions); label.Version != 0 {
+		if versions[label.Object] = slices.Clone(known.KeptVersions); label.Version != 0 {
 			versions[label.Object] = append(versions[label.Object], protocol.KnownVersion{Record: known.Record})
 		}
 	}
@@ -160,8 +162,16 @@ func listPageVersions(page *protocol.MergeSurvivor) map[protocol.ObjectID][]prot
 }
 
 // mergeVersions adds the witness as a source of each object in the range of page that either ledger lists.
-func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged evidence) {
-	versions := listPageVersions(page)
+func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged *evidence) {
+	versions, applied := listPageVersions(page), slices.Max(append([]protocol.Position{0}, merged.horizons...))
+	if protocol.Version(applied) < l.recovery.unprovenBelow {
+		merged.weakenEvidence(l.recovery.unprovenBelow, versions)
+	}
+	for _, known := range page.Objects {
+		if label := known.Record.Label; !page.KeepsVersions {
+			merged.raiseTombstone(label.Object, 0, merged.getLegacyLimits(applied, label))
+		}
+	}
 	ids := slices.AppendSeq(l.listRecordedIDs(page), maps.Keys(versions))
 	for id := range l.recovery.kept {
 		if isInPage(id, page) {
@@ -170,14 +180,14 @@ func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged evidence) {
 	}
 	slices.SortFunc(ids, compareObjectIDs)
 	for _, id := range slices.Compact(ids) {
-		l.addSource(id, source{merged, versions[id]})
+		l.addSource(id, source{*merged, versions[id]})
 	}
 }
 
 // mergeExceptions keeps the higher tombstone of each object, and the copies that neither side has decided.
 func (s *evidence) mergeExceptions(page *protocol.MergeSurvivor, merged *evidence) {
-	for id, version := range merged.tombstones {
-		s.tombstones[id] = max(s.tombstones[id], version)
+	for id, tombstone := range merged.tombstones {
+		s.raiseTombstone(id, tombstone.MinVersion, tombstone.Limits)
 	}
 	maps.DeleteFunc(s.undecided, func(ref protocol.CopyRef, _ bool) bool {
 		return isInPage(ref.Object, page) && merged.isDecided(ref.Object, ref.Transfer)

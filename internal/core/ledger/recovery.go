@@ -14,7 +14,7 @@ type recoveryState struct {
 	retainsEvidence bool // The recovery has finished, and evidence is still valid.
 	evidence
 	// kept has the versions that decideVersions lists beside each record. It is nil unless the group keeps versions.
-	kept map[protocol.ObjectID][]protocol.KnownVersion
+	kept versionsByObject
 	progressState
 	mergeState
 }
@@ -38,8 +38,14 @@ func (s *recoveryState) mayLackRecords() bool { return s.isActive && !s.confirms
 
 // addTombstone requires a version of this generation, which makes every kept version of the object obsolete.
 func (l *Ledger) addTombstone(id protocol.ObjectID, minVersion protocol.Version) {
-	l.recovery.tombstones[id] = max(l.recovery.tombstones[id], minVersion)
+	l.recovery.raiseTombstone(id, minVersion, protocol.VerdictLimits{})
 	delete(l.recovery.kept, id)
+}
+
+// withholdVersions keeps the versions of an object below minVersion, listed or not, from being served.
+func (l *Ledger) withholdVersions(id protocol.ObjectID, minVersion protocol.Version) {
+	l.recovery.raiseTombstone(id, 0, protocol.VerdictLimits{WithheldBelow: minVersion})
+	l.addSource(id, source{})
 }
 
 // recordSupersession ends the inherited versions of an object whose record is deleted or overwritten.
@@ -83,21 +89,29 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	for _, command := range deletes {
 		l.applyUnconfirmedDelete(command)
 	}
-	if replaced > l.applied.GetGeneration() {
-		// A generation in between may have served a version that this state knows as obsolete.
-		withheldBelow := max(state.withheldBelow, protocol.Version(state.base))
-		state.evidence, state.mergeState = newEvidence(0), mergeState{}
-		state.withheldBelow = withheldBelow
-		clear(state.kept)
+	if l.applied != 0 && replaced > l.applied.GetGeneration() {
+		state.weakenEvidence(protocol.Version(protocol.NewPosition(replaced, 0)), state.kept)
+		state.mergeState = mergeState{}
 	}
 	state.progressState = progressState{isClosed: true}
 	l.ascendObjects(protocol.ObjectID{}, func(inherited *object) bool {
 		l.setDamage(inherited, protocol.CodeUnrecovered)
 		return true
 	})
-	state.updateKeptVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
+	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 	l.applied, l.route, l.lastOutcome = route.Position, route, 0
 	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
+}
+
+// weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,
+// because that generation may have served it.
+func (e *evidence) weakenEvidence(firstVersion protocol.Version, listed versionsByObject) {
+	e.unprovenBelow = max(e.unprovenBelow, firstVersion)
+	for id, known := range e.tombstones {
+		known.MinVersion, known.Limits.WithheldBelow = 0, max(known.Limits.WithheldBelow, known.MinVersion)
+		e.tombstones[id] = known
+	}
+	listed.updateVersions(func(known *protocol.KnownVersion) { known.Verdict = min(known.Verdict, protocol.VerdictWithheld) })
 }
 
 // abandonTransfers closes the pending transfers, and lists those that the lost majority may have committed as undecided.
@@ -114,8 +128,10 @@ func (l *Ledger) abandonTransfers() {
 	}
 }
 
-func (s *recoveryState) updateKeptVersions(update func(*protocol.KnownVersion)) {
-	for _, versions := range s.kept {
+type versionsByObject map[protocol.ObjectID][]protocol.KnownVersion
+
+func (v versionsByObject) updateVersions(update func(*protocol.KnownVersion)) {
+	for _, versions := range v {
 		for index := range versions {
 			update(&versions[index])
 		}
@@ -133,16 +149,14 @@ func (l *Ledger) GetProvenCommit(deletes []*protocol.Delete) (index uint64) {
 	return index
 }
 
-// applyUnconfirmedDelete deletes the recorded version, and no later one. If the lost majority committed
-// the command, that version is gone. If not, its outcome is unknown to the client, so it may apply late.
+// applyUnconfirmedDelete withholds the recorded version, and no later one. If the lost majority committed
+// the command, that version must not be served. If not, the client does not know its outcome, so it may seem to apply late.
 func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
 	target := l.findObject(command.Object)
 	if target == nil || l.outcomes.findReply(command.Token) != nil || l.checkPrecondition(command.Object, target, command.Precondition) != protocol.CodeOK {
 		return
 	}
-	l.recovery.tombstones[command.Object] = target.Label.Version + 1
-	l.releaseCopy(target)
-	l.removeObject(target)
+	l.withholdVersions(command.Object, target.Label.Version+1)
 }
 
 // CheckGeneration refuses a recovery command that was not prepared for this generation, or that would finish a closed one.
@@ -215,7 +229,7 @@ func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
 		return current.Damage == protocol.CodeUnrecovered
 	}
 	// An object that was deleted in an earlier generation may have been stored again in its lost entries.
-	return l.recovery.mayLackRecords() && protocol.Position(l.recovery.tombstones[id]).GetGeneration() < l.applied.GetGeneration()
+	return l.recovery.mayLackRecords() && protocol.Position(l.recovery.tombstones[id].MinVersion).GetGeneration() < l.applied.GetGeneration()
 }
 
 func unitePeers(left, right []protocol.PeerID) []protocol.PeerID {
@@ -255,7 +269,7 @@ func (l *Ledger) finishRecovery() protocol.Message {
 	if state := &l.recovery; state.isActive {
 		*state = recoveryState{retainsEvidence: true, evidence: state.evidence, kept: state.kept}
 		state.withheldBelow = l.getFirstVersion()
-		state.updateKeptVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VerdictWithheld) })
+		state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VerdictWithheld) })
 	}
 	return &protocol.Done{}
 }

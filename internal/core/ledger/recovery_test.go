@@ -87,7 +87,7 @@ func TestRecoveryKeepsOutcomesThatFollowAPendingTransfer(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedDeleteRemovesOnlyTheRecordedVersion(t *testing.T) {
+func TestUnconfirmedDeleteWithholdsOnlyTheRecordedVersion(t *testing.T) {
 	f := newFixture(t)
 	repeated := &protocol.Delete{Token: f.newToken(), Object: getObjectID("repeated")}
 	f.applyCommand(writer, repeated)
@@ -95,8 +95,8 @@ func TestUnconfirmedDeleteRemovesOnlyTheRecordedVersion(t *testing.T) {
 	lost := protocol.TransferID(f.GetApplied() + 1)
 	f.beginGeneration(repeated, &protocol.Delete{Token: f.newToken(), Object: getObjectID("deleted")},
 		&protocol.Delete{Token: f.newToken(), Object: getObjectID("guarded"), Precondition: protocol.Precondition{Condition: protocol.ConditionVersion}})
-	f.expectCopyStatus("deleted", first, first, obsolete)
-	f.expectCopyStatus("deleted", lost, first, obsolete)
+	f.expectCopyStatus("deleted", first, first, orphaned)
+	f.expectCopyStatus("deleted", lost, first, orphaned)
 	f.expectCopyStatus("deleted", lost, lost, unknown)
 	f.expectCopyStatus("guarded", first, first, unadopted)
 	f.expectCopyStatus("repeated", first, first, unadopted)

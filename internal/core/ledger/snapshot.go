@@ -117,7 +117,7 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 	l.keys = restoreOutcomeWindow(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	if snapshot.Recovering || snapshot.RetainsEvidence {
 		l.recovery = recoveryState{isActive: snapshot.Recovering, retainsEvidence: snapshot.RetainsEvidence, evidence: newEvidence(snapshot.RecoveryBase)}
-		l.recovery.horizons, l.recovery.withheldBelow = snapshot.RecoveryHorizons, snapshot.WithheldBelow
+		l.recovery.horizons, l.recovery.withheldBelow, l.recovery.unprovenBelow = snapshot.RecoveryHorizons, snapshot.WithheldBelow, snapshot.UnprovenBelow
 		l.recovery.progressState = progressState{
 			isClosed: snapshot.IsClosed, askedPeers: snapshot.AskedPeers, awaitedPeers: snapshot.AwaitedPeers,
 			isComplete: snapshot.IsComplete, confirmsAbsence: snapshot.ConfirmsAbsence, acceptedLossCount: snapshot.AcceptedLossCount,
@@ -127,11 +127,11 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 			l.recovery.undecided[ref] = true
 		}
 		for _, tombstone := range snapshot.Tombstones {
-			l.recovery.tombstones[tombstone.Object] = tombstone.MinVersion
+			l.recovery.tombstones[tombstone.Object] = tombstone
 		}
 	}
 	if snapshot.KeepsVersions {
-		l.recovery.kept = map[protocol.ObjectID][]protocol.KnownVersion{}
+		l.recovery.kept = versionsByObject{}
 		for _, known := range snapshot.KeptVersions {
 			id := known.Record.Label.Object
 			l.recovery.kept[id] = append(l.recovery.kept[id], known)

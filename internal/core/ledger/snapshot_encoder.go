@@ -89,7 +89,7 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Recovering: l.recovery.isActive, RecoveryBase: l.recovery.base, IsComplete: l.recovery.isComplete,
 		IsClosed: l.recovery.isClosed, AskedPeers: l.recovery.askedPeers, RecoveryHorizons: l.recovery.horizons,
-		RetainsEvidence: l.recovery.retainsEvidence, WithheldBelow: l.recovery.withheldBelow,
+		RetainsEvidence: l.recovery.retainsEvidence, WithheldBelow: l.recovery.withheldBelow, UnprovenBelow: l.recovery.unprovenBelow,
 		KeepsVersions: l.KeepsVersions(), KeptVersions: l.listKnownVersions(),
 		AwaitedPeers: l.recovery.awaitedPeers, ConfirmsAbsence: l.recovery.confirmsAbsence, AcceptedLossCount: l.recovery.acceptedLossCount,
 		AwaitedWitnesses: l.recovery.awaitedWitnesses, MergingReplica: l.recovery.mergingReplica, MergeCursor: l.recovery.mergeCursor,
@@ -97,9 +97,7 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))
 		}),
 	}
-	for id, version := range l.recovery.tombstones {
-		snapshot.Tombstones = append(snapshot.Tombstones, protocol.Tombstone{Object: id, MinVersion: version})
-	}
+	snapshot.Tombstones = slices.Collect(maps.Values(l.recovery.tombstones))
 	slices.SortFunc(snapshot.Tombstones, func(left, right protocol.Tombstone) int { return bytes.Compare(left.Object[:], right.Object[:]) })
 	for pending := range l.IterateTransfers() {
 		snapshot.Transfers = append(snapshot.Transfers, *pending)

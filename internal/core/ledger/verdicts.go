@@ -14,13 +14,22 @@ type evidence struct {
 	base      protocol.Position
 	horizons  []protocol.Position
 	undecided map[protocol.CopyRef]bool
-	// A committed write has ended every version of an object below its tombstone.
-	tombstones    map[protocol.ObjectID]protocol.Version
-	withheldBelow protocol.Version // As in protocol.LedgerSnapshot.
+	// A committed write has ended every version of an object below the MinVersion of its tombstone.
+	tombstones                   map[protocol.ObjectID]protocol.Tombstone
+	withheldBelow, unprovenBelow protocol.Version // As in protocol.LedgerSnapshot.
 }
 
 func newEvidence(base protocol.Position) evidence {
-	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Version{}}
+	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Tombstone{}}
+}
+
+// raiseTombstone keeps the higher value of each field.
+func (e *evidence) raiseTombstone(id protocol.ObjectID, minVersion protocol.Version, limits protocol.VerdictLimits) {
+	known := e.tombstones[id]
+	limits.WithheldBelow, limits.UnprovenBelow = max(limits.WithheldBelow, known.Limits.WithheldBelow), max(limits.UnprovenBelow, known.Limits.UnprovenBelow)
+	if minVersion = max(minVersion, known.MinVersion); minVersion != 0 || limits != (protocol.VerdictLimits{}) {
+		e.tombstones[id] = protocol.Tombstone{Object: id, MinVersion: minVersion, Limits: limits}
+	}
 }
 
 // isDecided reports whether a surviving replica knew the outcome of a transfer for one object.
@@ -49,17 +58,21 @@ func findVersion(versions []protocol.KnownVersion, version protocol.Version) *pr
 
 // judgeVersion never compares two versions, because a label does not show whether its store committed.
 func (s source) judgeVersion(id protocol.ObjectID, version protocol.Version) protocol.Verdict {
+	tombstone, isDecided, lowest := s.tombstones[id], s.isDecided(id, protocol.TransferID(version)), protocol.VerdictCandidate
+	if version < tombstone.Limits.WithheldBelow {
+		lowest = protocol.VerdictWithheld
+	}
 	switch listed := findVersion(s.versions, version); {
-	case version < s.tombstones[id]:
+	case version < tombstone.MinVersion:
 		return protocol.VerdictObsolete
 	case listed != nil:
-		return listed.Verdict
-	case s.isDecided(id, protocol.TransferID(version)):
+		return max(lowest, listed.Verdict)
+	case isDecided && version >= max(s.unprovenBelow, tombstone.Limits.UnprovenBelow):
 		return protocol.VerdictObsolete
-	case version < s.withheldBelow:
+	case isDecided || version < s.withheldBelow:
 		return protocol.VerdictWithheld
 	default:
-		return protocol.VerdictCandidate
+		return lowest
 	}
 }
 
@@ -102,15 +115,15 @@ type copyRank uint8
 const (
 	rankUnread   copyRank = iota // Only a label or a survivor's record is known.
 	rankListed                   // Its holder has found its bytes.
-	rankVerified                 // A handoff in this generation has checked its digest.
+	rankVerified                 // A handoff in this generation has created it, and checked its digest if it committed.
 )
 
 func getCopyRank(generation protocol.Generation, transfer protocol.TransferID, damage protocol.Code) copyRank {
 	switch {
-	case protocol.Position(transfer).GetGeneration() == generation:
-		return rankVerified
 	case damage == protocol.CodeUnrecovered:
 		return rankUnread
+	case protocol.Position(transfer).GetGeneration() == generation:
+		return rankVerified
 	default:
 		return rankListed
 	}

@@ -139,7 +139,7 @@ func startGeneration(origin *Ledger, deletes ...*protocol.Delete) *Ledger {
 func (h toldHistory) newReplicaFinding(t *testing.T, appliedCount int, deletes ...*protocol.Delete) finding {
 	survivor, version, deletedVersion := decodeLedger(t, h.snapshots[appliedCount]), h.liveVersions[appliedCount], protocol.Version(0)
 	if len(deletes) > 0 {
-		version, deletedVersion = 0, version
+		deletedVersion = version
 	}
 	pages, err := survivor.CreateMergePages(protocol.Member{}, deletes)
 	testassert.RequireNoError(t, err)
@@ -168,17 +168,51 @@ func newCopyFinding(label protocol.Label, rank copyRank) finding {
 	}
 }
 
+// newInterruptedFinding offers the copy that an evacuation wrote before its handoff was aborted.
+func newInterruptedFinding(label protocol.Label) finding {
+	return finding{
+		description: fmt.Sprintf("uncommitted copy of copy %d", label.Transfer), version: label.Version, rank: rankListed,
+		addTo: func(l *Ledger) {
+			applyNext(l, getReceiver(label.Transfer), &protocol.PrepareHandoff{Receiver: peerB, Copies: []protocol.CopyRef{label.GetRef()}, IsRescue: true, Labels: []protocol.Label{label}})
+			written := newLabel(modelName, protocol.TransferID(l.applied), protocol.TransferID(label.Version))
+			applyNext(l, peerB, &protocol.Abort{Transfer: written.Transfer})
+			applyNext(l, writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{written}})
+		},
+	}
+}
+
+// continuation is what happens to a recovering group before a second recovery, which lists every copy.
+type continuation struct {
+	// writes stores the object and deletes it, in a group that confirms absences.
+	writes, finishes, missesGeneration bool
+}
+
+func (c continuation) applyTo(l *Ledger) {
+	applyNext(l, writer, &protocol.RecordProgress{OpensGroup: true, ConfirmsAbsence: true})
+	if id := getObjectID(modelName); c.writes {
+		applyNext(l, writer, &protocol.PrepareStore{Token: protocol.WriteToken{Since: l.applied}, Receiver: peerA, Items: []protocol.StoreItem{{Object: id}}})
+		applyNext(l, peerA, &protocol.Commit{Transfer: protocol.TransferID(l.applied), IsVerified: true})
+		applyNext(l, writer, &protocol.Delete{Token: protocol.WriteToken{Request: protocol.RequestID{1}, Since: l.applied}, Object: id})
+	}
+	if c.finishes {
+		applyNext(l, writer, &protocol.FinishRecovery{})
+	}
+	replaced := l.applied.GetGeneration()
+	if c.missesGeneration {
+		replaced++
+	}
+	l.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, nil)
+}
+
 func (h toldHistory) listFindings(t *testing.T) (findings []finding) {
-	for index, command := range h.commands {
+	for index := range h.commands {
 		findings = append(findings, h.newReplicaFinding(t, index+1))
-		if deletion, isDelete := command.(*protocol.Delete); isDelete {
-			for appliedCount := index; h.liveVersions[appliedCount] != 0; appliedCount-- {
-				findings = append(findings, h.newReplicaFinding(t, appliedCount, deletion))
-			}
+		if h.liveVersions[index+1] != 0 { // The delete may be in the history, or only in the log of a deposed leader.
+			findings = append(findings, h.newReplicaFinding(t, index+1, &protocol.Delete{Object: getObjectID(modelName)}))
 		}
 	}
 	for _, label := range h.copies {
-		findings = append(findings, newCopyFinding(label, rankUnread), newCopyFinding(label, rankListed), newCopyFinding(label, rankVerified))
+		findings = append(findings, newCopyFinding(label, rankUnread), newCopyFinding(label, rankListed), newCopyFinding(label, rankVerified), newInterruptedFinding(label))
 	}
 	return findings
 }
@@ -190,24 +224,32 @@ type recoveryResult struct {
 	keptVersions, obsoleteTransfers uint64
 }
 
-func (h toldHistory) getExpectedResult(findings []finding) (expected recoveryResult) {
+// getExpectedResult returns the result of the first recovery if next is nil.
+func (h toldHistory) getExpectedResult(findings []finding, next *continuation) (expected recoveryResult) {
 	knownCount, ranks := 0, map[protocol.Version]copyRank{}
 	for _, found := range findings {
 		knownCount, ranks[found.version] = max(knownCount, found.entryCount), max(ranks[found.version], found.rank)
 	}
 	for index, label := range h.copies {
 		rank, isFound := ranks[label.Version]
-		hasEnded := h.endCounts[index] <= knownCount || slices.ContainsFunc(findings, func(found finding) bool { return label.Version <= found.deletedVersion })
+		hasEnded := h.endCounts[index] <= knownCount
+		isWithheld := slices.ContainsFunc(findings, func(found finding) bool { return label.Version <= found.deletedVersion })
+		if next != nil {
+			recorded := h.getExpectedResult(findings, nil).recorded
+			isWithheld = isWithheld || hasEnded || next.writes || next.finishes && label.Version != recorded
+			rank, isFound, hasEnded = rankListed, true, (hasEnded || next.writes && recorded != 0) && !next.missesGeneration
+		}
 		if hasEnded || rank == rankVerified {
 			expected.obsoleteTransfers |= 1 << label.Transfer
 		}
 		if isFound && !hasEnded {
-			expected.recorded = max(expected.recorded, label.Version)
-			expected.keptVersions |= 1 << label.Version
+			if expected.keptVersions |= 1 << label.Version; !isWithheld {
+				expected.recorded = max(expected.recorded, label.Version)
+			}
 		}
 	}
 	expected.keptVersions &^= 1 << expected.recorded
-	expected.isReadable = ranks[expected.recorded] != rankUnread
+	expected.isReadable = expected.recorded != 0 && (next != nil || ranks[expected.recorded] != rankUnread)
 	return expected
 }
 
@@ -226,20 +268,31 @@ func (h toldHistory) getActualResult(l *Ledger) (actual recoveryResult) {
 	return actual
 }
 
-// checkSequences adds each finding, new or repeated, to state, to which added have been added. It returns the number of checked sequences.
-func (h toldHistory) checkSequences(t *testing.T, state *Ledger, added, findings []finding) int {
-	if actual, expected := h.getActualResult(state), h.getExpectedResult(added); actual != expected {
+func (h toldHistory) checkResult(t *testing.T, state *Ledger, added []finding, next *continuation) {
+	if actual, expected := h.getActualResult(state), h.getExpectedResult(added, next); actual != expected {
 		for _, command := range h.commands {
 			t.Logf("entry %T%+v", command, command)
 		}
 		for _, found := range added {
 			t.Log(found.description)
 		}
-		t.Fatalf("the result is %+v, expected %+v", actual, expected)
+		t.Fatalf("the result is %+v, expected %+v, after continuation %+v", actual, expected, next)
 	}
+}
+
+// checkSequences adds each finding, new or repeated, to state, to which added have been added. It returns the number of checked sequences.
+func (h toldHistory) checkSequences(t *testing.T, state *Ledger, added, findings []finding) int {
+	h.checkResult(t, state, added, nil)
 	sequenceCount := 1
 	if len(added) < *evidenceLimit {
 		snapshot := state.EncodeSnapshot()
+		for bits := range 8 {
+			second, next := decodeLedger(t, snapshot), continuation{bits&1 != 0, bits&2 != 0, bits&4 != 0}
+			next.applyTo(second)
+			applyNext(second, writer, &protocol.Adopt{Holder: peerC, Labels: h.copies})
+			h.checkResult(t, second, added, &next)
+			sequenceCount++
+		}
 		for _, found := range findings {
 			next := decodeLedger(t, snapshot)
 			found.addTo(next)
@@ -320,7 +373,7 @@ func TestHandoffCarriesOneVersionOfAnObject(t *testing.T) {
 	}
 }
 
-func TestMergeRestoresNoVersionBelowATombstone(t *testing.T) {
+func TestMergeRestoresNoVersionThatADeleteMayHaveEnded(t *testing.T) {
 	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
 	deleted, aborted := f.storeObjects(peerA, "a"), f.prepareStore(f.newStore(peerB, "a"))
 	survivor := decodeLedger(t, f.EncodeSnapshot())
@@ -332,5 +385,6 @@ func TestMergeRestoresNoVersionBelowATombstone(t *testing.T) {
 	f.AwaitWitnesses([]protocol.Member{witness})
 	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel("a", aborted, aborted)}}), protocol.CodeOK)
 	f.applyCommand(witnessPeer, pages[0])
-	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", deleted, deleted)}}), protocol.CodeSuperseded)
+	f.expectCodes(f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", deleted, deleted)}}), protocol.CodeOK)
+	f.expectCopyStatus("a", deleted, deleted, orphaned)
 }

@@ -78,8 +78,18 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 		damage = protocol.CodeUnrecovered
 	}
 	for index, label := range command.Labels {
-		if l.isInherited(protocol.Position(label.Transfer)) {
+		listed := findVersion(l.getSource(label.Object, l.findObject(label.Object)).versions, label.Version)
+		isUnread := listed == nil || listed.Record.Damage == protocol.CodeUnrecovered
+		switch {
+		case !isUnread && listed.Record.Label == label && listed.Verdict != protocol.VerdictObsolete:
+			codes[index] = protocol.CodeAlreadyApplied
+		case l.isInherited(protocol.Position(label.Transfer)):
 			codes[index] = l.addCopy(label, command.Holder, damage, now)
+		case isUnread && l.isInherited(protocol.Position(label.Version)) && protocol.Position(label.Transfer) < l.applied:
+			// An evacuation wrote this copy and has not committed, so nobody has verified it.
+			if codes[index] = l.addCopy(label, command.Holder, damage, now); codes[index] == protocol.CodeOK {
+				l.recovery.undecided[protocol.CopyRef{Object: label.Object, Transfer: label.Transfer}] = true
+			}
 		}
 	}
 	return &protocol.Outcome{Codes: codes}

@@ -114,7 +114,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		}
 	}
 	if code == protocol.CodeOK {
-		if l.lastOutcome = l.applied; l.recovery.isActive {
+		if l.lastOutcome = l.applied; l.recovery.mayLackRecords() {
 			l.addTombstone(command.Object, protocol.Version(l.getFirstUndecided()))
 		}
 		if target != nil {
@@ -122,6 +122,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 			l.releaseCopy(target)
 			l.cancelOlderStores(target)
 			l.removeObject(target)
+		}
+		if l.recovery.confirmsAbsence { // The client may have created the object, and known of no earlier version.
+			l.withholdVersions(command.Object, l.getFirstVersion())
 		}
 	}
 	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}

@@ -89,7 +89,7 @@ func (r *Run) listPages(peer protocol.PeerID, query protocol.ListCopies, done fu
 		for _, listed := range page.Copies {
 			label := listed.Label
 			g := r.groupsByID[label.Object.GetGroup(r.config.Table.GetArchive().GroupCount)]
-			if g != nil && protocol.Position(label.Transfer).GetGeneration() < g.Generation {
+			if g != nil && protocol.Position(label.Version).GetGeneration() < g.Generation {
 				g.candidates[label.Object] = append(g.candidates[label.Object], newCandidate(peer, listed))
 			}
 		}

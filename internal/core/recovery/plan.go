@@ -68,7 +68,7 @@ func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 	plan := &generationPlan{claim: claim, bootstrapMember: origin.peer}
 	// The longest log need not have the highest commit index.
 	for _, other := range p.survivors {
-		if other.peer != origin.peer && other.Route.Position.GetGeneration() == replaced {
+		if other.peer != origin.peer && other.Route.Position.GetGeneration() == origin.Route.Position.GetGeneration() {
 			plan.awaitedWitnesses = append(plan.awaitedWitnesses, protocol.Member{Peer: other.peer, Replica: other.Replica})
 		}
 	}

@@ -102,7 +102,7 @@ func (a *Admin) offerUnrecordedCopies(ctx context.Context, holder protocol.PeerI
 			continue
 		}
 		for index, label := range offered {
-			isAdopted[label.GetRef()] = err == nil && index < len(outcome.Codes) && outcome.Codes[index] == protocol.CodeOK
+			isAdopted[label.GetRef()] = err == nil && index < len(outcome.Codes) && (outcome.Codes[index] == protocol.CodeOK || outcome.Codes[index] == protocol.CodeAlreadyApplied)
 			count += countIf(isAdopted[label.GetRef()])
 		}
 	}

@@ -83,7 +83,11 @@ func (p *Process) IsConnected(peer protocol.PeerID) bool {
 }
 
 // RetainConnection implements reactor.Network.
-func (p *Process) RetainConnection(protocol.PeerID) {}
+func (p *Process) RetainConnection(peer protocol.PeerID) {
+	if p.ObserveRetention != nil {
+		p.ObserveRetention(peer)
+	}
+}
 
 func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
 	w, encoded := p.world, protocol.Encode(&envelope)

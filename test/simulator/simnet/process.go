@@ -13,6 +13,9 @@ const WallClockOrigin protocol.Timestamp = 1_800_000_000_000
 
 // Process is one run of a peer or client, from its start to its crash. A restart is a new Process.
 type Process struct {
+	// ObserveRetention, unless nil, runs for each RetainConnection.
+	ObserveRetention func(protocol.PeerID)
+
 	Caller  protocol.Caller
 	Address string
 	Reactor *reactor.Reactor
