@@ -15,6 +15,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Stopped clocks, expired holders and other false reports of safety](false-safety.md)
 - [Group recovery without wrong answers](group-recovery.md), partly superseded
 - [One decision for recovery, merge, rescue and salvage](recovery-verdicts.md)
+- [What an independent reader found in that decision](recovery-review.md)
+- [Confirming a lease without feedback](lease-confirmation.md)
 - [Recovery of many groups](mass-recovery.md)
 - [Running two releases together](mixed-releases.md)
 

@@ -11,7 +11,7 @@ A paused virtual machine stops both clocks. Revoked witnesses resumed with valid
 | Always wait for every contact | Not built: one dead contact adds 1.5 s to each command. |
 | Compare the lease's wall time with the client's | Not built: safety would depend on synchronized clocks. |
 | Confirm the lease for each group request | Not built: one more round trip and 16 calls for each read. |
-| **Confirm it for each comparison** | Chosen. The contact runs a check that begins after the request. |
+| **Confirm it for each comparison** | Chosen. The contact runs a check that begins after the request. Superseded in part by [lease-confirmation.md](lease-confirmation.md). |
 
 A comparison takes one more round trip, beside the first `Locate`. In one run each of `bench --links home --round-trip 100ms --sizes 4k`,
 a one-off `get` took 8.2 round trips both before and after, and a read from a new holder 4.3. By calculation it causes at most 5 x 16 more calls, every 10 s for a running client.

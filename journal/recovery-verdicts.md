@@ -43,7 +43,7 @@ It has no sealing key, so names that no survivor recorded still need a run of th
 | 4 | 4 | 132 | 3,387,876 | 0 |
 | 6 | 3 | 2,832 | 18,800,272 | 0 |
 
-It covers one recovery. Repeated ones are left to the simulator. In a one-off comparison, 2.1 million random entries of generations that `84893f1` had started gave equal snapshots in its ledger and in this one.
+That table predates [the review](recovery-review.md), which added a second recovery. In a one-off comparison, 2.1 million random entries of generations that `84893f1` had started gave equal snapshots in its ledger and in this one.
 
 | Fix removed | First seed of `TestCombinedRecoveryFaultSeeds` that failed |
 |---|---|
@@ -59,7 +59,7 @@ The last two first needed 1,541 and over 2,000 seeds. The scenario now also lose
 - At first only the replacement of an inherited record ended inherited versions. Revoked peers then kept copies of documents that had been stored twice since.
 - A group that may recruit only upgraded peers probed the same six outdated candidates for ever. It now remembers them.
 - Three older mutations stopped failing, because the new rules masked them. Their scripts now assert the rule itself.
-- One revocation seed left a joiner unreachable: it had lost its address and its directory file, and all four of its contacts were revoked. No protocol could find it, so the scenario now saves that file.
+- One revocation seed left a joiner unreachable: it had lost its address and its directory file, and all four of its contacts were revoked. The scenario then saved that file, which [the review](recovery-review.md) reverted.
 
 ## The group that stayed at four voters
 

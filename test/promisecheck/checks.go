@@ -30,6 +30,7 @@ var checks = []check{
 	{"a confirmed order is durable", checkOrders},
 	{"only a lost group is rebuilt", checkRecoveryRuns},
 	{"a rebuilt group waits for every peer", checkClosedGroup},
+	{"only doubtful versions are kept", checkDiscards},
 	{"only the group's answer wipes", checkUnansweredWipes},
 	{"the last intact copy is rescued", checkRescues},
 	{"small damage stays small", checkDamageExtent},

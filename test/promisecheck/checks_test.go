@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/protocol"
 )
 
 // arrangeCalls gives the operations one name, and consecutive intervals unless they have their own.
@@ -207,6 +209,15 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Operations[6].Outcome = outcomeNotFound },
 			func(r *record) { r.Operations[6].Group = 0 },
 		},
+		"only doubtful versions are kept": {
+			func(r *record) {
+				r.Operations, r.Discards = arrangeCalls(newCall(kindPut, outcomeOK, "a", 1)), []discard{newDiscard(1)}
+			},
+			func(r *record) {
+				overwrite := newCall(kindPut, outcomeOK, "b", client.Version(protocol.NewPosition(1, 1)))
+				r.Operations, r.Discards = arrangeCalls(newCall(kindGet, outcomeOK, "a", 2), overwrite), []discard{newDiscard(1)}
+			},
+		},
 		"only the group's answer wipes": {func(r *record) { r.Damages[0].WipedCopies = r.LostCopies }},
 		"the last intact copy is rescued": {
 			func(r *record) { r.Rescues[0].IsDamageRecorded = false },
@@ -320,4 +331,8 @@ func TestBlockedGroupCountsAsOpenOnlyAfterAPutWithinTheGracePeriod(t *testing.T)
 			t.Errorf("%s: isEveryGroupOpen is %t, expected %t", name, actual, testCase.isOpen)
 		}
 	}
+}
+
+func newDiscard(version client.Version) discard {
+	return discard{ID: fmt.Sprintf("%s.%d", newCall(kindPut, outcomeOK, "", 0).Object, version), interval: interval{End: 1000}}
 }

@@ -63,7 +63,7 @@ func (e *experiment) runMassLoss(ctx context.Context, workers []*worker) error {
 		return err
 	}
 	p.loss.AcceptLossExitCode = p.recoverAllGroups(ctx, func(run massRecoveryRun) bool { return run.exitCode == 0 }, "--accept-loss").exitCode
-	if err := p.discardKeptCopies(ctx, p.loss.RebuiltGroups); err != nil {
+	if err := p.discardKeptCopies(ctx, p.loss.Closed.Start, p.loss.RebuiltGroups); err != nil {
 		return err
 	}
 	return e.finishPhase(ctx, "mass loss", p.loss.Start, stopLoad)

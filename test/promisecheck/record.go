@@ -238,6 +238,7 @@ type record struct {
 	ProcessFailures []string
 	Orders          []confirmedOrder
 	RecoveryRuns    []recoveryRun
+	Discards        []discard
 	Loss            groupLoss
 	Damages         []diskDamage
 	Rescues         []rescue

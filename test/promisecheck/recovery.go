@@ -204,15 +204,7 @@ func (p *recoveryPhase) rebuildGroups(ctx context.Context) error {
 			sleepFor(ctx, listingPause)
 		}
 	}
-	return p.discardKeptCopies(ctx, slices.Sorted(maps.Keys(findRebuiltGroups(p.history))))
-}
-
-// discardKeptCopies does what an administrator does with the versions whose overwrite no survivor knows.
-func (e *experiment) discardKeptCopies(ctx context.Context, groups []client.GroupID) (err error) {
-	for _, group := range groups {
-		err = errors.Join(err, e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--discard-all").getFailure())
-	}
-	return err
+	return p.discardKeptCopies(ctx, p.loss.Closed.Start, slices.Sorted(maps.Keys(findRebuiltGroups(p.history))))
 }
 
 func (p *recoveryPhase) drawInterruptionDelay() time.Duration {

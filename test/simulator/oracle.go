@@ -37,6 +37,8 @@ type oracle struct {
 	replacedAt map[copyKey]time.Duration
 	// storedValues holds the values that a store has committed.
 	storedValues map[value]bool
+	// unverifiedOffers holds the copies that a recovery has offered before they were in verifiedCopies.
+	unverifiedOffers map[copyKey]bool
 	// origins has the survivor's ledger from which each generation of group 0 started.
 	origins map[protocol.Generation]*ledger.Ledger
 	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
@@ -83,7 +85,7 @@ func newOracle(c *cluster) *oracle {
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
-		verifiedCopies: map[copyKey]bool{}, origins: map[protocol.Generation]*ledger.Ledger{},
+		verifiedCopies: map[copyKey]bool{}, unverifiedOffers: map[copyKey]bool{}, origins: map[protocol.Generation]*ledger.Ledger{},
 	}
 	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{
@@ -339,6 +341,13 @@ func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope pr
 	request, isRequest := message.(*protocol.GroupRequest)
 	if !isRequest || request.Origin.ID != 0 {
 		return
+	}
+	if adoption, isAdoption := request.Body.Message.(*protocol.Adopt); isAdoption {
+		for _, label := range adoption.Labels {
+			if key := getCopyKey(label.GetRef()); !o.verifiedCopies[key] {
+				o.unverifiedOffers[key] = true
+			}
+		}
 	}
 	if commit, isCommit := request.Body.Message.(*protocol.Commit); isCommit {
 		h := c.hostsByID[from.Caller.ID]

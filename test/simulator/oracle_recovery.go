@@ -120,8 +120,8 @@ func getVersionKey(ref protocol.CopyRef) copyKey {
 // it was verified in a generation from which h accepts copy statuses, because its loss may be undetected.
 func (o *oracle) isLastCopy(h *host, ref protocol.CopyRef) bool {
 	for _, key := range slices.Backward(o.versionCopies[getVersionKey(ref)]) {
-		_, isCounted := o.durableCopies[key].disk.copies[key]
-		if o.lostCopies[key] {
+		isCounted := o.durableCopies[key].disk.checkCopy(protocol.CopyRef{Object: key.object, Transfer: key.transfer}) == protocol.CodeOK
+		if !isCounted && o.lostCopies[key] {
 			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration()
 		}
 		if isCounted && key != getCopyKey(ref) {

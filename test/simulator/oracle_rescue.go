@@ -13,7 +13,7 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	}
 	label := object.record.Label
 	isAdopted := protocol.Position(label.Transfer).GetGeneration() < o.getGroupState(label.Object).position.GetGeneration()
-	return isAdopted || object.record.Damage != protocol.CodeOK
+	return isAdopted || o.unverifiedOffers[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
 }
 
 // listIntactCopies returns the intact copies of a label's version on all disks.

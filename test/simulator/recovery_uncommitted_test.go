@@ -73,3 +73,28 @@ func TestTruncatedDeleteOfADeposedLeaderWipesNothing(t *testing.T) {
 		c.assertTrue(len(c.listIntactCopies(acknowledged)) == 1, "the only copy is wiped, although the fresher survivor has another entry at the index of the delete")
 	})
 }
+
+func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender, acknowledged := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
+		sender.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		sender.setState(protocol.PeerDanger)
+		receiver := c.waitForStep(stepCommitSent)
+		sender.setState(protocol.PeerActive)
+		removeCut := c.isolateHosts(sender)
+		c.RunFor(5 * time.Second)
+		moved := c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef()
+		receiver.disk.corruptCopy(getCopyKey(moved))
+		receiver.process.Run(func() { receiver.node.Holder.ReportDamage(0, protocol.CodeCorrupt, []protocol.CopyRef{moved}) })
+		c.RunFor(5 * time.Second)
+		removeCut()
+		c.waitForCondition(2*time.Minute, "the listed copy is the only intact one", func() bool {
+			return slices.Equal(c.listIntactCopies(acknowledged), []protocol.CopyRef{c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef()})
+		})
+	})
+}

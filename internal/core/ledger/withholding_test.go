@@ -110,3 +110,28 @@ func TestDamagedKeptCopyMakesNoIntactCopyObsolete(t *testing.T) {
 	f.applyCommand(peerC, &protocol.ReportDamage{Damage: protocol.CodeCorrupt, Copies: []protocol.CopyRef{newLabel("a", transfer, 10).GetRef()}})
 	f.expectCopyStatus("a", 10, 10, protocol.CopyStatusSpare)
 }
+
+func TestSecondSurvivorThatMissedAGenerationOnlyWithholds(t *testing.T) {
+	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
+	deleted := f.storeObjects(peerA, "a")
+	origin := decodeLedger(t, f.EncodeSnapshot())
+	f.deleteObject("a")
+	pages := testassert.RequireValue(f.CreateMergePages(witness, nil))
+	f.Ledger = origin
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, nil)
+	f.AwaitWitnesses([]protocol.Member{witness})
+	f.applyCommand(witnessPeer, pages[0])
+	f.expectCopyStatus("a", deleted, deleted, orphaned)
+}
+
+func TestAdoptedCopyOfAnUncommittedHandoffMakesNoCopyObsolete(t *testing.T) {
+	f, sent := newFixture(t), newLabel("a", 10, 10)
+	f.beginGeneration()
+	rescue := &protocol.PrepareHandoff{Receiver: peerB, IsRescue: true, Copies: []protocol.CopyRef{sent.GetRef()}, Labels: []protocol.Label{sent}}
+	transfer := f.applyCommand(peerA, rescue).(*protocol.Prepared).Transfer
+	f.adoptLabel(peerB, newLabel("a", transfer, 10))
+	f.expectCopyStatus("a", 10, 10, protocol.CopyStatusSpare)
+	f.applyCommand(peerB, &protocol.Commit{Transfer: transfer, IsVerified: true})
+	f.expectCopyStatus("a", transfer, 10, current)
+	f.expectCopyStatus("a", 10, 10, obsolete)
+}
