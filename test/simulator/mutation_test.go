@@ -58,6 +58,14 @@ var mutations = []mutation{
 		original: "Position(label.Version)", replacement: "Position(label.Transfer)",
 	},
 	{
+		name: "overwrite keeps the inherited versions", file: "core/ledger/recovery.go", tests: "TestRecoverySeeds",
+		original: "delete(l.recovery.kept, id)", replacement: "",
+	},
+	{
+		name: "damage of a kept copy is not reported", file: "core/holder/reconcile.go", tests: "DamagedKeptCopy",
+		original: "!held.hasSentDamage", replacement: "false",
+	},
+	{
 		name: "poll is not confirmed", file: "core/recovery/generation.go", tests: "DuringThePoll",
 		original: "; g.poll.checkMajorityIsLost() != nil {", replacement: "; true {",
 	},

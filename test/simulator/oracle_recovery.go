@@ -196,14 +196,17 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 		if survivor.GetApplied().GetGeneration() != previous.GetApplied().GetGeneration()+1 {
 			return
 		}
+		o.origins[survivor.GetApplied().GetGeneration()] = previous
 		versions := map[protocol.ObjectID]protocol.Version{}
 		for record := range survivor.IterateRecords() {
 			versions[record.Label.Object] = record.Label.Version
 		}
 		for _, holder := range o.cluster.hosts {
 			for _, key := range holder.disk.listCopyKeys() {
-				ref := holder.disk.copies[key].label.GetRef()
-				if ref.Version != versions[ref.Object] && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) {
+				label := holder.disk.copies[key].label
+				ref := label.GetRef()
+				wasRecorded := ref.Version == versions[ref.Object] || isKeptVersion(survivor, ref) && !hasSeenEnd(previous, label)
+				if !wasRecorded && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
 				}
 			}
