@@ -43,7 +43,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "SkipsANumber",
-		original: "replaced > l.applied.GetGeneration() {", replacement: "route.Position.GetGeneration() > l.applied.GetGeneration()+1 {",
+		original: "if l.applied != 0 && ", replacement: "if replaced = route.Position.GetGeneration() - 1; l.applied != 0 && ",
 	},
 	{
 		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "CombinedRecoveryFaultSeeds",
