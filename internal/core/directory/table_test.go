@@ -301,3 +301,17 @@ func BenchmarkIsEligible12000Peers(b *testing.B) {
 		table.IsEligible(table.GetPeerAt(index * 7919 % 12000).ID)
 	}
 }
+
+func TestReportAndRefutationOfAnAbsenceAreNoRestart(t *testing.T) {
+	table := NewTable(testArchive)
+	table.MergePeer(protocol.PeerRecord{ID: 7, Revision: 1000, Address: "a:1"})
+	var actual []bool
+	table.Observe(func(change Change) { actual = append(actual, change.MayHaveRestarted) })
+	for _, record := range []protocol.PeerRecord{{Revision: 1000, AbsentSince: 5}, {Revision: 1001}, {Revision: 1001, AbsentSince: 9}, {Revision: 5000}} {
+		record.ID, record.Address = 7, "a:1"
+		table.MergePeer(record)
+	}
+	if expected := []bool{false, false, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("MayHaveRestarted = %v, expected %v", actual, expected)
+	}
+}

@@ -111,6 +111,25 @@ func TestIdleExpiryReportsNoDisconnect(t *testing.T) {
 	}
 }
 
+func TestOnlyARetainedConnectionOutlastsTheIdleTimeout(t *testing.T) {
+	archive := newTestArchive(t)
+	dialler := archive.startPeer(1, Options{})
+	for _, id := range []protocol.PeerID{2, 3} {
+		archive.startPeer(id, Options{})
+		testassert.RequireCode(t, dialler.callEcho(id), protocol.CodeOK)
+	}
+	dialler.mutex.Lock()
+	for c := range dialler.connections {
+		c.lastUsed = c.lastUsed.Add(-2 * dialler.config.IdleTimeout)
+	}
+	dialler.mutex.Unlock()
+	dialler.RetainConnection(2)
+	dialler.sweepIdleConnections()
+	if isRetainedOpen, isOtherOpen := dialler.IsConnected(2), dialler.IsConnected(3); !isRetainedOpen || isOtherOpen {
+		t.Errorf("IsConnected is %t for the retained peer and %t for the other, expected true and false", isRetainedOpen, isOtherOpen)
+	}
+}
+
 func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 	const messageCount = 64
 	archive := newTestArchive(t)

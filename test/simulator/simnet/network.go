@@ -82,6 +82,12 @@ func (p *Process) IsConnected(peer protocol.PeerID) bool {
 	return p.isConnected[p.world.processes[peer]]
 }
 
+// CloseConnection makes p regard its connection to other as expired, until the next message.
+func (p *Process) CloseConnection(other *Process) {
+	delete(p.isConnected, other)
+	p.connections = slices.DeleteFunc(p.connections, func(connected *Process) bool { return connected == other })
+}
+
 // RetainConnection implements reactor.Network.
 func (p *Process) RetainConnection(peer protocol.PeerID) {
 	if p.ObserveRetention != nil {

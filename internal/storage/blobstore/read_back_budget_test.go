@@ -1,0 +1,31 @@
+package blobstore
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestReadBackBudgetSamplesOnlyASaturatedDisk(t *testing.T) {
+	const batchCount = 1000
+	for _, test := range []struct {
+		readDuration       time.Duration
+		minCount, maxCount int
+	}{{45 * time.Millisecond, batchCount, batchCount}, {500 * time.Millisecond, 90, 110}} {
+		synctest.Test(t, func(t *testing.T) {
+			var budget readBackBudget
+			checkedCount, ticks := 0, time.Tick(time.Second)
+			for range batchCount {
+				<-ticks
+				_ = budget.runCheck(func() error {
+					checkedCount++
+					time.Sleep(test.readDuration)
+					return nil
+				})
+			}
+			if checkedCount < test.minCount || checkedCount > test.maxCount {
+				t.Errorf("with reads of %s, %d batches were checked, expected %d to %d", test.readDuration, checkedCount, test.minCount, test.maxCount)
+			}
+		})
+	}
+}
