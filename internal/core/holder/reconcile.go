@@ -42,7 +42,24 @@ func (h *Holder) checkCopies(g *group) {
 		return
 	}
 	g.isChecking = true
-	h.enqueueGroupCall(g, func(done func()) { h.sendCheck(g, done) })
+	send := h.sendCheck
+	if g.isBlocked {
+		send = h.probeGroup
+	}
+	h.enqueueGroupCall(g, func(done func()) { send(g, done) })
+}
+
+// probeGroup precedes the check of a group that did not answer, so that a split does not repeat the list of copies.
+func (h *Holder) probeGroup(g *group, done func()) {
+	routing.Call(h.router, g.id, &protocol.CheckCopies{}, h.router.ScaleTimeout(g.id, queryTimeout), func(_ *protocol.CopyStatuses, err error) {
+		g.isChecking = false
+		done()
+		if h.recordGroupResult(g, err); err == nil {
+			g.checkTimer.RunWithin(0)
+		} else {
+			g.checkTimer.RunWithin(h.getProbeDelay())
+		}
+	})
 }
 
 func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
