@@ -93,6 +93,8 @@ type groupCall struct {
 	inFlight   []protocol.PeerID
 	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
 	lastError  error
+	// isLeaderless is set once a witness has answered that it has no leader. It will also be among the first to know one.
+	isLeaderless bool
 	// hasUsedProxy and isAwaitingRoute are only for a client.
 	hasUsedProxy, isAwaitingRoute bool
 }
@@ -257,9 +259,14 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 			continue
 		}
 		rank := 2
-		if r.reactor.IsSuspect(peer) {
+		switch isSuspect := r.reactor.IsSuspect(peer); {
+		case isSuspect && c.isLeaderless && !r.reactor.IsConnected(peer):
+			continue // In a split, such dials would all complete at the moment of the heal.
+		case isSuspect:
 			rank = 1
-		} else if peer == r.groups[group].leader {
+		case peer == r.groups[group].leader:
+			rank = 4
+		case r.reactor.IsConnected(peer):
 			rank = 3
 		}
 		if rank > bestRank {
@@ -276,6 +283,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	}
 	if err == nil {
 		err = c.router.recordResponse(&c.request, response)
+		c.isLeaderless = c.isLeaderless || protocol.GetCode(err) == protocol.CodeNoMajority
 	} else if protocol.GetCode(err) == protocol.CodeDenied {
 		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
 		if !slices.Contains(c.denied, target) {
