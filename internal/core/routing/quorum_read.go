@@ -70,14 +70,8 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 
 // isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas the leader's two round trips would not.
 func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
-	route, connectedCount, hasLeader := r.table.GetRoute(group), 0, false
-	for _, member := range route.Members {
-		if !member.IsLearner && r.reactor.IsConnected(member.Peer) && !r.hasFailed(member.Peer) {
-			connectedCount++
-			hasLeader = hasLeader || member.Peer == r.GetLeader(group)
-		}
-	}
-	return hasLeader && connectedCount <= route.CountVoters()/2
+	leader := r.GetLeader(group)
+	return r.table.GetRoute(group).HasPeer(leader) && r.hasWorkingConnection(leader) && !r.isMajorityConnected(group)
 }
 
 func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {

@@ -17,7 +17,8 @@ const (
 	assumedRoundTrip   = 100 * time.Millisecond
 	// failedDelay ranks a witness whose last call failed behind all others.
 	failedDelay = time.Hour
-	// minImprovableDelay is the round trip below which a nearer witness is not worth a handshake.
+	// A nearer witness is worth a handshake after minDistantCount consecutive round trips above minImprovableDelay.
+	minDistantCount    = 3
 	minImprovableDelay = 20 * time.Millisecond
 	delayLifetime      = 10 * time.Minute
 	// failureRetryInterval is the pause before a read also asks a failed witness, without depending on it.
@@ -32,8 +33,10 @@ type witnessDelay struct {
 	roundTrip time.Duration   // Zero before the first reply.
 	askedAt   reactor.Instant // The first call since the last result.
 	isExact   bool            // roundTrip was measured on an open connection.
-	isAwaited bool
-	hasFailed bool
+	// distantCount counts the consecutive replies that took longer than minImprovableDelay.
+	distantCount int
+	isAwaited    bool
+	hasFailed    bool
 }
 
 // beginMeasurement returns the function that takes the result of a call to peer.
@@ -55,7 +58,14 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 		if delay.isAwaited, delay.hasFailed = false, hasFailed; hasFailed {
 			return
 		}
-		switch sample := r.reactor.GetNow() - startedAt; {
+		sample := r.reactor.GetNow() - startedAt
+		if !isConnected {
+			sample /= coldRoundTripCount
+		}
+		if delay.distantCount++; sample <= minImprovableDelay {
+			delay.distantCount = 0
+		}
+		switch {
 		case isConnected && delay.isExact && sample > delay.roundTrip:
 			// One retransmission must not displace a near witness, which would then never be measured again.
 			delay.roundTrip += min(sample-delay.roundTrip, 4*delay.roundTrip+time.Millisecond) / 8
@@ -64,7 +74,7 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 		case isConnected:
 			delay.roundTrip, delay.isExact = sample, true
 		case !delay.isExact:
-			delay.roundTrip = sample / coldRoundTripCount
+			delay.roundTrip = sample
 		}
 	}
 }
@@ -109,7 +119,7 @@ func (r *Router) needsMeasurement(peer, reliedOn protocol.PeerID) bool {
 		}
 	}
 	known := r.delays[reliedOn]
-	return r.reactor.IsConnected(peer) || known != nil && known.roundTrip > minImprovableDelay && !r.reactor.IsCongested()
+	return r.reactor.IsConnected(peer) || known != nil && known.distantCount >= minDistantCount && !r.reactor.IsCongested()
 }
 
 // rankVoters returns the voters of a group, the quickest first.
@@ -137,13 +147,30 @@ func (r *Router) RetainConnections(group protocol.GroupID) {
 
 // ConnectMajority calls each witness of the quickest majority that has no connection, and reports whether there was one.
 func (r *Router) ConnectMajority(group protocol.GroupID) (hasCalled bool) {
+	if r.isMajorityConnected(group) || r.reactor.IsCongested() {
+		return false
+	}
 	for _, peer := range r.listQuickestMajority(group) {
-		if !r.reactor.IsConnected(peer) && !r.reactor.IsSuspect(peer) && !r.reactor.IsCongested() {
+		if !r.reactor.IsConnected(peer) && !r.reactor.IsSuspect(peer) {
 			hasCalled = true
 			r.readReplica(group, peer, nil, r.reactor.GetNow(), func(*protocol.ReplicaReport, bool, error) {})
 		}
 	}
 	return hasCalled
+}
+
+func (r *Router) hasWorkingConnection(peer protocol.PeerID) bool {
+	return r.reactor.IsConnected(peer) && !r.hasFailed(peer)
+}
+
+func (r *Router) isMajorityConnected(group protocol.GroupID) bool {
+	route, connectedCount := r.table.GetRoute(group), 0
+	for _, member := range route.Members {
+		if !member.IsLearner && r.hasWorkingConnection(member.Peer) {
+			connectedCount++
+		}
+	}
+	return connectedCount > route.CountVoters()/2
 }
 
 func (r *Router) listQuickestMajority(group protocol.GroupID) []protocol.PeerID {
