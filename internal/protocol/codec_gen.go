@@ -6997,8 +6997,8 @@ func (z *ObjectReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -7009,6 +7009,7 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.ShareLimit.ByteCount)
 	o = msgp.AppendDuration(o, z.ShareLimit.UploadDuration)
+	o = msgp.AppendDuration(o, z.SenderLatency)
 	return
 }
 
@@ -7111,6 +7112,14 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SenderLatency, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SenderLatency")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7125,7 +7134,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

@@ -26,6 +26,8 @@ type Offer struct {
 	// IsAssigned tells the candidate that the leader has chosen it for a store, which it then counts in its load.
 	IsAssigned bool
 	ShareLimit ShareLimit
+	// SenderLatency is the typical time of the replies that the sender gets, or zero.
+	SenderLatency time.Duration
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.

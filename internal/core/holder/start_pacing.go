@@ -46,3 +46,10 @@ func (h *Holder) isPacingDue() bool {
 	}
 	return delay <= 0
 }
+
+// isMoreCongested reports whether this peer's replies are slow, and much slower than a sender's. Such a peer
+// counts as behind, so that load leaves a saturated machine. Where all peers are slow, none does.
+func (h *Holder) isMoreCongested(senderLatency time.Duration) bool {
+	const minRatio = 3
+	return senderLatency > 0 && h.reactor.IsCongested() && h.reactor.GetLatency() > minRatio*senderLatency
+}

@@ -19,7 +19,10 @@ const (
 	maxLatencyCount = 64
 	latencyLifetime = 2 * time.Minute
 	// The typical latency is the mean over the last recentPeerCount peers that replied, without the slowest.
-	recentPeerCount = 8
+	// Beyond minRecentPeerCount, only those of the last recentPeriod count, so that it falls soon after an overload.
+	recentPeerCount    = 8
+	minRecentPeerCount = 3
+	recentPeriod       = 15 * time.Second
 )
 
 // latencySource separates a peer's own replies from those for a group, which also wait for a leader and a majority.
@@ -62,6 +65,9 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 	r.peerLatencies = slices.Insert(others[:min(len(others), maxLatencyCount-1)], 0, peerLatency{source, average, now + latencyLifetime})
 
 	recent := r.peerLatencies[:min(len(r.peerLatencies), recentPeerCount)]
+	for len(recent) > minRecentPeerCount && recent[len(recent)-1].expiresAt < now+latencyLifetime-recentPeriod {
+		recent = recent[:len(recent)-1]
+	}
 	var sum, slowest time.Duration
 	for _, known := range recent {
 		sum, slowest = sum+known.average, max(slowest, known.average)
