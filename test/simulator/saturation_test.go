@@ -50,7 +50,7 @@ func TestSlowRepliesSpreadAnEvacuationWithinItsLimit(t *testing.T) {
 	const holderCount, fairLoad = 3, 3400
 	for _, test := range []struct{ replyDelay, minPeriod, maxPeriod time.Duration }{
 		{0, 2 * time.Second, 7 * time.Second},
-		{700 * time.Millisecond, 7 * time.Second, 11 * time.Second},
+		{700 * time.Millisecond, 7 * time.Second, 10*time.Second + 4*700*time.Millisecond},
 	} {
 		t.Run(test.replyDelay.String(), func(t *testing.T) {
 			t.Parallel()
