@@ -40,6 +40,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Handoff speed](handoff-speed.md)
 - [What robustness costs a handoff](handoff-cost.md)
 - [Overload at many peers](overload-collapse.md)
+- [Mechanisms that overload turned against the archive](fewer-mechanisms.md)
+- [Pacing the starts of handoffs](start-pacing.md)
 
 ## Reads and clients
 

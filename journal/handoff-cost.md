@@ -1,5 +1,7 @@
 # What robustness costs a handoff
 
+**Partly superseded** by [fewer-mechanisms.md](fewer-mechanisms.md#reading-back-by-time): the read-back has a budget of time.
+
 ## Problem
 
 Read-back, 4 KiB log frames, backups of label pages, self-checks and a new scheduler were added after release 0.1.0 (`ebe09b5`). They must not cost speed,

@@ -1,5 +1,7 @@
 # A leader on a bad link
 
+**Superseded** by [fewer-mechanisms.md](fewer-mechanisms.md): this mechanism was removed.
+
 ## Problem
 
 Raft replaces a leader only when its heartbeats stop. With 30% packet loss, or a saturated uplink of 0.3 Mbit/s, they are

@@ -1,5 +1,7 @@
 # Overload at many peers
 
+[start-pacing.md](start-pacing.md) continues this entry, and **supersedes** its conclusion about reads.
+
 All of this was invisible at 100 peers, where every connection is already open. It appeared on ten machines with 2 vCPUs and 120 peers each,
 4 million objects and 102 groups. Each figure is one run.
 

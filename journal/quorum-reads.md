@@ -1,5 +1,7 @@
 # Reads in four round trips, without the leader
 
+**Partly superseded** by [fewer-mechanisms.md](fewer-mechanisms.md): holders make no keep-alive calls.
+
 All runs shared a 32-core machine at load averages of 100 to 600. Variants of a row ran side by side.
 
 ## Where the round trips went

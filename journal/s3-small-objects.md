@@ -1,5 +1,7 @@
 # S3 at 4 KiB: what limits PUT and GET
 
+**Partly superseded** by [fewer-mechanisms.md](fewer-mechanisms.md): every `ReadIndex` round goes to all followers.
+
 ## Problem
 
 With 64 groups and 100 peers on one machine, GET reached 0.5 of MinIO's rate and PUT 0.9. The goals are 1 and 2. Both are still missed.

@@ -1,5 +1,7 @@
 # Making a store cheaper
 
+**Partly superseded** by [fewer-mechanisms.md](fewer-mechanisms.md): no append is withheld any more.
+
 ## Problem
 
 A small store was 12 fsyncs: two entries on five witnesses, and the receiver's bytes and keys. [s3-small-objects.md](s3-small-objects.md)

@@ -112,7 +112,7 @@ case $step in
   start) for name in $(list_peers); do is_running "$name" || start_peer "$name"; done ;;
   load) run_bench load --phases load --load "$load_mode" ;;
   run)
-    run_bench run --phases run --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 10s --reads "$read_rate" --writes "$write_rate"
+    run_bench run --phases run --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 5s --reads "$read_rate" --writes "$write_rate"
     ;;
   churn) run_churn "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;

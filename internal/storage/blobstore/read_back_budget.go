@@ -7,7 +7,7 @@ import (
 
 // A store spends at most 1/readBackTimeRatio of the time on reading batches back, after a burst of readBackBurst.
 // That covers every batch on a disk that reads 20 times as fast as batches arrive, and a sample on a
-// saturated one, where reads would halve the rate of writes. journal/handoff-cost.md has the measurements.
+// saturated one, where reads would halve the rate of writes. journal/fewer-mechanisms.md has the measurements.
 const (
 	readBackTimeRatio = 20
 	readBackBurst     = 250 * time.Millisecond

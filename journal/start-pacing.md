@@ -1,0 +1,37 @@
+# Pacing the starts of handoffs
+
+## Problem
+
+With the floods of gossip gone, a storm or an overload still made reads time out. `/proc/stat` showed 100 to 190 runnable threads on 4 vCPUs.
+The kernel shares the CPU evenly, so a leader or a reader that needs 6% of a core got 2%. Timeouts and concurrency already followed the latency,
+but their floor is one handoff for each peer, which is 120 on a machine.
+
+## Options
+
+Each row is **one run** on 10 machines with 4 vCPUs and 120 peers each, 4 million objects and 300 reads a second. The storm alerts 200 peers.
+The overload has 200,000 handoffs a second due in the first row, and 267,000 in the others. Its figures cover the last 30 of 60 s.
+
+| Version | Overload: handoffs/s | Reads answered | Failed transfers | Elections | Storm: last disk | Reads refused |
+|---|---|---|---|---|---|---|
+| No pacing | 125,000 | 24.5% | 828 | 8 | 15.0 s | 172 |
+| Paced by the lateness of the peer's own timers | 132,000 | 71.7% | 135 | 0 | 14.0 s | 11 |
+| **Paced by the latency of replies**, and later hedges | 142,000 | 100% | 43 | 0 | 12.2 s | 0 |
+
+The rows are not isolated. The second also has the cheaper standing check. The third also delays each hedge of a read that needs a handshake.
+In the first 30 s of its overload, 84 to 97% of the reads were answered, because the change of epoch starts every peer at once.
+
+**A wrong guess.** We expected timer lateness to measure saturation, as in Lifeguard. With 155 runnable threads it hardly paced anything.
+The probable reason is that Linux's scheduler runs a process that has slept first, and delays only those that keep computing. That variant was not committed.
+The latency of replies includes the leader's and the receiver's queues, and already existed, so the chosen design adds no estimator.
+
+## Why it cannot make a peer late
+
+The pause is in proportion to the handoff's share of a fair load, and a whole load takes at most 45 s, which is within the grace period.
+A home with 3,333 documents needs 267 s of its uplink anyway. An evacuation is spread over at most 10 s.
+It is spread over at least 3 s, because all 13 batches of a peer otherwise started before the first slow reply.
+
+## Slow machines
+
+On 100 machines with a 50 s epoch, three of them had 136 to 157 runnable threads while the median machine was a third idle. Senders pace by a mean, so they did not protect those three.
+An offer now carries the sender's latency, and a receiver whose own is above 300 ms and three times as high counts as behind. Where all are slow, nobody declines, so the rule
+causes no further handshakes in a general overload. Its gain was not measured by itself; [twelve-thousand-peers.md](twelve-thousand-peers.md) has the runs before and after.
