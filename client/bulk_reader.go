@@ -23,6 +23,8 @@ const (
 	maxQueuedReadCount      = 16384
 	maxActiveReadBatchCount = 16
 	bulkReadWorkerCount     = 64
+	// maxWaitingBatchCount bounds the goroutines that wait for a presence check or a worker.
+	maxWaitingBatchCount = 2048
 )
 
 // BulkReader reads many documents in few requests: small documents of one witness group and one holder
@@ -38,7 +40,7 @@ type BulkReader struct {
 	// Reads wait for the presence check of their holder without a worker, so absent holders delay no others, and their timeouts overlap.
 	presenceChecks sync.Map // For each PeerID, a func() that returns when its check has ended.
 	checkSlots     *semaphore.Weighted
-	waitingSlots   *semaphore.Weighted // One for each read.
+	waitingSlots   *semaphore.Weighted
 	waiters        sync.WaitGroup
 	load           ownLoad
 
@@ -145,9 +147,10 @@ func (b *BulkReader) runAfterPresenceCheck(holder PeerID, reads []*bulkRead, sta
 		defer b.checkSlots.Release(1)
 		_ = b.client.checkPresence(b.ctx, holder, heldObject) // The client records an absence.
 	}))
-	_ = b.waitingSlots.Acquire(uncancelled, int64(len(reads)))
+	weight := int64(max(len(reads), maxQueuedReadCount/maxWaitingBatchCount))
+	_ = b.waitingSlots.Acquire(uncancelled, weight)
 	b.waiters.Go(func() {
-		defer b.waitingSlots.Release(int64(len(reads)))
+		defer b.waitingSlots.Release(weight)
 		waitForCheck.(func())()
 		start()
 	})
