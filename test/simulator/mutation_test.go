@@ -319,7 +319,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
-		original: "state.evidence, state.mergeState = newEvidence(0), mergeState{}", replacement: "",
+		original: "if l.applied != 0 && ", replacement: "if false && ",
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",
@@ -331,7 +331,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "damage not reported after an adoption", file: "core/holder/reconcile.go", tests: "AdoptedCorruptCopy",
-		original: "held.isReported = false", replacement: "",
+		original: "held.isReported, held.hasSentDamage = false, false", replacement: "",
 	},
 	{
 		name: "recovery trusts one peer's directory", file: "core/recovery/run.go", tests: "ContactDoesNotKnow",
