@@ -68,9 +68,10 @@ func (l *reportLog) updateReports() {
 	}
 	if len(l.reports) == 0 {
 		l.reports = nil
-	} else if !l.wasExhausted && l.isBudgetExhausted() {
-		l.wasExhausted = true
+		return
 	}
+	l.timer.RunWithin(budgetPeriod)
+	l.wasExhausted = l.wasExhausted || l.isBudgetExhausted()
 }
 
 // takeExhaustion reports whether the budget was exhausted at any time since its previous call.
