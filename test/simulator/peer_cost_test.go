@@ -15,23 +15,22 @@ import (
 
 var costPeerCount = flag.Int("cost-peer-count", 300, "smaller population of TestPeerCostDoesNotGrowWithThePopulation")
 
-// idleConnectionTimeout is the time without a message after which the next one between two peers counts as a handshake.
-const idleConnectionTimeout = time.Minute
-
 // freeDeliveryCount copies of each changed route and each order do not count. Every peer must get one, and their number grows with the archive.
 const freeDeliveryCount = 3
 
-// peerCost maps "messages", "bytes" and "handshakes" to the mean for one peer. It excludes streams and snapshots.
+// peerCost maps a quantity to its mean for one peer. It excludes streams and snapshots.
 type peerCost map[string]float64
 
 // costMeter attributes the messages of a cluster to the phases of a run.
 type costMeter struct {
 	*cluster
-	t            *testing.T
-	lastUseTimes map[[2]protocol.PeerID]time.Duration // By the two ends of a connection, the lower ID first.
-	kindSizes    map[string]int                       // Of the current phase.
-	current      peerCost
-	phaseCosts   map[string]peerCost
+	t *testing.T
+	// isConnected has the pairs of peers, the lower ID first, that have exchanged a message in the current phase.
+	// Each phase begins without connections, because a small archive would find more of them open by chance.
+	isConnected map[[2]protocol.PeerID]bool
+	kindSizes   map[string]int // Of the current phase.
+	current     peerCost
+	phaseCosts  map[string]peerCost
 }
 
 func (m *costMeter) countSend(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
@@ -42,13 +41,10 @@ func (m *costMeter) countSend(from *simnet.Process, to protocol.PeerID, envelope
 		m.current["bytes"] += share * float64(size)
 		m.kindSizes[kind] += size
 	}
-	if from.Dial(to) == nil || m.IsCut(from.Caller.ID, to) {
-		return
-	}
-	if usedAt, wasUsed := m.lastUseTimes[pair]; !wasUsed || m.GetNow()-usedAt > idleConnectionTimeout {
+	if !m.isConnected[pair] && from.Dial(to) != nil && !m.IsCut(from.Caller.ID, to) {
+		m.isConnected[pair] = true
 		m.current["handshakes"] += share
 	}
-	m.lastUseTimes[pair] = m.GetNow()
 }
 
 // measurePhase runs a disturbance, which must end with equal directories within duration.
@@ -58,7 +54,7 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 	for _, group := range m.archive.ListGroupIDs() {
 		positions[group] = table.GetRoute(group).Position
 	}
-	m.current, m.kindSizes = peerCost{}, map[string]int{}
+	m.current, m.kindSizes, m.isConnected, m.ObserveSend = peerCost{}, map[string]int{}, map[[2]protocol.PeerID]bool{}, m.countSend
 	runDisturbance()
 	end := m.GetNow()
 	m.waitUntil(start+duration-end, func() error {
@@ -75,7 +71,10 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 			summary += fmt.Sprintf(" %s %d", kind, size)
 		}
 	}
-	m.t.Logf("%s; in all %.0f bytes, %.0f messages, %.1f handshakes", summary, m.current["bytes"], m.current["messages"], m.current["handshakes"])
+	for _, quantity := range slices.Sorted(maps.Keys(m.current)) {
+		summary += fmt.Sprintf("; %.1f %s", m.current[quantity], quantity)
+	}
+	m.t.Log(summary)
 	changedSize := len(table.EncodeOrders(orderCount))
 	for group, position := range positions {
 		if route := table.GetRoute(group); route.Position != position {
@@ -89,7 +88,7 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 
 // runStorm alerts a sixth of the peers, and waits until all are empty.
 func (c *cluster) runStorm() {
-	alerted, order := c.listHosts(func(*host) bool { return c.DrawChance(1.0 / 6) }), protocol.Order{Kind: protocol.OrderAlert}
+	alerted, order := c.listHosts(func(h *host) bool { return slices.Index(c.hosts, h) < c.peerCount/6 }), protocol.Order{Kind: protocol.OrderAlert}
 	for _, h := range alerted {
 		order.Peers = append(order.Peers, h.record.ID)
 	}
@@ -105,11 +104,12 @@ func (c *cluster) runSplit() {
 }
 
 // measurePeerCosts simulates an archive with as many groups for each peer as one of 12,000 peers has.
+// It has few objects, because in a small archive the batches of one group would often meet on one holder and merge.
 func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
-	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: 6 * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
-	m := &costMeter{t: t, lastUseTimes: map[[2]protocol.PeerID]time.Duration{}, kindSizes: map[string]int{}, current: peerCost{}, phaseCosts: map[string]peerCost{}}
+	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: 2 * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
+	m := &costMeter{t: t, phaseCosts: map[string]peerCost{}}
 	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
-		m.cluster, c.ObserveSend = c, m.countSend
+		m.cluster = c
 		c.RunFor(5 * time.Second)
 		c.loadObjects(smallObjectSize)
 		for _, loader := range c.clients {
@@ -118,7 +118,7 @@ func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
 		c.RunFor(2 * c.epoch) // Spreads the batches over all peers.
 		c.epoch = 10 * time.Minute
 		c.setRotationPaused(false)
-		c.RunFor(idleConnectionTimeout)
+		c.RunFor(time.Minute)
 		m.measurePhase("storm", time.Minute, c.runStorm)
 		m.measurePhase("split", 2*time.Minute, c.runSplit)
 	})
@@ -130,7 +130,9 @@ func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
 
 func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
-	const populationFactor, maxCostFactor = 4, 1.3
+	const populationFactor = 4
+	// A storm among 300 peers can stay within the budget of pushes, and then lacks the messages of the additional exchanges.
+	maxFactors := peerCost{"bytes": 1.3, "handshakes": 1.3, "messages": 1.6}
 	var smaller map[string]peerCost
 	var runs sync.WaitGroup
 	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount) })
@@ -138,8 +140,8 @@ func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	runs.Wait()
 	for phase, costs := range smaller {
 		for quantity, cost := range costs {
-			if factor := larger[phase][quantity] / cost; factor > maxCostFactor {
-				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxCostFactor)
+			if factor := larger[phase][quantity] / cost; factor > maxFactors[quantity] {
+				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactors[quantity])
 			}
 		}
 	}
