@@ -67,7 +67,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Outbound-only peers](outbound-only-peers.md)
 - [Directory and gossip](directory-gossip.md)
 - [Expiry and the size of the directory](directory-size.md)
-- [How liveness spreads](liveness.md)
+- [How liveness spreads](liveness.md), partly superseded by the next
+- [Budgets for gossip and absence](gossip-budgets.md)
 - [A peer checks itself](self-checks.md)
 
 ## Security

@@ -1,5 +1,7 @@
 # Directory and gossip
 
+The pushing of every change is superseded by [gossip-budgets.md](gossip-budgets.md).
+
 ## Problem
 
 Every peer and client needs the addresses of 12,000 peers, the routes of 1,024 groups and the administrator's orders, with no

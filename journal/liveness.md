@@ -1,5 +1,7 @@
 # How liveness spreads
 
+The rate of reports is superseded by [gossip-budgets.md](gossip-budgets.md).
+
 ## Problem
 
 A vanished peer stayed eligible for ever. With 40 live peers beside 336 vanished ones, a storm took 118 s instead of 6.6, and a witness repair 127 s instead of 34.

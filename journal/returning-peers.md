@@ -1,5 +1,7 @@
 # Peers that return, and what a client knows
 
+The renewal of leases is superseded by [gossip-budgets.md](gossip-budgets.md).
+
 ## The problem
 
 With 12 of 30 peers revoked, their groups recovered, and the 12 then started again, they formed a second archive. They were refused in the
