@@ -4,6 +4,7 @@ package reachability
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// portCheckInterval is the period of a dialable peer's cheap check, which one observer answers on an open connection.
-	portCheckInterval = 10 * time.Second
+	portCheckInterval = 20 * time.Second
 	// fullCheckInterval also renews the port mapping.
 	fullCheckInterval = 10 * time.Minute
 	// demotionFailureCount checks in a row must fail, so that a moment of overload does not replace a witness.
@@ -40,7 +41,7 @@ var checkBackoff = reactor.Backoff{Min: time.Second, Max: 15 * time.Second}
 
 // secondFamilyBackoff shortens the first intervals of a peer whose public IPv6 address is not announced.
 // A check is conclusive with one family, although the observers of the other may have been unreachable.
-var secondFamilyBackoff = reactor.Backoff{Min: 2 * portCheckInterval, Max: fullCheckInterval}
+var secondFamilyBackoff = reactor.Backoff{Min: portCheckInterval, Max: fullCheckInterval}
 
 // Config holds the dependencies of a Monitor. Table and Gossip are used only inside Host.Run.
 type Config struct {
@@ -169,7 +170,7 @@ func (m *Monitor) collectFindings(ctx context.Context, announced string) finding
 	var checks sync.WaitGroup
 	checks.Go(func() { found.ipv4 = summarizeObservations(m.observeFamily(ctx, transport.FamilyIPv4, ipv4Port)) })
 	checks.Go(func() { found.ipv6 = summarizeObservations(m.observeFamily(ctx, transport.FamilyIPv6, m.ListenPort)) })
-	found.resolved = ResolveAddress(ctx, announced)
+	found.resolved, found.lookupError = ResolveAddress(ctx, announced)
 	if m.HasFixedAddress {
 		found.fixed = summarizeObservations(m.askObservers(ctx, transport.FamilyAny, &protocol.DialBack{DialAddress: announced}))
 	}
@@ -243,15 +244,18 @@ func getPort(address string) uint16 {
 	return uint16(port)
 }
 
-// ResolveAddress returns the IP addresses and the port of a host:port, or none if the lookup fails.
-func ResolveAddress(ctx context.Context, address string) (resolved []netip.AddrPort) {
+// ResolveAddress returns the IP addresses and the port of a host:port. A name that does not exist has none, and is no error.
+func ResolveAddress(ctx context.Context, address string) (resolved []netip.AddrPort, err error) {
 	const lookupTimeout = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	host, _, _ := net.SplitHostPort(address)
-	hosts, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	hosts, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if failure := new(net.DNSError); errors.As(err, &failure) && failure.IsNotFound {
+		return nil, nil
+	}
 	for _, host := range hosts {
 		resolved = append(resolved, netip.AddrPortFrom(host.Unmap(), getPort(address)))
 	}
-	return resolved
+	return resolved, err
 }

@@ -44,21 +44,23 @@ func summarizeObservations(observations []Observation) finding {
 
 // findings is the result of a full check.
 type findings struct {
-	announced  string
-	resolved   []netip.AddrPort // Of announced.
-	ipv4, ipv6 finding
-	isFixed    bool
-	fixed      finding // Of dials to announced, if isFixed.
+	announced   string
+	resolved    []netip.AddrPort // Of announced.
+	lookupError error
+	ipv4, ipv6  finding
+	isFixed     bool
+	fixed       finding // Of dials to announced, if isFixed.
 }
 
 func (f findings) isAnnounced(found finding) bool { return slices.Contains(f.resolved, found.address) }
 
 // isConclusive requires IPv4 observers for an IPv4 address, so that their absence does not move the peer to IPv6.
+// After a failed lookup a working host name would seem to denote another address, and be replaced for good.
 func (f findings) isConclusive() bool {
 	if f.isFixed {
 		return f.fixed.isObserved()
 	}
-	return f.ipv4.isObserved() || f.ipv6.isObserved() && !f.announcesIPv4()
+	return f.lookupError == nil && (f.ipv4.isObserved() || f.ipv6.isObserved() && !f.announcesIPv4())
 }
 
 func (f findings) announcesIPv4() bool {

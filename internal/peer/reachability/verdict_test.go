@@ -1,6 +1,7 @@
 package reachability
 
 import (
+	"context"
 	"net/netip"
 	"testing"
 
@@ -57,6 +58,9 @@ func TestReachabilityFollowsFromBothFamilies(t *testing.T) {
 		if !testCase.found.isConclusive() || address != testCase.expectedAddress || actual != testCase.expected {
 			t.Errorf("%s: the result is %s with %+v, expected %s with %+v", description, address, actual, testCase.expectedAddress, testCase.expected)
 		}
+	}
+	if (findings{announced: name, lookupError: context.DeadlineExceeded, ipv4: open4}).isConclusive() {
+		t.Error("a check whose lookup timed out would replace a host name")
 	}
 	if (findings{announced: ipv4, resolved: resolved4, ipv6: open6}).isConclusive() {
 		t.Error("a check without IPv4 observers would replace an IPv4 address")

@@ -76,8 +76,9 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		record := report.Status.Record
 		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{checkState(report)}}
 		if !report.IsRevoked { // No peer answers the probes of a revoked one.
+			announced, _ := reachability.ResolveAddress(ctx, record.Address) // checkNetwork reports a name without an address.
 			diagnosis.Checks = append(diagnosis.Checks,
-				checkNetwork(record, reachability.ResolveAddress(ctx, record.Address), report.Observations), checkClock(report.Observations),
+				checkNetwork(record, announced, report.Observations), checkClock(report.Observations),
 				checkRotation(&report.Status))
 		}
 	} else {
@@ -127,7 +128,7 @@ func checkState(report *control.Report) Check {
 
 // checkNetwork is given the peer's record, and what its address resolves to.
 func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observations []control.Observation) Check {
-	if record.Fault == protocol.RefusalCannotDial || record.Fault == protocol.RefusalFailingHandoffs {
+	if record.Fault == protocol.RefusalCannotDial {
 		return newFaultCheck("network", record.Fault)
 	}
 	if len(observations) == 0 {
