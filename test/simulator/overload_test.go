@@ -208,3 +208,43 @@ func TestSlowWitnessWaitsLongerForTheReplyToAForwardedRequest(t *testing.T) {
 		c.assertTrue(isLocation, "the second reply is %v, expected a location", reply)
 	})
 }
+
+// starveHost lets a peer run only for an instant after each delay of up to maxDelay, until the simulated time end.
+func (h *host) starveHost(maxDelay, end time.Duration) {
+	c := h.cluster
+	h.process.Pause()
+	c.Schedule(c.DrawDuration(0, maxDelay), func() {
+		if h.process.Resume(); c.GetNow() < end {
+			c.Schedule(time.Millisecond, func() { h.starveHost(maxDelay, end) })
+		}
+	})
+}
+
+func TestStarvedCPUsCauseNoElectionReplacementOrFault(t *testing.T) {
+	t.Parallel()
+	const maxSchedulingDelay, duration = 2 * time.Second, 2 * time.Minute
+	runScript(t, shape{peerCount: 24, groupCount: 4, witnessCount: 5, objectCount: 100, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(time.Minute)
+		countChanges := func() (count uint64) {
+			for _, h := range c.hosts {
+				count += h.node.Witness.GetStatus().ElectionCount + h.node.Witness.GetStatus().ReplacementCount
+			}
+			return count
+		}
+		initialChangeCount, initialHandoffCount, end := countChanges(), c.counts["handoff committed"], c.GetNow()+duration
+		for _, h := range c.hosts {
+			h.starveHost(maxSchedulingDelay, end)
+		}
+		for c.GetNow() < end {
+			c.RunFor(100 * time.Millisecond)
+			c.assertTrue(countChanges() == initialChangeCount, "a group had an election or replaced a witness")
+			for _, h := range c.hosts {
+				c.assertTrue(h.table.GetEligibleCount() == c.peerCount, "peer %s takes a peer for faulty or absent; its own fault is %q", h, h.node.Gossip.GetSelf().Fault)
+			}
+		}
+		c.assertTrue(c.counts["handoff committed"] > initialHandoffCount, "no handoff was committed")
+		c.RunFor(maxSchedulingDelay)
+		c.checkConvergence()
+	})
+}

@@ -24,15 +24,11 @@ const (
 	// The dials to all of dialTargetCount peers must fail, and failedTargetCount of them answer, because one may have closed its port.
 	dialTargetCount   = 6
 	failedTargetCount = 2
-	// failedReceiverCount different receivers must fail in a row before the cause counts as the sender's.
-	failedReceiverCount = 4
-	// handoffFaultLifetime lets a peer that has nothing left to send try again.
-	handoffFaultLifetime = 45 * time.Second
 )
 
 // faultPriority lists the faults in the order in which they are announced.
 var faultPriority = []protocol.RefusalReason{
-	protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial, protocol.RefusalFailingHandoffs, protocol.RefusalDamagedDisk,
+	protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial, protocol.RefusalDamagedDisk,
 }
 
 // DiskProber checks the local disk. Its method must not block, and its callback runs at most once, as a later event.
@@ -54,16 +50,11 @@ type Health struct {
 	disk   DiskProber
 	dialer DialProber
 	causes map[protocol.RefusalReason]error
-
-	failedReceivers []protocol.PeerID // Since the last handoff that succeeded.
-	lastFailureAt   reactor.Instant
-	handoffTimer    *reactor.Timer
 }
 
 // NewHealth starts the periodic checks.
 func NewHealth(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, disk DiskProber, dialer DialProber) *Health {
 	h := &Health{peerContext: peerContext{r, table, gossip}, disk: disk, dialer: dialer, causes: map[protocol.RefusalReason]error{}}
-	h.handoffTimer = r.NewTimer(h.clearHandoffFault)
 	r.RunAfter(r.AddJitter(checkInterval), h.probeDisk)
 	h.scheduleDialCheck()
 	return h
@@ -170,32 +161,4 @@ func (h *Health) dialTargets(targets []protocol.PeerID, onFailure func(responder
 func (h *Health) checkResponsiveness(peer protocol.PeerID, done func(isResponsive bool)) {
 	startedAt := h.reactor.GetNow()
 	h.pingPeer(peer, func(isAlive bool) { done(isAlive && h.reactor.GetNow()-startedAt < maxPingDuration) })
-}
-
-// RecordHandoff takes the result of a stream to a receiver that had accepted the offer.
-func (h *Health) RecordHandoff(receiver protocol.PeerID, startedAt reactor.Instant, err error) {
-	// Any other code is a reply, which shows that the stream arrived.
-	if protocol.GetCode(err) != protocol.CodeUnreachable {
-		h.clearHandoffFault()
-		return
-	}
-	h.checkResponsiveness(receiver, func(isResponsive bool) {
-		h.reactor.MarkSuspect(receiver) // An answer must not make it a preferred receiver again.
-		if !isResponsive {
-			return
-		}
-		// Streams that overlap count once, because one short split may have broken them all.
-		if startedAt >= h.lastFailureAt && !slices.Contains(h.failedReceivers, receiver) && len(h.failedReceivers) < failedReceiverCount {
-			h.failedReceivers, h.lastFailureAt = append(h.failedReceivers, receiver), h.reactor.GetNow()
-		}
-		if h.handoffTimer.Reset(handoffFaultLifetime); len(h.failedReceivers) == failedReceiverCount {
-			h.SetFault(protocol.RefusalFailingHandoffs, err)
-		}
-	})
-}
-
-func (h *Health) clearHandoffFault() {
-	h.failedReceivers = nil
-	h.handoffTimer.Stop()
-	h.SetFault(protocol.RefusalFailingHandoffs, nil)
 }
