@@ -44,9 +44,23 @@ Pushes have a token bucket, and skip routes with a learner. Beyond it an exchang
 A storm still grows, because every peer must get the alert and each changed route once: 10 kB at 1,200 peers, and 35 kB at 4,800. The test allows three copies of those.
 With real peers (800 objects each, one run, 60 s) the message bytes without snapshots are 130 and 147 kB, and the handshakes 18 and 24. The additional handshakes are those of handoffs and reads.
 
-Two attempts to stop the pushes that refilled tokens cause during a backlog saved 1 to 10% of the messages, no bytes, and delayed agreement by up to 26 s. Both were dropped.
+Two later changes are not in that table. Their figures are for 1,200 peers and 90 s, with the alerted peers switched off:
+
+| Change | Gain for each peer |
+|---|---|
+| Reports about the peers of a large alert are deferred | 47 pushes instead of 94; 34 kB instead of 50 |
+| If only routes differ, a reply has only their digests | 1.4 kB of digests instead of about 7 |
+
+Three attempts to cut the remaining pushes were dropped. Two stopped the refill of tokens during a backlog: 1 to 10% fewer messages, and agreement up to 26 s later.
+The third relayed only to subscribers, and batched routes for 10 s: no fewer messages, agreement 15 s later, and the loss of 336 of 376 peers was not known within 2 minutes.
 
 An order now goes to a file of its own. At 12,000 peers that replaces 0.7 MB written and 0.7 MB erased on each peer by the size of the order.
+
+## Faults under overload
+
+A hung disk counts only timer ticks that are on time, and a failed dial only against a peer that answers a ping within 1 s.
+That rule did not save `failing_handoffs`: with scheduling delays of up to 2 s some pings are quick by chance, and a healthy peer declared it after 75 s.
+The check is deleted. A sender whose streams fail falls behind and declines offers, and `doctor` reports its overdue documents.
 
 ## Standing
 

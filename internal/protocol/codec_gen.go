@@ -907,13 +907,14 @@ func (z *Commit) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CompareDirectory) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CompareDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Root)
 	o = msgp.AppendBool(o, z.Subscribe)
 	o = msgp.AppendUint64(o, z.DigestModulus)
+	o = msgp.AppendUint64(o, z.RouteRoot)
 	return
 }
 
@@ -950,6 +951,14 @@ func (z *CompareDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RouteRoot, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RouteRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -963,8 +972,8 @@ func (z *CompareDirectory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CompareDirectory) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+func (z *CompareDirectory) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

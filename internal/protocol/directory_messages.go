@@ -98,6 +98,8 @@ type CompareDirectory struct {
 	Subscribe bool
 	// DigestModulus, unless zero, lets the reply have the remainder of each digest, which is shorter.
 	DigestModulus uint64
+	// RouteRoot, unless zero, is the part of Root that covers the routes. If all else is equal, the reply has only the route buckets.
+	RouteRoot uint64
 }
 
 // DirectoryDigests has the digest of every bucket, or none if the root digests are equal.

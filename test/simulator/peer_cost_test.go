@@ -49,7 +49,7 @@ func (m *costMeter) countSend(from *simnet.Process, to protocol.PeerID, envelope
 
 // measurePhase runs a disturbance, which must end with equal directories within duration.
 func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturbance func()) {
-	start, table := m.GetNow(), m.hosts[0].table
+	start, table := m.GetNow(), m.hosts[m.peerCount-1].table // No storm switches this peer off.
 	orderCount, positions := table.GetOrderCount(), map[protocol.GroupID]protocol.Position{}
 	for _, group := range m.archive.ListGroupIDs() {
 		positions[group] = table.GetRoute(group).Position
@@ -86,7 +86,7 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 	m.phaseCosts[name] = m.current
 }
 
-// runStorm alerts a sixth of the peers, and waits until all are empty.
+// runStorm alerts a sixth of the peers, and switches them off once all are empty.
 func (c *cluster) runStorm() {
 	alerted, order := c.listHosts(func(h *host) bool { return slices.Index(c.hosts, h) < c.peerCount/6 }), protocol.Order{Kind: protocol.OrderAlert}
 	for _, h := range alerted {
@@ -96,6 +96,9 @@ func (c *cluster) runStorm() {
 	c.RunFor(2 * time.Second)
 	c.assertTrue(!slices.ContainsFunc(alerted, func(h *host) bool { return !h.node.IsEvacuating() }), "a peer lacks its alert after 2s")
 	c.waitUntil(repairTimeout, c.checkEvacuations)
+	for _, h := range alerted {
+		h.crashPeer(true)
+	}
 }
 
 func (c *cluster) runSplit() {
@@ -119,7 +122,7 @@ func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
 		c.epoch = 10 * time.Minute
 		c.setRotationPaused(false)
 		c.RunFor(time.Minute)
-		m.measurePhase("storm", time.Minute, c.runStorm)
+		m.measurePhase("storm", 90*time.Second, c.runStorm)
 		m.measurePhase("split", 2*time.Minute, c.runSplit)
 	})
 	if result.Err != nil {

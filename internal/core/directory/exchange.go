@@ -53,20 +53,20 @@ func (e *exchange) compareDigests() {
 		// The next exchange has another modulus, and so finds the rare difference that this one misses.
 		e.digestModulus = math.MaxUint16 - uint64(e.reactor.GetNow())%(math.MaxUint16/2)
 	}
-	request := &protocol.CompareDirectory{Root: e.table.rootDigest, Subscribe: e.isGossip, DigestModulus: e.digestModulus}
+	request := &protocol.CompareDirectory{Root: e.table.rootDigest, Subscribe: e.isGossip, DigestModulus: e.digestModulus, RouteRoot: e.table.computeRouteRoot()}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
 		if err != nil || len(reply.Buckets) == 0 {
 			e.done(err)
 			return
 		}
-		if len(reply.Buckets) != bucketCount {
+		if len(reply.Buckets) != bucketCount && len(reply.Buckets) != routeBucketCount {
 			e.done(protocol.NewError(protocol.CodeInvalid, "peer %s sent %d bucket digests, expected %d", e.peer, len(reply.Buckets), bucketCount))
 			return
 		}
 		e.partBits = uint8(min(bits.Len(uint(e.table.GetIDCount()/peerBucketCount/minPartSize/2)), maxPartBits))
 		var parts []protocol.BucketPart
-		for index, remoteDigest := range reply.Buckets {
-			switch {
+		for offset, remoteDigest := range reply.Buckets {
+			switch index := bucketCount - len(reply.Buckets) + offset; {
 			case e.areDigestsEqual(remoteDigest, e.table.buckets[index].digest):
 			case e.partBits > 0 && getBucketKind(index) == ChangePeer:
 				e.uncomparedBuckets = append(e.uncomparedBuckets, uint16(index))
@@ -213,6 +213,9 @@ func (t *Table) answerCompare(request *protocol.CompareDirectory) *protocol.Dire
 	digests := make([]digest, bucketCount)
 	for index := range digests {
 		digests[index] = t.buckets[index].digest
+	}
+	if request.RouteRoot != 0 && request.Root^request.RouteRoot == t.rootDigest^t.computeRouteRoot() {
+		digests = digests[firstRouteBucket:]
 	}
 	return newDigestsReply(digests, request.DigestModulus)
 }

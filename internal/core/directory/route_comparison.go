@@ -2,6 +2,13 @@ package directory
 
 import "custody/internal/protocol"
 
+func (t *Table) computeRouteRoot() (root digest) {
+	for index := range routeBucketCount {
+		root ^= t.buckets[firstRouteBucket+index].digest
+	}
+	return root
+}
+
 // listBucketGroups returns the groups of the route buckets among parts, in the order of PullDirectory.RoutePositions.
 func (t *Table) listBucketGroups(parts []protocol.BucketPart) (groups []protocol.GroupID) {
 	var isListed [routeBucketCount]bool

@@ -102,13 +102,18 @@ func (d *detector) reportPeers(unresponsive []protocol.PeerID) {
 		switch {
 		case previous[peer] > now:
 			d.deferrals[peer] = previous[peer]
-		case isMassFailure:
+		case isMassFailure || d.isPartOfStorm(peer):
 			d.deferrals[peer] = now + d.reactor.AddJitter(reportDeferral)
 		default:
 			due = append(due, peer)
 		}
 	}
 	collectResults(due, d.verifyAbsence, func([]bool) { d.timer.Reset(d.reactor.AddJitter(d.getProbeInterval())) })
+}
+
+// isPartOfStorm reports whether a peer is alerted while many are ineligible. It is expected to switch off, and gets no work anyway.
+func (d *detector) isPartOfStorm(peer protocol.PeerID) bool {
+	return d.table.IsAlerted(peer) && d.table.GetUnexpiredCount()-d.table.GetEligibleCount() >= maxReportedGapCount
 }
 
 // chooseHelpers returns gossip neighbors, to which there is a connection. A peer that is cut off has none, and so reports nobody.
