@@ -54,6 +54,9 @@ Two later changes are not in that table. Their figures are for 1,200 peers and 9
 Three attempts to cut the remaining pushes were dropped. Two stopped the refill of tokens during a backlog: 1 to 10% fewer messages, and agreement up to 26 s later.
 The third relayed only to subscribers, and batched routes for 10 s: no fewer messages, agreement 15 s later, and the loss of 336 of 376 peers was not known within 2 minutes.
 
+The late agreement is not the gossip's tail. A peer has 45 stale routes when the storm ends, 6.5 after 3 s and 1.3 after 6 s, but groups go on changing
+their members for 24 s. Exchanges every 1 or 1.5 s instead of 3 gained nothing in three seeds.
+
 An order now goes to a file of its own. At 12,000 peers that replaces 0.7 MB written and 0.7 MB erased on each peer by the size of the order.
 
 ## Faults under overload
