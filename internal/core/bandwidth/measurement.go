@@ -248,7 +248,7 @@ func (m *measurement) computeResult() Estimate {
 	default:
 		// A burst of served bytes may still be in the kernel's buffers, so only their sustained rate counts.
 		servedRate := 2 * float64(min(middle.servedBytes-first.servedBytes, last.servedBytes-middle.servedBytes)) / (last.time - first.time).Seconds()
-		return Estimate{IsMeasured: true, Uplink: int64(m.findPeakRate(len(samples)-1) + servedRate)}
+		return Estimate{IsMeasured: true, Uplink: int64(m.findPeakRate(len(samples)*2/3) + servedRate)}
 	}
 }
 
