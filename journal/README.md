@@ -95,7 +95,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Simulator](simulator.md)
 - [Fault harness](fault-harness.md)
 - [The emulated home network](home-network.md)
-- [One scheduler for a home link](bandwidth-scheduler.md)
+- [One scheduler for a home link](bandwidth-scheduler.md), superseded by the next
+- [Paced streams replace the delay-based controller](paced-streams.md)
 - [Placement follows each uplink](capacity-placement.md)
 - [Reads get what rotation leaves](read-admission.md)
 - [The scheduler on 72 machines](seventy-two-machines.md)

@@ -1,5 +1,7 @@
 # One scheduler for a home link
 
+Superseded by [paced streams](paced-streams.md).
+
 ## Problem
 
 On 72 machines with 20 Mbit/s links, where rotation needed under half of each, reads took 5.5 s at p99, two copies existed for 4.2 s,

@@ -1,0 +1,60 @@
+# Paced streams replace the delay-based controller
+
+## Problem
+
+The [delay-based controller](bandwidth-scheduler.md) took a stall or a busy processor for a slow link, and its estimate capped the traffic that would have corrected it.
+After an outage a peer stayed at a few kB/s. With 12,000 peers on an unlimited network the median estimate was 8 Mbit/s.
+An import gave unmeasured peers the largest share, and holds reached 209 s at a 60 s epoch.
+
+## Choice
+
+- Each stream has a low constant rate, deadlines set their number, and a receiver declines what its downlink cannot carry.
+- Only a measurement with padding lowers the estimate. It counts only if `TCP_INFO` shows unsent bytes, packets in flight and an open receive window.
+  At a load average of 180, all 100 local peers found their link unlimited, with one measurement each.
+- Padding is a field of `StreamHeader`, so an older peer refuses it as an empty transfer.
+
+The first prototype measured by handing off early, without a limit, for 7 s. That needs documents first, so it cannot precede an import.
+It also took slow streams for measurements, and drifted 37% low.
+
+## Roofline
+
+| Of 20 Mbit/s | Mbit/s |
+|---|---|
+| TCP payload, 1,448 of 1,514 bytes: the goodput | 19.13 |
+| Acknowledgements of 17.8 Mbit/s of incoming handoffs, 66 bytes for one or two packets | −0.4 to −0.8 |
+| Reads, 0.25 a second of 200 KB | −0.4 |
+| TLS, labels, handshakes and Raft: 1% | −0.2 |
+| Left for rotation | 17.7 to 18.1, or 93 to 95% of the goodput |
+
+## Each change's gain
+
+Longest hold duration in seconds, in the simulator with 18 peers and a 60 s epoch, over five seeds unless stated.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The rewrite of the prototype, with measurement before placement | A sixth of the peers have 4 Mbit/s, the rest 200 | Up to 235 | 59 to 61 |
+| Late streams keep a limit, and searches count as idle time | 85% load | 75 to 90 | 66 to 71 |
+| Their limit grows with their lateness; the estimate is a peak rate | 85% load | 66 to 71 | 63 to 65 |
+| An evacuation's flows get at most 1.5 times the mean; a margin after slow handoffs | Storm on mixed links | 64 to 75 | 61 to 64 |
+| A large store prefers an uplink that is under half used, and counts at once | The first row, from the import on | 75 to 98 | 60 to 70 |
+| The least loaded peer may decline again, because concurrent searches all choose it | Mixed links at 85%, from the import on | 62 to 96 | 63 to 66 |
+| A margin of at least 2 s, for 4% more handoffs at this epoch | Household traffic begins, 20 seeds | Up to 71 | Up to 68 |
+
+A search that goes on while a document is too large for every peer, and a reserve of a third of the storage, each ended holds past the grace period.
+With a reserve of a quarter, stores still filled 85%, because rotation keeps emptying some peer.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| No limit for a stream that is 2 s late | At 85% load every queue filled, offers slowed down, and the links carried 65%. |
+| No limit at all in an evacuation | One flow starved beside the others, and its 2 MB took 19 s. |
+| Cancelling a stream that is far below the unused uplink | Beside a household upload one flow never gets that much. A 7.6 MB document was held for 170 s. |
+| No pacing of a large document on an unlimited link | The link had slowed down since, and 256 MiB left 6 minutes late. |
+| Restarting the backoff of measurements at each change | A 100 Mbit/s peer with 0.1% loss measured about every 15 s. |
+
+## Limits
+
+- The estimate recovers within 15 s from a brief slowdown. After a long one the next measurement can be 2 minutes away, or an hour after about 10 minutes. Late handoffs raise it meanwhile.
+- Outside Linux a blocked write counts as a limit of the network, so a busy receiver can lower an estimate.
+- A client still has two limits on reads: one for its processor, and one for each holder.
