@@ -28,3 +28,10 @@ a finish, and a missed generation, before a second recovery. That makes 1,007,52
 
 The simulator's oracle again protects the predecessor of a lost adoption. It counts a lost copy as another copy only if that generation verified it.
 It fails if a group keeps or moves a version whose end it or its origin saw, and excuses "not found" only for the copy of an unasked peer.
+
+## A recorded version that no salvage found
+
+One revocation seed paused the witnesses, the holder and the receiver during a `Commit`. They resumed cut off after the recovery, committed that store, and wiped the version that the rebuilt record names.
+The salvage brought the new version, which the finished group kept. The result equals that of a commit just before the pause.
+Those peers cannot tell a revocation from a split, and postponing their wipes would leave replaced copies on the smaller side of every split, so the system is unchanged.
+The check was wrong. It now accepts a missing version only if the superseded generation committed its unanswered delete, or a successor that an unrevoked peer now keeps intact.

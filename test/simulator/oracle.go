@@ -57,6 +57,9 @@ type groupState struct {
 	applied          map[protocol.Position]appliedState
 	prepared         map[protocol.TransferID]protocol.PendingTransfer
 	bootstrapMembers map[protocol.Generation]protocol.Member
+	// replacedCopies has the records of a generation that continued beside its successor, as of replacedPosition.
+	replacedCopies   map[protocol.ObjectID]protocol.CopyRef
+	replacedPosition protocol.Position
 }
 
 type appliedState struct {

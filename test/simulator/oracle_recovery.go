@@ -102,7 +102,14 @@ func (o *oracle) observeReplacedGeneration(state *groupState, replaced *ledger.L
 	for pending := range replaced.IterateTransfers() {
 		state.recordPrepared(pending)
 	}
+	isNewest := replaced.GetApplied() > state.replacedPosition
+	if isNewest {
+		state.replacedCopies, state.replacedPosition = map[protocol.ObjectID]protocol.CopyRef{}, replaced.GetApplied()
+	}
 	for record := range replaced.IterateRecords() {
+		if isNewest {
+			state.replacedCopies[record.Label.Object] = record.Label.GetRef()
+		}
 		// The successor must then find the receiver's copy. Its own records stay protected by checkWipe.
 		object, ref := o.objects[record.Label.Object], record.Label.GetRef()
 		if object != nil && ref.Version == object.newest.ref.Version && ref.Transfer > object.newest.ref.Transfer {

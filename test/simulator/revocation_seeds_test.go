@@ -212,6 +212,52 @@ func (s *revocationScenario) isRecordedVersion(ref protocol.CopyRef) bool {
 	return object != nil && object.exists && object.record.Label.Version == ref.Version
 }
 
+// isReplacedAmongRevokedPeers reports whether a version is wiped because the superseded generation has committed
+// a delete whose outcome its client does not know, or a store whose copy the salvage has moved to an unrevoked peer.
+func (s *revocationScenario) isReplacedAmongRevokedPeers(label protocol.Label) bool {
+	if s.group.replacedPosition <= protocol.Position(label.Transfer) || len(s.listIntactCopies(label)) > 0 {
+		return false
+	}
+	successor, exists := s.group.replacedCopies[label.Object]
+	if !exists {
+		return s.oracle.hasOpenDelete(label.Object)
+	}
+	kept, err := s.group.ledger.LocateKeptVersion(label.Object, successor.Version)
+	return err == nil && successor.Version > label.Version && !s.isAbsent(s.hostsByID[kept.Holder]) && s.hostsByID[kept.Holder].disk.checkCopy(kept.Copy) == protocol.CodeOK
+}
+
+func TestStoreThatCutOffRevokedPeersCommitLateIsSalvagedAndKept(t *testing.T) {
+	t.Parallel()
+	runScript(t, leaseShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.RunFor(5 * time.Second)
+		leader, followers := c.getRoles()
+		holder, acknowledged := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
+		receiver, deliverCommit := c.deliverStore(false)
+		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, []*host{leader, followers[0], holder, receiver}, true}
+		removeCut := c.isolateHosts(s.absent...)
+		c.holdMessages(func(from, _ *host, message protocol.Message) bool { return from == leader && hasRaftMessage(message) })
+		deliverCommit()
+		c.RunFor(200 * time.Millisecond)
+		for _, h := range s.absent {
+			h.process.Pause()
+		}
+		c.passMessages()
+		s.recoverGroup(true)
+		salvageable := s.listSalvageableVersions()
+		c.assertTrue(len(salvageable) == 1, "the salvageable copies are %v, expected that of %+v", salvageable, acknowledged)
+		for _, h := range s.absent {
+			h.process.Resume()
+		}
+		c.waitForCondition(time.Minute, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(acknowledged)) == 0 })
+		removeCut()
+		s.salvageHosts(salvageable)
+		c.assertTrue(len(s.group.ledger.ListKeptRecords()) == 1, "expected that the group keeps the later version")
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
 // salvageHosts checks that the revoked hosts withdraw, and that each salvageable version reaches another peer unless it is replaced.
 func (s *revocationScenario) salvageHosts(salvageable []protocol.CopyRef) {
 	s.waitForCondition(30*time.Second, "every revoked peer knows of its revocation and has no custody log", func() bool {
@@ -229,7 +275,7 @@ func (s *revocationScenario) salvageHosts(salvageable []protocol.CopyRef) {
 	}
 	s.waitUntil(repairTimeout, func() error {
 		for _, ref := range salvageable {
-			if record := &s.oracle.objects[ref.Object].record; s.isRecordedVersion(ref) && s.isAbsent(s.hostsByID[record.GetHolder()]) {
+			if record := &s.oracle.objects[ref.Object].record; s.isRecordedVersion(ref) && s.isAbsent(s.hostsByID[record.GetHolder()]) && !s.isReplacedAmongRevokedPeers(record.Label) {
 				return fmt.Errorf("copy %+v is not salvaged: its record is %+v", ref, record)
 			}
 		}
