@@ -43,6 +43,38 @@ Longest hold duration in seconds, in the simulator with 18 peers and a 60 s epoc
 A search that goes on while a document is too large for every peer, and a reserve of a third of the storage, each ended holds past the grace period.
 With a reserve of a quarter, stores still filled 85%, because rotation keeps emptying some peer.
 
+## On the packet network
+
+Three runs of `EPOCH_COUNT=1 scripts/bench-home-links.sh` at `f287b6c`, with seeds 41 to 43, all nine scenarios at once on 32 otherwise idle cores.
+That delivered 0.4 to 15% of the packets late, which lengthens the tails. Holds are sampled from the end of the import on.
+These runs precede the 2 s margin and the shorter burst of a popular document.
+
+| Scenario | Longest hold, s | Read p99 over a plain GET | Two-copy p99, ms | Evacuation's excess, s |
+|---|---|---|---|---|
+| `home` | 59 to 62 | 1.7 to 2.1 | 605 to 784 | |
+| `symmetric` | 61 to 63 | 1.4 to 1.8 | 509 to 632 | |
+| `mixed` | 64 to 67 | 1.6 to 2.3 | 784 to 1,062 | |
+| `storm` | 65 to 66 | 1.3 to 2.4 | 784 to 933 | −1.2 to 3.4 |
+| `mixed-storm` | 63 to 71 | 1.0 to 3.5 | 1,263 to 1,319 | 0.8, 5.8 |
+| `hot` | 67 to 80 | 1.5 to 2.5 | 784 to 1,263 | |
+| `hot-storm` | 66 to 75 | 1.7 to 3.1 | 1,062 to 1,711 | 0.2 to 7.7 |
+| `household` | 75 to 80 | 1.6 to 11.3 | 2,219 to 2,317 | |
+| `full`, at 85 to 88% of the goodput | 81 to 85 | 4.4 to 19.0 | 1,439 to 1,948 | |
+
+One run of `mixed-storm` reported no evacuation time and one violation, whose text we did not keep. Its import took 151 s, so our limit of 250 s probably ended it.
+On `home` a peer used 3.0 to 3.5% of a core and 33 MB. The holds of `full` peak about an epoch after the import, and had fallen to 68 to 77 s at the end.
+
+Each variant below ran once, just before the run with the same seed.
+
+| Variant | Result, against that run |
+|---|---|
+| A new connection for every handoff | Holds of 66 s on `home` against 61, and **82 s** on `symmetric` against 61 |
+| Receivers admit any number of streams | On `symmetric` a hold of 70 s against 62, and a two-copy p99 of 1,439 ms against 632 |
+| No balance between an evacuation's flows, and no margin | Holds of 70 s in `storm` against 65, 104 s in `hot-storm` against 75, and 90 s in `household` against 79; more packets were late |
+
+On loopback with 100 peers, in one run each, 340,000 objects at a 5 s epoch had a two-copy p99 of 23 ms, and 1,000,000 at 4 s reached 266,700 handoffs a second.
+Both ran 7% more handoffs than were due.
+
 ## What failed
 
 | Attempt | Result |
