@@ -30,7 +30,7 @@ type Network interface {
 	Send(destination protocol.PeerID, envelope protocol.Envelope)
 	// IsConnected reports whether Send to peer needs no handshake.
 	IsConnected(peer protocol.PeerID) bool
-	// RetainConnection restarts the idle timeout of the connection to peer, if there is one. It sends no message.
+	// RetainConnection restarts the idle timeout of the connection to peer, if there is one. It makes no call.
 	RetainConnection(peer protocol.PeerID)
 }
 

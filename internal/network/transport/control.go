@@ -21,11 +21,11 @@ const (
 // other side drain too. Each side answers requests until it has both sent and received a frameGoAway.
 type controlConnection struct {
 	*connection
-	startedAt time.Time
+	startedAt     time.Time
+	lastTrafficAt time.Time // The last arrival or keepalive.
 
 	queue          sendQueue
-	owedReplyCount int // Requests that arrived and have no reply yet.
-	hasKeepAlive   bool
+	owedReplyCount int  // Requests that arrived and have no reply yet.
 	isFlushing     bool // The connection is in the flush queue, or a goroutine is writing to it.
 
 	drainTimer        *time.Timer // Not nil once the connection is retired.
@@ -34,7 +34,7 @@ type controlConnection struct {
 }
 
 func startControlLocked(base *connection) *controlConnection {
-	c := &controlConnection{connection: base, startedAt: time.Now()}
+	c := &controlConnection{connection: base, startedAt: time.Now(), lastTrafficAt: time.Now()}
 	c.evict, c.hasOpenCalls = c.drainLocked, func() bool { return c.queue.callCount+c.owedReplyCount > 0 }
 	c.endpoint.startLocked(func() { c.finishReading(c.readFrames()) })
 	return c
@@ -69,6 +69,7 @@ func (c *controlConnection) readFrames() error {
 func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
 	c.endpoint.mutex.Lock()
 	c.lastUsed = time.Now()
+	c.lastTrafficAt = c.lastUsed
 	for _, envelope := range envelopes {
 		if envelope.IsReply && c.queue.callCount > 0 {
 			c.queue.callCount--

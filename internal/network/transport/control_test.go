@@ -130,6 +130,23 @@ func TestOnlyARetainedConnectionOutlastsTheIdleTimeout(t *testing.T) {
 	}
 }
 
+func TestSilentRetainedConnectionCarriesAKeepalive(t *testing.T) {
+	archive := newTestArchive(t)
+	dialler, acceptor := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
+	testassert.RequireCode(t, dialler.callEcho(2), protocol.CodeOK)
+	dialler.mutex.Lock()
+	dialler.links[2].current.lastTrafficAt = time.Now().Add(-retainedKeepAliveDelay)
+	dialler.mutex.Unlock()
+	retainedAt := time.Now()
+	dialler.RetainConnection(2)
+	dialler.Flush()
+	waitUntil(t, "the keepalive arrives", func() bool {
+		acceptor.mutex.Lock()
+		defer acceptor.mutex.Unlock()
+		return acceptor.links[1].current.lastTrafficAt.After(retainedAt)
+	})
+}
+
 func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 	const messageCount = 64
 	archive := newTestArchive(t)

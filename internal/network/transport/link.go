@@ -12,8 +12,8 @@ import (
 const (
 	// simultaneousDialPeriod is the age up to which a connection may result from the two sides dialling at once.
 	simultaneousDialPeriod = 2 * time.Second
-	// retainedKeepAliveDelay is the idle time after which the kernel probes a retained connection.
-	retainedKeepAliveDelay = 100 * time.Second
+	// retainedKeepAliveDelay is the idle time after which a retained connection carries a Ping.
+	retainedKeepAliveDelay = 90 * time.Second
 )
 
 var redialBackoff = reactor.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
@@ -64,15 +64,20 @@ func (e *Endpoint) IsConnected(peer protocol.PeerID) bool {
 	return e.links[peer] != nil && e.links[peer].current != nil
 }
 
-// RetainConnection implements reactor.Network. The kernel's probes keep the connection in the tables of routers.
+// RetainConnection implements reactor.Network. A Ping without a reply keeps the connection in the tables of routers.
+// TCP keepalive cannot serve: retransmissionTimeout would close the connection after one lost probe.
 func (e *Endpoint) RetainConnection(peer protocol.PeerID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if l := e.links[peer]; l != nil && l.current != nil {
-		if l.current.lastUsed = time.Now(); !l.current.hasKeepAlive {
-			l.current.hasKeepAlive = true
-			l.current.socket.enableKeepAlive(retainedKeepAliveDelay)
-		}
+	l := e.links[peer]
+	if l == nil || l.current == nil {
+		return
+	}
+	c := l.current
+	c.lastUsed = time.Now()
+	if c.lastUsed.Sub(c.lastTrafficAt) >= retainedKeepAliveDelay {
+		c.lastTrafficAt = c.lastUsed
+		c.sendLocked(protocol.Envelope{Body: protocol.Payload{Message: &protocol.Ping{}}})
 	}
 }
 
