@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// A store spends at most 1/readBackTimeRatio of the time on reading batches back, after a burst of readBackBurst.
-// That covers every batch on a disk that reads 20 times as fast as batches arrive, and a sample on a
-// saturated one, where reads would halve the rate of writes. journal/fewer-mechanisms.md has the measurements.
+// A disk that reads minReadBackRate has every batch read back. Beyond that allowance a store spends at most
+// 1/readBackTimeRatio of the time, after a burst of readBackBurst. That covers a sample on a saturated disk,
+// where reads would halve the rate of writes. journal/fewer-mechanisms.md has the measurements.
 const (
+	minReadBackRate   = 20e6 // Bytes per second.
 	readBackTimeRatio = 20
 	readBackBurst     = 250 * time.Millisecond
 )
@@ -20,7 +21,7 @@ type readBackBudget struct {
 }
 
 // runCheck returns nil without running readBack if the budget is exhausted.
-func (b *readBackBudget) runCheck(readBack func() error) error {
+func (b *readBackBudget) runCheck(byteCount int64, readBack func() error) error {
 	if !b.chargeDuration(0) {
 		return nil
 	}
@@ -29,7 +30,8 @@ func (b *readBackBudget) runCheck(readBack func() error) error {
 		// One wrong read does not show that the stored bytes are wrong. A failure is free, so the next batch is checked too.
 		return readBack()
 	}
-	b.chargeDuration(time.Since(startedAt))
+	allowance := time.Duration(float64(byteCount) / minReadBackRate * float64(time.Second))
+	b.chargeDuration(max(time.Since(startedAt)-allowance, 0))
 	return nil
 }
 

@@ -9,15 +9,20 @@ import (
 func TestReadBackBudgetSamplesOnlyASaturatedDisk(t *testing.T) {
 	const batchCount = 1000
 	for _, test := range []struct {
+		byteCount          int64
 		readDuration       time.Duration
 		minCount, maxCount int
-	}{{45 * time.Millisecond, batchCount, batchCount}, {500 * time.Millisecond, 90, 110}} {
+	}{
+		{1e3, 45 * time.Millisecond, batchCount, batchCount},
+		{12e6, 500 * time.Millisecond, batchCount, batchCount},
+		{1e3, 500 * time.Millisecond, 90, 110},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			var budget readBackBudget
 			checkedCount, ticks := 0, time.Tick(time.Second)
 			for range batchCount {
 				<-ticks
-				_ = budget.runCheck(func() error {
+				_ = budget.runCheck(test.byteCount, func() error {
 					checkedCount++
 					time.Sleep(test.readDuration)
 					return nil

@@ -203,7 +203,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
 		return nil, w.err
 	}
-	if w.err = w.store.readBackBudget.runCheck(w.readBack); w.err != nil {
+	if w.err = w.store.readBackBudget.runCheck(w.bufferOffset-w.reserved.bytes.start, w.readBack); w.err != nil {
 		return nil, w.err
 	}
 	w.releaseBuffer()
