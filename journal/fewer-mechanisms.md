@@ -15,15 +15,15 @@ There, a control message costs about 0.25 ms of CPU and a handshake several, bec
 ## A split at 12,000 peers
 
 The first run on 100 machines counted, for each peer in 100 s, 74 failed dials and 559 kB of `CheckCopies`. A dial stays pending for 10 s, so those of the last 10 s all
-completed at the heal. A holder now probes an unreachable group with an empty check. No caller dials a suspect witness while another says that it has no leader,
-because that one will be among the first to know of the heal.
+completed at the heal. A holder now probes an unreachable group with an empty check. While a witness says that it has no leader, a process dials
+only one suspect witness in 2 s. Dialling none was wrong, because that witness may be the isolated one.
 
 After the storm, holders also dialled all five witnesses of their groups, because one slow reply made a nearer witness seem worth looking for. That now takes three in a row.
 
 ## Reading back by time
 
-The read-back had a budget of 30 Mbit/s, which 100 peers on one disk turned into enough reads to halve its writes. It now has 5% of the time.
-A disk that reads 22 MB/s therefore still checks every batch of a mean load, and a fast one checks more than before. A slower disk, or a saturated one, checks a sample.
+The read-back had a budget of 30 Mbit/s, which 100 peers on one disk turned into enough reads to halve its writes. It now has a budget of time.
+A disk that reads 20 MB/s checks every batch, and one that reads 11 MB/s every batch of a mean load. A slower disk, or a saturated one, checks a sample.
 [performance.md](../docs/performance.md#one-machine) has the result.
 
 ## Considered and left

@@ -24,9 +24,9 @@ In the first 30 s of its overload, 84 to 97% of the reads were answered, because
 The probable reason is that Linux's scheduler runs a process that has slept first, and delays only those that keep computing. That variant was not committed.
 The latency of replies includes the leader's and the receiver's queues, and already existed, so the chosen design adds no estimator.
 
-## Why it cannot make a peer late
+## Bounds of the delay
 
-The pause is in proportion to the handoff's share of a fair load, and a whole load takes at most 45 s, which is within the grace period.
+The pause is in proportion to the handoff's share of the holder's load, so the pauses of a whole load add up to at most 45 s. The grace period is 60 s.
 A home with 3,333 documents needs 267 s of its uplink anyway. An evacuation is spread over at most 10 s.
 It is spread over at least 3 s, because all 13 batches of a peer otherwise started before the first slow reply.
 

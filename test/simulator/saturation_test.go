@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
@@ -50,7 +51,7 @@ func TestSlowRepliesSpreadAnEvacuationWithinItsLimit(t *testing.T) {
 	const holderCount, fairLoad = 3, 3400
 	for _, test := range []struct{ replyDelay, minPeriod, maxPeriod time.Duration }{
 		{0, 2 * time.Second, 7 * time.Second},
-		{700 * time.Millisecond, 7 * time.Second, 10*time.Second + 4*700*time.Millisecond},
+		{700 * time.Millisecond, 7 * time.Second, 11 * time.Second},
 	} {
 		t.Run(test.replyDelay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -111,5 +112,36 @@ func TestReadWithoutAConnectedMajorityAsksOnlyTheLeader(t *testing.T) {
 		c.assertTrue(slices.Equal(asked, []*host{leader}), "the holder asked %v, expected only leader %s", asked, leader)
 		leader.process.Pause()
 		serveRead()
+	})
+}
+
+func TestLeaderlessWitnessDoesNotHideASuspectMajority(t *testing.T) {
+	size := spareShape
+	size.peerCount = 100
+	runPausedScript(t, size, func(c *cluster) {
+		c.RunFor(time.Minute)
+		holder := c.getHolder(c.objects[0])
+		_, followers := c.getRoles()
+		isolated, witnesses := followers[0], c.listWitnesses()
+		c.holdMessages(func(from, to *host, _ protocol.Message) bool {
+			return from == isolated && slices.Contains(witnesses, to) || to == isolated && slices.Contains(witnesses, from)
+		})
+		c.RunFor(8 * time.Second)
+		holder.process.Run(func() {
+			for _, witness := range witnesses {
+				if witness != isolated { // The state after one failed dial.
+					holder.process.CloseConnection(witness.process)
+					holder.process.Reactor.MarkSuspect(witness.record.ID)
+				}
+			}
+		})
+		startedAt := c.GetNow()
+		router, isDone := routing.New(holder.process.Reactor, holder.table), false
+		holder.process.Run(func() {
+			routing.Call(router, 0, &protocol.CheckCopies{}, time.Minute, func(*protocol.CopyStatuses, error) { isDone = true })
+		})
+		c.waitForCondition(2*time.Minute, "the call has ended", func() bool { return isDone })
+		duration := c.GetNow() - startedAt
+		c.assertTrue(duration <= 3*time.Second, "the call took %s, expected at most 3s", duration)
 	})
 }

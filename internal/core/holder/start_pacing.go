@@ -3,7 +3,7 @@ package holder
 import "time"
 
 // In a saturated archive more handoffs at a time finish no sooner, and delay reads and heartbeats. Even one for each
-// peer can be too many. A holder therefore spreads a fair load over latencyGain times the latency of replies beyond
+// peer can be too many. A holder therefore spreads its load over latencyGain times the latency of replies beyond
 // toleratedLatency. The limits keep a slow path from making it late. journal/start-pacing.md has the measurements.
 const (
 	toleratedLatency = 50 * time.Millisecond
@@ -33,8 +33,13 @@ func (h *Holder) getPacingInterval() time.Duration {
 }
 
 // recordHandoffStart takes a handoff of objectCount objects.
-func (h *Holder) recordHandoffStart(objectCount, fairLoad int) {
-	h.scheduler.lastStartAt, h.scheduler.lastLoadShare = h.reactor.GetNow(), float64(objectCount)/float64(max(fairLoad, minPacedLoad))
+func (h *Holder) recordHandoffStart(objectCount int) {
+	s := &h.scheduler
+	if h.getPacingPeriod() == 0 {
+		s.pacedLoad = 0
+	}
+	s.pacedLoad = max(s.pacedLoad, h.inventory.copyCount, minPacedLoad)
+	s.lastStartAt, s.lastLoadShare = h.reactor.GetNow(), float64(objectCount)/float64(s.pacedLoad)
 }
 
 // isPacingDue reports whether the next handoff may start. Otherwise it schedules that start.

@@ -14,6 +14,10 @@ import (
 // hedgeDelay is the wait for one witness before the request also goes to the next.
 const hedgeDelay = 1500 * time.Millisecond
 
+// suspectDialInterval limits a process's dials to suspect witnesses of groups that report no leader. The reporting
+// witness may be the isolated one, but in a split unlimited dials would all complete at the moment of the heal.
+const suspectDialInterval = 2 * time.Second
+
 // roundBackoff is the pause after every witness has failed once, or the leader is overloaded.
 var roundBackoff = reactor.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 
@@ -24,6 +28,8 @@ type Router struct {
 	groups  map[protocol.GroupID]groupHint
 	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
 	proxies []protocol.PeerID
+
+	nextSuspectDialAt reactor.Instant
 
 	readQueues     map[protocol.GroupID]*quorumReadQueue
 	delays         map[protocol.PeerID]*witnessDelay
@@ -50,7 +56,9 @@ func (r *Router) GetLeader(group protocol.GroupID) protocol.PeerID { return r.gr
 // SuggestLeader makes the next request to a group go to leader first, if that peer is a witness of the group.
 func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
 	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
-	r.reactor.ClearSuspicion(leader)
+	if r.table.GetRoute(group).HasPeer(leader) {
+		r.reactor.ClearSuspicion(leader)
+	}
 }
 
 // SetProxies names the peers that pass on the requests of a revoked peer.
@@ -93,7 +101,7 @@ type groupCall struct {
 	inFlight   []protocol.PeerID
 	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
 	lastError  error
-	// isLeaderless is set once a witness has answered that it has no leader. It will also be among the first to know one.
+	// isLeaderless is set once a witness has answered that it has no leader.
 	isLeaderless bool
 	// hasUsedProxy and isAwaitingRoute are only for a client.
 	hasUsedProxy, isAwaitingRoute bool
@@ -158,7 +166,15 @@ func (c *groupCall) measureAnotherWitness() {
 	}
 }
 
+// needsSuspectDial reports whether suspectDialInterval applies to a request to peer.
+func (c *groupCall) needsSuspectDial(peer protocol.PeerID) bool {
+	return c.isLeaderless && c.router.reactor.IsSuspect(peer) && !c.router.reactor.IsConnected(peer)
+}
+
 func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
+	if c.needsSuspectDial(target) {
+		c.router.nextSuspectDialAt = c.router.reactor.GetNow() + suspectDialInterval
+	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
 	request.MayProxy, request.Timeout = isProxy, max(c.deadline-c.router.reactor.GetNow(), hedgeDelay)
@@ -259,10 +275,10 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 			continue
 		}
 		rank := 2
-		switch isSuspect := r.reactor.IsSuspect(peer); {
-		case isSuspect && c.isLeaderless && !r.reactor.IsConnected(peer):
-			continue // In a split, such dials would all complete at the moment of the heal.
-		case isSuspect:
+		switch {
+		case c.needsSuspectDial(peer) && r.reactor.GetNow() < r.nextSuspectDialAt:
+			continue
+		case r.reactor.IsSuspect(peer):
 			rank = 1
 		case peer == r.groups[group].leader:
 			rank = 4
