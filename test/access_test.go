@@ -66,7 +66,7 @@ var accessRules = map[string]accessRule{
 	"ProbeDelay":           {roles: peerRole, path: controlPath},
 
 	"CreateReplica":     {roles: peerRole, path: controlPath},
-	"DialBack":          {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
+	"DialBack":          {roles: allRoles, path: controlPath, standings: protocol.StandingExpired},
 	"Introduce":         {roles: peerRole, path: dataPath},
 	"AttachRelay":       {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
 	"OfferRelayLeg":     {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},

@@ -13,6 +13,9 @@ import (
 
 // handleDialBack dials a private address only if the request came from it, or if it is the caller's announced one.
 func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack) {
+	if request.Caller.Role != protocol.RolePeer {
+		query = &protocol.DialBack{} // A client only learns its public address.
+	}
 	origin, address := p.host.GetRemoteAddress(), query.DialAddress
 	reply := &protocol.DialBackResult{Host: origin.Addr().String(), Port: origin.Port(), Time: p.host.Reactor.Clock.GetWallTime()}
 	switch record, _ := p.table.GetPeer(request.Caller.ID); {

@@ -4,7 +4,7 @@ import "strings"
 
 // reachabilityRegistrations uses kinds 150 to 169. An expired peer keeps its relays, so that it can be renewed.
 var reachabilityRegistrations = []registration{
-	register[DialBack](150, RolePeer).admitRestricted(StandingExpired),
+	register[DialBack](150, allRoles).admitRestricted(StandingExpired),
 	register[DialBackResult](151, noRoles),
 	register[AttachRelay](152, RolePeer).admitRestricted(StandingExpired),
 	register[OfferRelayLeg](153, RolePeer).admitRestricted(StandingExpired),
@@ -45,7 +45,7 @@ func CanOpenSimultaneously(first, second PeerRecord) bool {
 	return first.Reachability.KeepsPorts && second.Reachability.KeepsPorts && getHost(first.Address) != getHost(second.Address)
 }
 
-// DialBack asks a peer where the request came from, and to connect to at most one of two addresses.
+// DialBack asks a peer where the request came from, and to connect to at most one of two addresses. Only a peer may name one.
 type DialBack struct {
 	// DialPort, if not zero, is a port at the caller's observed IP address.
 	DialPort uint16
@@ -75,6 +75,7 @@ type OfferRelayLeg struct{}
 
 // Splice asks a relay to join the data connection to a leg of Target. The reply is Done.
 // The bytes after the request and after the reply are a TLS connection between the caller and Target.
+// For a client at the host of a dialable Target, the relay opens the leg by sending this request to Target itself.
 type Splice struct {
 	Target PeerID
 }

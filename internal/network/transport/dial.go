@@ -26,7 +26,7 @@ func (e *Endpoint) dialPeer(ctx context.Context, target identity.Target) (*conne
 
 func (e *Endpoint) dialAddresses(ctx context.Context, target identity.Target, family Family, addresses ...string) (*connection, error) {
 	return e.dialWith(ctx, target, func(ctx context.Context, target identity.Target) (*connection, error) {
-		conn, err := e.connectInParallel(ctx, family, func() []string { return addresses })
+		conn, err := e.connectInParallel(ctx, family, func() []string { return addresses }, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -62,11 +62,15 @@ func (e *Endpoint) connectSecurely(ctx context.Context, target identity.Target, 
 }
 
 func (e *Endpoint) connectDirectly(ctx context.Context, target identity.Target) (*connection, error) {
+	var fallback func(context.Context) net.Conn
+	if e.config.Identity.Role != protocol.RolePeer {
+		fallback = func(ctx context.Context) net.Conn { return e.openHairpinTunnel(ctx, target.Peer) }
+	}
 	var record protocol.PeerRecord
 	conn, err := e.connectInParallel(ctx, FamilyAny, func() []string {
 		record = e.config.GetRecord(target.Peer)
 		return listDirectAddresses(record)
-	})
+	}, fallback)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +85,8 @@ func (e *Endpoint) checkRevocation(remote protocol.Caller) error {
 }
 
 // connectInParallel returns the first result of its attempts. Each attempt lists the addresses again.
-func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAddresses func() []string) (net.Conn, error) {
+// fallback, if not nil, runs once when an attempt has failed or has taken parallelDialInterval. It returns nil for a failure.
+func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAddresses func() []string, fallback func(context.Context) net.Conn) (net.Conn, error) {
 	closeConn := func(conn net.Conn) { conn.Close() }
 	pending := newRace(ctx, closeConn)
 	defer pending.endRace()
@@ -100,8 +105,21 @@ func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAdd
 		})
 		select {
 		case result := <-pending.results:
+			if result.err != nil && fallback != nil {
+				if conn := fallback(ctx); conn != nil {
+					return conn, nil
+				}
+			}
 			return result.connection, result.err
 		case <-time.After(parallelDialInterval):
+		}
+		if connect := fallback; connect != nil {
+			fallback = nil
+			go func() {
+				if conn := connect(pending.ctx); conn != nil {
+					pending.reportResult(conn, nil)
+				}
+			}()
 		}
 	}
 }

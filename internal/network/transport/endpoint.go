@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,6 +83,8 @@ type Endpoint struct {
 	// Separate semaphores let this peer dial during a burst of inbound handshakes.
 	inboundSlots, outboundSlots slotSemaphore
 	versionWarnings             rate.Sometimes
+	publicHost                  publicHostCache
+	hairpinSpliceCount          atomic.Int32
 
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.
 	listener              net.Listener

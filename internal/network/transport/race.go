@@ -29,16 +29,17 @@ func newRace[Connection any](ctx context.Context, discard func(Connection)) *rac
 }
 
 func (r *race[Connection]) startAttempt(connect attempt[Connection]) {
-	go func() {
-		connection, err := connect(r.ctx)
-		select {
-		case r.results <- attemptResult[Connection]{connection, err}:
-		case <-r.ended:
-			if err == nil {
-				r.discard(connection)
-			}
+	go func() { r.reportResult(connect(r.ctx)) }()
+}
+
+func (r *race[Connection]) reportResult(connection Connection, err error) {
+	select {
+	case r.results <- attemptResult[Connection]{connection, err}:
+	case <-r.ended:
+		if err == nil {
+			r.discard(connection)
 		}
-	}()
+	}
 }
 
 func (r *race[Connection]) endRace() {

@@ -149,7 +149,15 @@ func (e *Endpoint) acceptLeg(c *connection) error {
 
 // serveSplice returns the reason for a refusal, or nil once it has closed the connection.
 func (e *Endpoint) serveSplice(c *connection, target protocol.PeerID) error {
+	if target == e.config.Identity.ID && c.remote.Role == protocol.RolePeer {
+		c.prepareForSplice()
+		e.ServeConnection(newTunnel(c))
+		return nil
+	}
 	attached, err := e.admitSplice(target)
+	if protocol.GetCode(err) == protocol.CodeUnreachable {
+		return e.serveHairpinSplice(c, target, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -188,17 +196,21 @@ func (e *Endpoint) admitSplice(target protocol.PeerID) (*attachedPeer, error) {
 	return attached, nil
 }
 
+func (c *connection) prepareForSplice() {
+	// The ends close an idle connection, so the relay need only detect that one has vanished.
+	c.socket.stallTimeout = 0
+	_ = c.socket.SetDeadline(time.Time{}) // If the socket is closed, the next read fails too.
+	c.socket.enableKeepAlive(legKeepAliveDelay)
+	// The sender sees no progress while its last bytes wait here.
+	c.socket.limitUnsentBytes(shapedUnsentSize)
+}
+
 // spliceConnections forwards both directions until one has ended and the other has had time for its last bytes.
 func (e *Endpoint) spliceConnections(first, second *connection) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	defer cancel()
 	for _, c := range []*connection{first, second} {
-		// The ends close an idle connection, so the relay need only detect that one has vanished.
-		c.socket.stallTimeout = 0
-		_ = c.socket.SetDeadline(time.Time{}) // If the socket is closed, the next read fails too.
-		c.socket.enableKeepAlive(legKeepAliveDelay)
-		// The sender sees no progress while its last bytes wait here.
-		c.socket.limitUnsentBytes(shapedUnsentSize)
+		c.prepareForSplice()
 		defer func() { _ = c.close(errClosed) }()
 	}
 	ended := make(chan struct{}, 2)
