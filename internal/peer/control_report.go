@@ -37,6 +37,7 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 			})
 		})
 	})
+	report.HasSegmentLimit = p.host.Endpoint.HasSegmentLimit()
 	p.addProcessCounters(&report.Status)
 	return report, err
 }

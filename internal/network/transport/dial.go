@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"custody/internal/access/identity"
@@ -127,7 +129,7 @@ func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAdd
 // newDialer dials from the IP address that the endpoint listens on, if it is a specific one of the
 // destination's kind, so that the source address that others see is one that accepts connections.
 func (e *Endpoint) newDialer(address string) *net.Dialer {
-	dialer := &net.Dialer{KeepAlive: -1}
+	dialer := &net.Dialer{KeepAlive: -1, Control: e.applySegmentLimit}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	destination, err := netip.ParseAddrPort(address)
@@ -136,7 +138,10 @@ func (e *Endpoint) newDialer(address string) *net.Dialer {
 	}
 	source, target := e.listener.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), destination.Addr()
 	if !source.IsUnspecified() && source.Is4() == target.Is4() && source.IsLoopback() == target.IsLoopback() {
-		dialer.LocalAddr, dialer.Control = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0)), deferPortSelection
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		dialer.Control = func(network, address string, raw syscall.RawConn) error {
+			return errors.Join(deferPortSelection(network, address, raw), e.applySegmentLimit(network, address, raw))
+		}
 	}
 	return dialer
 }

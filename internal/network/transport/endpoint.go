@@ -84,6 +84,7 @@ type Endpoint struct {
 	inboundSlots, outboundSlots slotSemaphore
 	versionWarnings             rate.Sometimes
 	publicHost                  publicHostCache
+	segmentLimit                segmentLimit
 	hairpinSpliceCount          atomic.Int32
 
 	mutex                 sync.Mutex // Guards the fields below, and the mutable state of every connection and link.

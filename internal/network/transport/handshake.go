@@ -23,10 +23,15 @@ func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target 
 	acceptsRevoked := target.AcceptsRestricted
 	target.AcceptsRestricted = acceptsRevoked || e.config.IgnoresExpiry
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewClient(s, target), dialledAddress: address}
+	startedAt := time.Now()
+	s.isInitiating.Store(true)
 	if err := c.completeHandshake(ctx, e.outboundSlots, acceptsRevoked); err != nil {
 		s.Close()
+		e.detectBlackHole(s, startedAt, false)
 		return nil, fmt.Errorf("handshake with %s: %w", address, explainHandshakeError(err, target.Peer))
 	}
+	s.isInitiating.Store(false)
+	e.detectBlackHole(s, startedAt, true)
 	return c, nil
 }
 

@@ -55,7 +55,7 @@ func (e *Endpoint) openSimultaneously(ctx context.Context, peer protocol.PeerID,
 	}
 	ctx, cancel := context.WithTimeout(ctx, simultaneousOpenTimeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{Port: int(port)}}
+	dialer := net.Dialer{KeepAlive: -1, Control: e.applySegmentLimit, LocalAddr: &net.TCPAddr{Port: int(port)}}
 	for {
 		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(int(port))))
 		if err == nil || concurrency.SleepFor(ctx, refusedSYNDelay) != nil {

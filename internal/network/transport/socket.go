@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -34,6 +35,8 @@ type socket struct {
 	lowWaterMark      int   // Zero is the default.
 
 	handshakeSlots slotSemaphore // Nil after the handshake.
+	// isInitiating is set during an outbound handshake. crypto/tls closes the socket at a timeout, so Close sets hasLostFirstSegment.
+	isInitiating, hasLostFirstSegment atomic.Bool
 
 	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
 	outputMutex sync.Mutex // crypto/tls also writes from its Read method.
@@ -131,6 +134,13 @@ func (s *socket) enableKeepAlive(idleDuration time.Duration) {
 	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleDuration}) // The option only tunes timing.
 	}
+}
+
+func (s *socket) Close() error {
+	if s.isInitiating.Load() && s.hasLostOnlyFirstSegment() {
+		s.hasLostFirstSegment.Store(true)
+	}
+	return s.Conn.Close()
 }
 
 func (s *socket) closeWrite() error {

@@ -33,6 +33,7 @@ type Report struct {
 	Damaged           []DamagedCopy
 	DamagedLabelCount int
 	WriteError        string        // Of the last wipe or the last write of the witness log, or empty.
+	HasSegmentLimit   bool          // The peer has detected an MTU black hole.
 	Observations      []Observation // Only with CheckReachability.
 }
 

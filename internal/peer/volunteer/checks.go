@@ -81,6 +81,10 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 				checkNetwork(record, announced, report.Observations), checkClock(report.Observations),
 				checkRotation(&report.Status))
 		}
+		if report.HasSegmentLimit {
+			diagnosis.Checks = append(diagnosis.Checks, newCheck("packets", health.LevelWarning, "the network drops large packets, so this peer sends smaller ones").
+				withNextStep("turn on MSS clamping on the router, or lower this machine's MTU"))
+		}
 	} else {
 		obstacle := classifyMissingSocket(directory)
 		diagnosis.Progress, err = scanDisk(directory, obstacle)
