@@ -28,6 +28,12 @@ func GetFreeBytes(directory string) (int64, error) {
 	return int64(statistics.Bavail) * getBlockSize(&statistics), nil
 }
 
+// LacksFreeInode reports whether the file system of directory is known to have reached its limit of files.
+func LacksFreeInode(directory string) bool {
+	var statistics unix.Statfs_t
+	return unix.Statfs(directory, &statistics) == nil && statistics.Files > 0 && statistics.Ffree == 0
+}
+
 // GetAllocatedBytes returns the disk space of a file, which excludes its holes.
 func GetAllocatedBytes(information os.FileInfo) int64 {
 	const blockSize = 512

@@ -73,14 +73,15 @@ func (s *Server) isSocketLinked() bool {
 }
 
 // Close stops listening and removes the socket, unless another process has replaced it.
+// It leaves an empty file, which reserves the socket's inode for the next start.
 func (s *Server) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed = true; s.listener == nil {
 		return nil
 	}
-	if s.isSocketLinked() {
-		os.Remove(s.getPath())
+	if s.isSocketLinked() && os.Remove(s.getPath()) == nil {
+		_ = os.WriteFile(s.getPath(), nil, 0o600) // EnsureSocket works without it while any inode is free.
 	}
 	return s.listener.Close()
 }

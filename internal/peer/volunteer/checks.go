@@ -219,6 +219,9 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 			withNextStep("test or replace the disk, then run 'custody doctor --clear-damage'")
 	case report != nil && (report.Status.Record.Fault == protocol.RefusalHungDisk || report.Status.Record.Fault == protocol.RefusalUnwritableDisk):
 		return newFaultCheck("disk", report.Status.Record.Fault)
+	case fsutil.LacksFreeInode(directory.Path):
+		return newCheck("disk", health.LevelFailed, "the file system has no free inode, so this peer cannot create a file").
+			withNextStep("delete files outside the data directory")
 	case report != nil && report.WriteError != "":
 		return newCheck("disk", health.LevelFailed, "writes fail").
 			withNextStep("free space, or repair the disk (%s)", report.WriteError)

@@ -9,7 +9,7 @@
 //	witness/       the witness log
 //	copies/        the copies
 //	lock           locked by the running peer
-//	control.sock   the socket of package control
+//	control.sock   the socket of package control; an empty file while the peer is stopped
 package datadir
 
 import (
