@@ -2,9 +2,9 @@ package portmap
 
 import (
 	"context"
+	"net"
 	"time"
 
-	"github.com/jackpal/gateway"
 	natpmp "github.com/jackpal/go-nat-pmp"
 )
 
@@ -13,17 +13,16 @@ const natpmpTimeout = time.Second
 
 type natpmpRouter struct{ client *natpmp.Client }
 
-func findNATPMPRouter(context.Context) (router, error) {
-	address, err := gateway.DiscoverGateway()
-	return natpmpRouter{natpmp.NewClientWithTimeout(address, natpmpTimeout)}, err
+func findNATPMPRouter(_ context.Context, gatewayAddress net.IP) (router, error) {
+	return natpmpRouter{natpmp.NewClientWithTimeout(gatewayAddress, natpmpTimeout)}, nil
 }
 
-func (r natpmpRouter) addMapping(_ context.Context, internalPort, externalPort uint16) (uint16, error) {
+func (r natpmpRouter) addMapping(_ context.Context, internalPort, externalPort uint16) (uint16, time.Duration, error) {
 	result, err := r.client.AddPortMapping("tcp", int(internalPort), int(externalPort), int(leaseDuration.Seconds()))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return result.MappedExternalPort, nil
+	return result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second, nil
 }
 
 // removeMapping sends zero as the external port and as the lifetime, as section 3.4 of RFC 6886 requires.

@@ -3,7 +3,10 @@ package portmap
 import (
 	"context"
 	"errors"
+	"net"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/huin/goupnp"
 	"github.com/huin/goupnp/dcps/internetgateway2"
@@ -24,36 +27,41 @@ type upnpService interface {
 type upnpRouter struct{ service upnpService }
 
 // discoverUPnPRouter runs its searches concurrently, because each waits two seconds for answers.
-func discoverUPnPRouter(ctx context.Context) (router, error) {
-	var services [3]upnpService
+func discoverUPnPRouter(ctx context.Context, gatewayAddress net.IP) (router, error) {
+	var services [3][]upnpService
 	var searches sync.WaitGroup
-	searches.Go(func() { services[0] = getFirstService(internetgateway2.NewWANIPConnection2ClientsCtx(ctx)) })
-	searches.Go(func() { services[1] = getFirstService(internetgateway2.NewWANIPConnection1ClientsCtx(ctx)) })
-	searches.Go(func() { services[2] = getFirstService(internetgateway2.NewWANPPPConnection1ClientsCtx(ctx)) })
+	searches.Go(func() { services[0] = convertServices(internetgateway2.NewWANIPConnection2ClientsCtx(ctx)) })
+	searches.Go(func() { services[1] = convertServices(internetgateway2.NewWANIPConnection1ClientsCtx(ctx)) })
+	searches.Go(func() { services[2] = convertServices(internetgateway2.NewWANPPPConnection1ClientsCtx(ctx)) })
 	searches.Wait()
+	return selectGateway(slices.Concat(services[:]...), gatewayAddress)
+}
+
+// selectGateway ignores other routers on the LAN, because this machine's traffic does not pass through them.
+func selectGateway(services []upnpService, gatewayAddress net.IP) (router, error) {
 	for _, service := range services {
-		if service != nil {
+		if gatewayAddress.Equal(net.ParseIP(service.GetServiceClient().Location.Hostname())) {
 			return upnpRouter{service}, nil
 		}
 	}
-	return nil, errors.New("no router answered")
+	return nil, errors.New("the default gateway did not answer")
 }
 
-func getFirstService[Service upnpService](services []Service, _ []error, _ error) upnpService {
-	if len(services) == 0 {
-		return nil
+func convertServices[Service upnpService](services []Service, _ []error, _ error) (converted []upnpService) {
+	for _, service := range services {
+		converted = append(converted, service)
 	}
-	return services[0]
+	return converted
 }
 
 // addMapping sends an empty description, because the router shows it to anyone who looks.
-func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (uint16, error) {
+func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (uint16, time.Duration, error) {
 	host := r.service.GetServiceClient().LocalAddr().String()
 	err := r.service.AddPortMappingCtx(ctx, "", externalPort, "TCP", internalPort, host, true, "", uint32(leaseDuration.Seconds()))
 	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == onlyPermanentLeasesSupported {
 		err = r.service.AddPortMappingCtx(ctx, "", externalPort, "TCP", internalPort, host, true, "", 0)
 	}
-	return externalPort, err
+	return externalPort, leaseDuration, err
 }
 
 func (r upnpRouter) removeMapping(ctx context.Context, _, externalPort uint16) error {

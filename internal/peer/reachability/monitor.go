@@ -31,6 +31,8 @@ const (
 	demotionFailureCount = 2
 
 	mappingTimeout = 8 * time.Second
+	// minRenewalPeriod bounds the requests to a router that grants a very short lifetime.
+	minRenewalPeriod = 5 * time.Second
 	// A mapping has a random port, because the default one would identify the program.
 	firstMappedPort = 49152
 	mappedPortCount = 16384
@@ -100,9 +102,16 @@ func (m *Monitor) getCheckInterval(checkCount int) time.Duration {
 
 // waitForChange returns when a full check is due, after about interval at the latest.
 func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
-	for range interval / portCheckInterval {
-		if waitForSignal(ctx, m.checkRequests, portCheckInterval) {
+	period := portCheckInterval
+	if m.mapping != nil {
+		period = min(period, max(m.mapping.Lifetime/4, minRenewalPeriod))
+	}
+	for range interval / period {
+		if waitForSignal(ctx, m.checkRequests, period) {
 			return
+		}
+		if m.mapping != nil && m.mapping.IsRenewalDue(time.Now()) {
+			m.renewMapping(ctx)
 		}
 		if self := m.getSelf(); !self.Reachability.IsOutboundOnly && m.isPortClosed(ctx, self.Address) {
 			m.failureCount++
