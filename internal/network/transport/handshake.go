@@ -24,14 +24,12 @@ func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target 
 	target.AcceptsRestricted = acceptsRevoked || e.config.IgnoresExpiry
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewClient(s, target), dialledAddress: address}
 	startedAt := time.Now()
-	s.isInitiating.Store(true)
 	if err := c.completeHandshake(ctx, e.outboundSlots, acceptsRevoked); err != nil {
 		s.Close()
-		e.detectBlackHole(s, startedAt, false)
+		e.detectBlackHole(s, startedAt, true)
 		return nil, fmt.Errorf("handshake with %s: %w", address, explainHandshakeError(err, target.Peer))
 	}
-	s.isInitiating.Store(false)
-	e.detectBlackHole(s, startedAt, true)
+	e.recordHandshake(s)
 	return c, nil
 }
 
@@ -64,6 +62,7 @@ func (c *connection) completeHandshake(ctx context.Context, slots slotSemaphore,
 		return err
 	}
 	s.isBuffered = true
+	s.isEstablished.Store(true)
 	certificate := identity.DescribeRemote(c.tls)
 	c.remote, c.remoteExpiry = Remote{Caller: certificate.Subject, Address: getRemoteAddress(s)}, certificate.Expiry
 	if c.hasRemoteExpired(time.Now()) {

@@ -65,9 +65,11 @@ func (e *Endpoint) ServeConnection(conn net.Conn) {
 	}
 	e.pending.addSocket(s, e.config.MaxPendingCount)
 	e.startLocked(func() {
+		startedAt := time.Now()
 		if err := e.serveSocket(s); err != nil {
 			e.config.Logger.Debug("handshake failed", "remote_address", s.RemoteAddr(), "error", err)
 			s.Close()
+			e.detectBlackHole(s, startedAt, false)
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			e.pending.removeSocket(s)

@@ -19,6 +19,8 @@ const (
 	blackHoleHostCount = 3
 	// minBlackHoleDuration allows several retransmissions.
 	minBlackHoleDuration = 2 * time.Second
+	// minSuspicionInterval separates two calls of requestDials.
+	minSuspicionInterval = time.Minute
 )
 
 // segmentLimit is the state of the detection. All but isActive belongs to the Endpoint's mutex.
@@ -26,26 +28,49 @@ type segmentLimit struct {
 	isActive      atomic.Bool
 	lastSuccessAt time.Time    // Of an outbound handshake.
 	failedHosts   []netip.Addr // Of the handshakes that began after lastSuccessAt, and lost only their full-size segment.
+	suspectedAt   time.Time
+	requestDials  func() // Nil before SetBlackHoleObserver.
+}
+
+// SetBlackHoleObserver registers requestDials, which must cause dials to blackHoleHostCount peers, and must neither block nor call the Endpoint.
+func (e *Endpoint) SetBlackHoleObserver(requestDials func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.segmentLimit.requestDials = requestDials
 }
 
 // HasSegmentLimit reports whether new connections use reducedSegmentSize because of an MTU black hole.
 func (e *Endpoint) HasSegmentLimit() bool { return e.segmentLimit.isActive.Load() }
 
-// detectBlackHole takes the result of an outbound handshake. After a failure s must be closed.
-func (e *Endpoint) detectBlackHole(s *socket, startedAt time.Time, hasSucceeded bool) {
-	if s.raw == nil || !hasSucceeded && (time.Since(startedAt) < minBlackHoleDuration || !s.hasLostFirstSegment.Load()) {
+// recordHandshake takes the socket of a successful outbound handshake.
+func (e *Endpoint) recordHandshake(s *socket) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if s.raw != nil {
+		e.segmentLimit.lastSuccessAt, e.segmentLimit.failedHosts = time.Now(), nil
+	}
+}
+
+// detectBlackHole takes the closed socket of a failed handshake. An inbound one may come from anyone, so it only causes dials.
+func (e *Endpoint) detectBlackHole(s *socket, startedAt time.Time, isOutbound bool) {
+	if !s.hasLostFirstSegment.Load() || time.Since(startedAt) < minBlackHoleDuration {
 		return
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	limit, host := &e.segmentLimit, getRemoteAddress(s).Addr()
-	if hasSucceeded {
-		limit.lastSuccessAt, limit.failedHosts = time.Now(), nil
-	} else if startedAt.After(limit.lastSuccessAt) && !e.HasSegmentLimit() && !slices.Contains(limit.failedHosts, host) {
-		if limit.failedHosts = append(limit.failedHosts, host); len(limit.failedHosts) == blackHoleHostCount {
-			limit.failedHosts = nil
-			e.startSegmentLimitLocked()
-		}
+	if e.HasSegmentLimit() || limit.lastSuccessAt.After(startedAt) {
+		return
+	}
+	if isOutbound && !slices.Contains(limit.failedHosts, host) {
+		limit.failedHosts = append(limit.failedHosts, host)
+	}
+	if len(limit.failedHosts) == blackHoleHostCount {
+		limit.failedHosts = nil
+		e.startSegmentLimitLocked()
+	} else if limit.requestDials != nil && time.Since(limit.suspectedAt) > minSuspicionInterval {
+		limit.suspectedAt = time.Now()
+		limit.requestDials()
 	}
 }
 

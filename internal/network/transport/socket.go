@@ -35,8 +35,8 @@ type socket struct {
 	lowWaterMark      int   // Zero is the default.
 
 	handshakeSlots slotSemaphore // Nil after the handshake.
-	// isInitiating is set during an outbound handshake. crypto/tls closes the socket at a timeout, so Close sets hasLostFirstSegment.
-	isInitiating, hasLostFirstSegment atomic.Bool
+	// crypto/tls closes the socket when a handshake times out, so Close sets hasLostFirstSegment unless isEstablished.
+	isEstablished, hasLostFirstSegment atomic.Bool
 
 	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
 	outputMutex sync.Mutex // crypto/tls also writes from its Read method.
@@ -137,7 +137,7 @@ func (s *socket) enableKeepAlive(idleDuration time.Duration) {
 }
 
 func (s *socket) Close() error {
-	if s.isInitiating.Load() && s.hasLostOnlyFirstSegment() {
+	if !s.isEstablished.Load() && s.hasLostOnlyFirstSegment() {
 		s.hasLostFirstSegment.Store(true)
 	}
 	return s.Conn.Close()

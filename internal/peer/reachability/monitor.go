@@ -78,6 +78,7 @@ func NewMonitor(config Config) *Monitor {
 
 // Run returns when ctx has ended and the port mapping is removed.
 func (m *Monitor) Run(ctx context.Context) {
+	m.Host.Endpoint.SetBlackHoleObserver(func() { sendSignal(m.checkRequests) })
 	var relays sync.WaitGroup
 	defer relays.Wait()
 	relays.Go(func() { m.maintainRelays(ctx) })
