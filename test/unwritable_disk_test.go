@@ -31,6 +31,20 @@ func TestPeerStartsOnAReadOnlyFileSystemAndHandsOff(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
+func TestPeerWithoutAFreeInodeReportsItAndBecomesSafe(t *testing.T) {
+	t.Parallel()
+	disk := testdisk.MountExt4(t, 2*blobstore.DefaultReserveBytes)
+	cluster, peer := startWithFirstPeerOn(t, disk)
+	cluster.StopPeer(peer)
+	disk.ExhaustInodes()
+	cluster.StartPeer(peer)
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "doctor").Stdout, "no free inode")
+	documents, _ := fillPeer(t, cluster, peer, 5, 1000)
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0).Stdout, "SAFE")
+	peer.Kill()
+	cluster.ExpectDocuments(documents)
+}
+
 func TestPeerWithADamagedStateFileStartsInDanger(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})

@@ -64,6 +64,17 @@ func (d *Disk) FillSpace() {
 	}
 }
 
+// ExhaustInodes creates empty files until the file system can create no further one.
+func (d *Disk) ExhaustInodes() {
+	var err error
+	for index := 0; err == nil; index++ {
+		err = os.WriteFile(fmt.Sprint(d.getFillerPath(), index), nil, 0o600)
+	}
+	if !fsutil.IsNoSpace(err) {
+		d.t.Fatalf("creating files in %s failed with %v, expected ENOSPC", d.Path, err)
+	}
+}
+
 // FreeSpace undoes FillSpace.
 func (d *Disk) FreeSpace() { testassert.RequireNoError(d.t, os.Remove(d.getFillerPath())) }
 

@@ -23,6 +23,10 @@ type Router struct {
 	AllowsInboundIPv6 bool
 	// BlocksDialling silently drops the connections that the host opens.
 	BlocksDialling bool
+	// DropsHairpin silently drops the host's connections to the public address, which the router otherwise refuses.
+	DropsHairpin bool
+	// MaxPacketSize, if not zero, makes the router drop larger packets without an ICMP message.
+	MaxPacketSize int
 }
 
 // UpdateRouter changes the Router atomically. Established connections continue.
@@ -30,6 +34,12 @@ func (h *Home) UpdateRouter(update func(*Router)) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	update(&h.spec.Router)
+	if h.spec.MaxPacketSize > 0 {
+		// With segmentation offload the router would see several packets as one.
+		if err := h.host.runProgram("", "ip", "link", "set", "eth0", "gso_max_segs", "1"); err != nil {
+			return err
+		}
+	}
 	return h.router.runProgram(h.formatRules(h.spec.Router), "nft", "-f", "-")
 }
 
@@ -54,6 +64,12 @@ func (h *Home) formatRules(router Router) string {
 	}
 	if router.BlocksDialling {
 		addChain("outbound", "filter hook forward priority 0", `iifname "lan" ct state new drop`)
+	}
+	if router.DropsHairpin {
+		addChain("hairpin", "filter hook input priority 0", fmt.Sprintf("ip daddr %s drop", h.PublicAddress))
+	}
+	if router.MaxPacketSize > 0 {
+		addChain("large_packets", "filter hook forward priority 0", fmt.Sprintf("meta length > %d drop", router.MaxPacketSize))
 	}
 	return rules.String()
 }

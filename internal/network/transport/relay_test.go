@@ -118,6 +118,25 @@ func TestHandoffNeverPassesThroughRelay(t *testing.T) {
 	testassert.RequireCode(t, exchangeRandomBody(newStream(t.Context(), spliced)), protocol.CodeDenied)
 }
 
+func TestRelayDialsOnlyATargetAtTheHostOfTheClient(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay, peer, client := archive.startPeer(1, Options{}), archive.startPeer(2, Options{}), archive.createClient(Options{})
+	requestSplice := func(caller *testEndpoint, target protocol.PeerID) error {
+		_, err := caller.connectThroughRelay(t.Context(), identity.Target{Peer: target, Channel: identity.ChannelData}, relay.id)
+		return err
+	}
+	otherHost := testassert.RequireValue(Listen("127.0.0.2:0"))
+	defer otherHost.Close()
+	archive.addresses.Store(protocol.PeerID(3), otherHost.Addr().String())
+	testassert.RequireErrorText(t, requestSplice(client, 3), "not attached")
+	testassert.RequireErrorText(t, requestSplice(archive.startPeer(4, Options{}), peer.id), "not attached")
+	if statistics := relay.GetStatistics(); statistics.DialCount+statistics.FailedDialCount > 0 {
+		t.Errorf("the relay has the statistics %+v, expected no dial", statistics)
+	}
+	testassert.RequireNoError(t, requestSplice(client, peer.id))
+}
+
 func TestRelayRefusesAttachmentsBeyondItsLimit(t *testing.T) {
 	t.Parallel()
 	archive := newTestArchive(t)

@@ -1,0 +1,74 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"custody/internal/bench/homenet"
+	"custody/internal/peer/control"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestClientReadsFromAHolderBehindItsOwnRouter(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true}, homenet.Population{}, func(c *testcluster.Cluster) {
+		peer := c.JoinPeerInHome(homenet.Spec{Router: forwardingRouter})
+		waitForRecord(c, peer, isDialable)
+		fillPeer(t, c, peer, 3, 100_000)
+		for _, dropsHairpin := range []bool{false, true} {
+			c.UpdateRouter(peer, func(router *homenet.Router) { router.DropsHairpin = dropsHairpin })
+			verify := c.NewCommand("verify", "b")
+			peer.Host.Home.WrapCommand(verify.Cmd)
+			verify.WaitForOutput().ExpectExitCode(0)
+		}
+	})
+}
+
+func TestPeersBehindAnMTUBlackHoleServeAndEvacuate(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true}, homenet.Population{}, func(c *testcluster.Cluster) {
+		healthyPeers := c.GetPeers()
+		for _, spec := range []homenet.Spec{{}, {Router: forwardingRouter}} {
+			peer, held := joinBehindBlackHole(t, c, spec)
+			runOnPeerDirectory(c, peer, "danger", "--wait").ExpectExitCode(0)
+			c.ExpectDocuments(held)
+			expectOutputText(t, runOnPeerDirectory(c, peer, "doctor").Stdout, "MTU")
+
+			runOnPeerDirectory(c, peer, "danger", "--clear").ExpectExitCode(0)
+			fillPeer(t, c, peer, 3, 100_000)
+			c.RunCommand("verify", "b").ExpectExitCode(0)
+		}
+		for _, peer := range healthyPeers {
+			if testassert.RequireValue(control.GetReport(t.Context(), peer.DataDirectory, control.Request{})).HasSegmentLimit {
+				t.Errorf("peer %d limits its segments on a healthy link", peer.Index)
+			}
+		}
+	})
+}
+
+func TestIdleHoldersDetectAnMTUBlackHoleFromFailedReads(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true}, homenet.Population{}, func(c *testcluster.Cluster) {
+		for _, spec := range []homenet.Spec{{}, {Router: forwardingRouter}} {
+			joinBehindBlackHole(t, c, spec)
+			c.WaitUntil("every document can be read", func(context.Context) error {
+				if output := c.RunCommand("verify", "b"); output.ExitCode != 0 {
+					return errors.New(output.Stderr)
+				}
+				return nil
+			})
+		}
+	})
+}
+
+// joinBehindBlackHole returns a new holder whose router has just begun to drop full-size packets.
+func joinBehindBlackHole(t *testing.T, c *testcluster.Cluster, spec homenet.Spec) (peer *testcluster.Peer, held testcluster.Documents) {
+	peer = c.JoinPeerInHome(spec)
+	waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return isDialable(reachability) == spec.ForwardsPort })
+	_, held = fillPeer(t, c, peer, 3, 100_000)
+	c.UpdateRouter(peer, func(router *homenet.Router) { router.MaxPacketSize = 1492 })
+	return peer, held
+}
