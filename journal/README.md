@@ -65,6 +65,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Framing of objects on data connections](stream-framing.md)
 - [Connections and the cost of a transfer at 12,000 peers](connections.md)
 - [Outbound-only peers](outbound-only-peers.md)
+- [Routers without hairpin NAT, and MTU black holes](home-routers.md)
 - [Directory and gossip](directory-gossip.md)
 - [Expiry and the size of the directory](directory-size.md)
 - [How liveness spreads](liveness.md), partly superseded by the next

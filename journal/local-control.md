@@ -42,3 +42,9 @@ By models that wrote none of the code, before wire version 2.
 
 - Left at that time: **`control.sock`.** `cp -r`, `cp -a`, `mv` across file systems and `tar` all succeed on a killed peer's directory. Library copies that
   accept only regular files do not. Each other location can make `danger` miss a running peer (see local-control.md), which is worse.
+
+## Without a free inode
+
+A peer that started on such a file system could not create its socket. It evacuated, but `danger --wait` still waited after 30 s.
+An abstract socket needs no inode, but exists only on Linux and has no file permissions. So a stopping peer replaces the socket by an empty file,
+whose inode the next start reuses: `SAFE` after 0.8 s. The directory file cannot be replaced without a free inode, so it keeps all its addresses, as on a full disk.
