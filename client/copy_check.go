@@ -267,11 +267,7 @@ func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, 
 		}
 	})
 	defer pingTimer.Stop()
-	startedAt := time.Now()
 	reply, err := session.Call[Reply](ctx, c.session, peer, request)
-	if duration := time.Since(startedAt); err == nil && duration < checkPingDelay {
-		c.session.RunEvent(func() { c.operations.RecordAnswer(duration) })
-	}
 	if GetCode(err) == CodeUnreachable && ctx.Err() == nil {
 		// The first call fails at once on a connection that predates a restart of the peer.
 		return session.Call[Reply](ctx, c.session, peer, request)

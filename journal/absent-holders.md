@@ -16,13 +16,17 @@ That costs a control connection and a `Locate` for each holder, which was not me
 | Wait for an absent peer | Result |
 |---|---|
 | None, with a periodic retry | Not built: it refuses a peer that has returned until the next retry. |
-| 900 ms, as `--no-wait` has | Not built: that is ten times a small `ls`. |
+| 900 ms, as `--no-wait` has | With the group's confirmation, a refusal took over a second. |
 | 4 times the slowest recent answer, starting from none | `TestHandoffInterruptedAtEachStepEndsWithOneHolder` failed: a read was refused after every fault had ended. The likely cause is that one near witness set the scale for a distant holder. |
-| **The same, starting at 900 ms and decaying with each answer** | Passes. Bulk commands soon have enough answers. A single `get` is refused in 0.86 s. |
+| The same, starting at 900 ms and decaying with each answer (524159b) | Deleted. Near witnesses lowered a gateway's wait to 30 ms. It refused a distant holder after 36 to 76 ms, five minutes after its return (`TestReadReachesADistantHolderAfterItsReturn`). |
+| **750 ms if the evidence is under 3 s old, otherwise the ping's 5 s** | Chosen: a wrong refusal is worse than a slow one. Older evidence is renewed by a `Locate` beside the ping, so a listed holder still costs 750 ms. |
 
-The `Locate` beside a silent cached holder follows the same estimate. With its fixed 400 ms, the Go package took 0.97 s for the small input instead of 0.27 s, in single runs.
+The `Locate` beside a silent cached holder followed the deleted estimate too. With its fixed 400 ms, which is back, the Go package took 0.97 s for the small input instead of 0.27 s, in single runs.
 
 ## Figures
+
+These figures were measured with the deleted estimate, and not again. A command that pings a frozen holder now waits 750 ms for it,
+so the "Away" figures below that no longer hold, and small inputs miss the factor of two.
 
 Two archives of 20 peers and 16 groups ran on loopback, on 20 busy shared cores. In one, a frozen and a killed peer were listed as absent. They held 38 of 200 documents of 4 kB
 (small), 532 of 12,000 (many), and 7 of 100 documents of 2 MB (large). Times are in seconds, as the median (worst) of three alternating runs. "Before" is one run of 2f33d49, stopped at 40 s.

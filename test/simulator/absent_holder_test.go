@@ -29,3 +29,24 @@ func TestClientWaitsOnlyOnceForAnAbsentHolder(t *testing.T) {
 		expectRead("a new client's read", c.startClient(protocol.RoleReader), protocol.CodeHolderUnreachable, 1500*time.Millisecond)
 	})
 }
+
+func TestReadReachesADistantHolderAfterItsReturn(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.peerCount = 40
+	runPausedScript(t, size, func(c *cluster) {
+		c.Conditions.MaxLatency = 5 * time.Millisecond
+		holder, reader := c.getHolder(c.objects[0]), c.startClient(protocol.RoleReader)
+		holder.crashPeer(true)
+		for range 30 {
+			c.measureRead(reader, false)
+		}
+		holder.startPeer()
+		c.degradeLinks(func(h *host) bool { return h == holder }, func() time.Duration { return 150 * time.Millisecond })
+		c.RunFor(5 * time.Minute)
+		code, duration := c.measureRead(reader, false)
+		if code != protocol.CodeOK {
+			t.Errorf("5 minutes after the holder's return the read had code %s after %s, expected success within %s", code, duration, operationTimeout)
+		}
+	})
+}

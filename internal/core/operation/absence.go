@@ -2,6 +2,7 @@ package operation
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -14,9 +15,11 @@ const (
 	presenceTimeout = 5 * time.Second
 	// absenceLifetime is the time after its last evidence at which an absence is discarded.
 	absenceLifetime = 10 * time.Minute
-	// An absent peer is awaited for absenceWaitFactor times a slow recent answer, between minAbsenceWait and noWaitPeriod.
-	absenceWaitFactor = 4
-	minAbsenceWait    = 30 * time.Millisecond
+	// absenceWait is the wait for the ping of an absent peer. A refusal, with the group's confirmation, then takes under a second.
+	absenceWait = 750 * time.Millisecond
+	// recentAbsenceAge is the age up to which evidence shortens the wait for a ping to absenceWait.
+	// A peer with older evidence may have returned, and a new connection to it can take seconds.
+	recentAbsenceAge = 3 * time.Second
 )
 
 var errPeerAbsent = errors.New("it answers no ping")
@@ -31,26 +34,23 @@ type presenceCheck struct {
 // markAbsent records that a witness lists peer as absent, or that it has not answered this client.
 // That only shortens the wait for the peer: no read is refused without an unanswered ping.
 func (c *Client) markAbsent(peer protocol.PeerID) {
+	if _, isMarked := c.absences[peer]; !isMarked {
+		maps.DeleteFunc(c.absences, func(marked protocol.PeerID, _ reactor.Instant) bool { return !c.isAbsent(marked) })
+	}
 	c.absences[peer] = c.reactor.GetNow()
 }
 
-// getAnswerTimeout returns the time within which a running peer is expected to answer, also on a new connection.
-func (c *Client) getAnswerTimeout() time.Duration {
-	return min(max(absenceWaitFactor*c.slowAnswerDuration, minAbsenceWait), noWaitPeriod)
-}
-
 func (c *Client) isAbsent(peer protocol.PeerID) bool {
+	return c.isMarkedAfter(peer, c.reactor.GetNow()-absenceLifetime)
+}
+
+func (c *Client) isMarkedAfter(peer protocol.PeerID, instant reactor.Instant) bool {
 	markedAt, isMarked := c.absences[peer]
-	return isMarked && c.reactor.GetNow()-markedAt < absenceLifetime
+	return isMarked && markedAt > instant
 }
 
-// RecordAnswer takes the time in which a witness or holder has answered.
-func (c *Client) RecordAnswer(duration time.Duration) {
-	c.slowAnswerDuration = max(min(duration, noWaitPeriod), c.slowAnswerDuration*7/8)
-}
-
-func (c *Client) recordLocation(location *protocol.Location, requestedAt reactor.Instant) {
-	if c.RecordAnswer(c.reactor.GetNow() - requestedAt); location.IsHolderAbsent {
+func (c *Client) recordLocation(location *protocol.Location) {
+	if location.IsHolderAbsent {
 		c.markAbsent(location.Holder)
 	}
 }
@@ -68,19 +68,19 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 	}
 	check := &presenceCheck{callbacks: []func(error){done}}
 	requestedAt := c.reactor.GetNow()
-	check.timer = c.reactor.RunAfter(minAbsenceWait, func() {
-		if c.isAbsent(peer) && c.reactor.GetNow()-requestedAt >= c.getAnswerTimeout() {
+	check.timer = c.reactor.RunAfter(c.reactor.ScaleTimeout(absenceWait), func() {
+		if c.isMarkedAfter(peer, requestedAt-recentAbsenceAge) {
 			check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
 		} else {
-			check.timer.Reset(minAbsenceWait)
+			check.timer.Reset(noWaitCheckInterval)
 		}
 	})
 	c.presenceChecks[peer] = check
 	c.sendPresencePing(peer, check, requestedAt+presenceTimeout, c.reactor.IsConnected(peer))
-	if !c.isAbsent(peer) && heldObject != (protocol.ObjectID{}) {
+	if !c.isMarkedAfter(peer, requestedAt-recentAbsenceAge) && heldObject != (protocol.ObjectID{}) {
 		routing.Call(c.router, c.getGroup(heldObject), &protocol.Locate{Object: heldObject}, presenceTimeout, func(location *protocol.Location, err error) {
 			if err == nil && c.presenceChecks[peer] == check {
-				c.recordLocation(location, requestedAt)
+				c.recordLocation(location)
 			}
 		})
 	}
@@ -89,11 +89,10 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 // sendPresencePing repeats a ping that fails on an open connection, which may predate a restart of the peer.
 func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, deadline reactor.Instant, mayRepeat bool) {
 	reactor.Call(c.reactor, peer, &protocol.Ping{}, deadline-c.reactor.GetNow(), func(_ *protocol.Done, err error) {
-		switch {
-		case err == nil || protocol.GetCode(err) == protocol.CodeOverloaded:
+		switch code := protocol.GetCode(err); {
+		case err == nil || code == protocol.CodeOverloaded || code == protocol.CodeDenied: // A refusal is an answer.
 			err = nil
 			delete(c.absences, peer)
-			c.RecordAnswer(c.reactor.GetNow() + presenceTimeout - deadline)
 		case mayRepeat && c.reactor.GetNow() < deadline:
 			c.sendPresencePing(peer, check, deadline, false)
 			return

@@ -43,9 +43,8 @@ type Client struct {
 	writeQueues map[protocol.GroupID]*writeQueue // Only those of the groups that are preparing a store.
 	pings       map[pingKey][]func(error)
 
-	absences           map[protocol.PeerID]reactor.Instant // The time of the last evidence.
-	presenceChecks     map[protocol.PeerID]*presenceCheck
-	slowAnswerDuration time.Duration // A decaying maximum over the answers of witnesses and holders.
+	absences       map[protocol.PeerID]reactor.Instant // The time of the last evidence.
+	presenceChecks map[protocol.PeerID]*presenceCheck
 }
 
 // NewClient returns a Client without running operations.
@@ -60,7 +59,6 @@ func NewClient(config Config) *Client {
 		pings:       map[pingKey][]func(error){},
 
 		absences: map[protocol.PeerID]reactor.Instant{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
-		slowAnswerDuration: noWaitPeriod / absenceWaitFactor, // The first answers may all come from near peers.
 	}
 }
 

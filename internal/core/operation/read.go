@@ -138,7 +138,7 @@ func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
 	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.suspects.hasPeer(r.location.Holder) {
-		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(min(cacheCheckDelay, r.client.getAnswerTimeout())), r.checkCachedHolder)
+		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
 		r.askHolder(r.location.Holder)
 	} else {
 		r.locateHolder()
@@ -195,7 +195,7 @@ func (r *Read) acceptAnswer(location *protocol.Location, err error) bool {
 		r.failOpen(err)
 	default:
 		r.location = *location
-		r.client.recordLocation(location, r.enteredAt)
+		r.client.recordLocation(location)
 		return true
 	}
 	return false
@@ -208,7 +208,7 @@ func (r *Read) askHolder(peer protocol.PeerID) {
 		return
 	}
 	r.enterState(awaitingHolder)
-	r.client.CheckPresence(peer, protocol.ObjectID{}, func(err error) {
+	r.client.CheckPresence(peer, r.options.Object, func(err error) {
 		switch {
 		case r.done == nil:
 		case r.retrier.isExpired():
@@ -267,7 +267,6 @@ func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
 	case err == nil:
 		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
 		slots.releaseSlot(destination, nil)
-		r.client.RecordAnswer(r.client.reactor.GetNow() - r.enteredAt)
 		r.handleHeader(header)
 	case errors.Is(err, errHolderChanged):
 		slots.releaseSlot(destination, nil)

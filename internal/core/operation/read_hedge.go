@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// cacheCheckDelay is the longest wait for a cached holder after which a read asks a witness whether the object has moved.
+	// cacheCheckDelay is the wait for a cached holder after which a read asks a witness whether the object has moved.
 	cacheCheckDelay = 400 * time.Millisecond
 	// With NoWait, a party that is known to be away gets noWaitPeriod to answer nevertheless.
 	noWaitPeriod        = 900 * time.Millisecond
@@ -19,7 +19,7 @@ var errHolderChanged = protocol.NewError(protocol.CodeSuperseded, "a witness nam
 
 // checkCachedHolder keeps an absent holder, or a former one that is switched off, from delaying the read until a ping fails.
 func (r *Read) checkCachedHolder() {
-	running, requestedAt := r.monitor, r.client.reactor.GetNow()
+	running := r.monitor
 	if running == nil {
 		return
 	}
@@ -28,7 +28,7 @@ func (r *Read) checkCachedHolder() {
 			return
 		}
 		r.location = *location
-		r.client.recordLocation(location, requestedAt)
+		r.client.recordLocation(location)
 		if location.Holder != 0 && location.Holder != r.peer {
 			running.cancelExchange(errHolderChanged)
 		} else if r.isPeerAbsent() {
