@@ -170,7 +170,7 @@ type GroupStatus struct {
 	Transfers            []TransferStatus
 	NamelessCount        int64    // Records of adopted objects whose header no recovery has read.
 	KeepsVersions        bool     // As in LedgerSnapshot.
-	KeptHolders          []PeerID // With IncludeHolders, the holder of each kept version.
+	KeptHolders          []PeerID // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
 }
 
 // HolderLoad counts one holder's objects in one group.

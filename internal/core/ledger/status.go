@@ -14,28 +14,30 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 		PendingTransferCount: int64(len(l.transfers)), UnconfirmedWipeCount: int64(len(l.wipes)),
 		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive, KeepsVersions: l.KeepsVersions(),
 	}
-	if query.IncludeHolders {
-		for _, kept := range l.ListKeptRecords() {
-			status.KeptHolders = append(status.KeptHolders, kept.GetHolder())
+	holderIndexes := map[protocol.PeerID]int{}
+	getLoad := func(holder protocol.PeerID) *protocol.HolderLoad {
+		if _, found := holderIndexes[holder]; !found {
+			holderIndexes[holder] = len(status.Holders)
+			status.Holders = append(status.Holders, protocol.HolderLoad{Holder: holder})
 		}
+		return &status.Holders[holderIndexes[holder]]
 	}
 	var total protocol.HolderLoad
-	holderIndexes := map[protocol.PeerID]int{}
 	for shared := range l.histories.iterateHistories() {
 		isOverdue := now.Sub(shared.heldSince) > maxHoldDuration
 		addHistoryLoad(&total, shared, isOverdue)
 		if status.OldestHeldSince == 0 || shared.heldSince < status.OldestHeldSince {
 			status.OldestHeldSince = shared.heldSince
 		}
-		if !query.IncludeHolders {
-			continue
+		if query.IncludeHolders {
+			addHistoryLoad(getLoad(shared.getHolder()), shared, isOverdue)
 		}
-		index, found := holderIndexes[shared.getHolder()]
-		if !found {
-			index, holderIndexes[shared.getHolder()] = len(status.Holders), len(status.Holders)
-			status.Holders = append(status.Holders, protocol.HolderLoad{Holder: shared.getHolder()})
+	}
+	if query.IncludeHolders {
+		for _, kept := range l.ListKeptRecords() {
+			getLoad(kept.GetHolder()) // Witnesses retain and report the domain of each peer in status.Holders.
+			status.KeptHolders = append(status.KeptHolders, kept.GetHolder())
 		}
-		addHistoryLoad(&status.Holders[index], shared, isOverdue)
 	}
 	status.ObjectCount, status.ByteCount = total.ObjectCount, total.ByteCount
 	status.OverdueCount, status.DamagedCount = total.OverdueCount, total.DamagedCount

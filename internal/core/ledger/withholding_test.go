@@ -96,6 +96,9 @@ func TestUnappliedDeleteListsEveryVersionAndWipesNone(t *testing.T) {
 	if kept := f.ListKeptRecords(); len(kept) != 2 {
 		t.Fatalf("the kept records are %+v, expected versions 10 and 20", kept)
 	}
+	if status := f.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0); len(status.Holders) != 2 || status.ObjectCount != 0 {
+		t.Errorf("the status is %+v, expected the holders of both kept versions and no object", status)
+	}
 }
 
 func TestDamagedKeptCopyMakesNoIntactCopyObsolete(t *testing.T) {

@@ -117,10 +117,10 @@ func (a *Admin) isRetiredPeer(id protocol.PeerID) bool {
 	return readTable(a, func(table *directory.Table) bool { return table.IsRetired(id) })
 }
 
-// selectExpiredHolders returns those of the expired peers that hold objects, and that no group knows to be outside domain.
+// selectExpiredHolders returns those of the expired peers that hold objects or kept versions, and that no group knows to be outside domain.
 func (s *groupSweep) selectExpiredHolders(expired []protocol.PeerID, domain string) (ids []protocol.PeerID) {
 	for _, id := range expired {
-		if load := s.loads[id]; load.objectCount > 0 && (load.domain == "" || load.domain == domain) {
+		if load := s.loads[id]; load.getCopyCount() > 0 && (load.domain == "" || load.domain == domain) {
 			ids = append(ids, id)
 		}
 	}

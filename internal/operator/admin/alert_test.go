@@ -18,3 +18,11 @@ func TestExpiredHolderIsInScopeUnlessItHasAnotherDomain(t *testing.T) {
 		t.Errorf("the holders in scope are %v, expected %v", actual, expected)
 	}
 }
+
+func TestAlertIncludesExpiredHolderOfKeptVersion(t *testing.T) {
+	sweep := &groupSweep{groups: make([]Group, 1), loads: map[protocol.PeerID]holderLoad{}}
+	sweep.addGroup(Group{}, &protocol.GroupStatus{KeptHolders: []protocol.PeerID{7}})
+	if ids := sweep.selectExpiredHolders([]protocol.PeerID{7}, "town"); len(ids) != 1 {
+		t.Errorf("the scope has %v, expected peer 7", ids)
+	}
+}

@@ -102,7 +102,7 @@ func (s *groupSweep) describePeerUse(ids []protocol.PeerID) string {
 		return found
 	}
 	for _, id := range ids {
-		if count := s.loads[id].objectCount + s.loads[id].keptCount; count > 0 {
+		if count := s.loads[id].getCopyCount(); count > 0 {
 			return fmt.Sprintf("peer %s holds %d objects", id, count)
 		}
 	}

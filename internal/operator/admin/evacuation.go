@@ -88,7 +88,7 @@ func (p *evacuationPoller) pollPeers(ctx context.Context) error {
 		p.addPeer(&progress, polled[index], status)
 	}
 	for _, id := range expired {
-		progress.ExpiredPeerCount += countIf(p.sweep.loads[id].objectCount == 0)
+		progress.ExpiredPeerCount += countIf(p.sweep.loads[id].getCopyCount() == 0)
 	}
 	if progress.ExpiredPeerCount > 0 {
 		progress.UncheckedGroupCount = p.sweep.totals.GroupsWithoutMajority + p.sweep.totals.RecoveringGroupCount
@@ -102,7 +102,7 @@ func (p *evacuationPoller) addPeer(progress *Evacuation, id protocol.PeerID, sta
 	switch {
 	case status == nil:
 		progress.UnreachablePeerCount++
-		progress.CopyCount += int(p.sweep.loads[id].objectCount)
+		progress.CopyCount += int(p.sweep.loads[id].getCopyCount())
 		progress.ReplicaCount += readTable(p.admin, func(table *directory.Table) int { return table.GetReplicaCount(id) })
 	case status.IsEvacuated():
 		p.isEmpty[id] = true

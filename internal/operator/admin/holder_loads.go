@@ -16,6 +16,8 @@ type holderLoad struct {
 	domain    string // As in protocol.HolderLoad.
 }
 
+func (h holderLoad) getCopyCount() int64 { return h.objectCount + h.keptCount }
+
 func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) holderLoad {
 	h.domain = cmp.Or(h.domain, load.Domain)
 	h.objectCount += load.ObjectCount
