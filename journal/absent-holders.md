@@ -68,7 +68,7 @@ Two cases miss the factor of two:
 ## Verdict and alerts
 
 Under churn some peer is always unreachable, some group lacks a witness, and some returned holder is overdue. So the verdict ignores unreachable peers without documents,
-groups that can lose another witness, and holders in their first epoch. The overdue alert has a series for each holder, because the archive's sum would never reach zero.
+groups that can lose another witness, and holders in their first epoch that have handed off since their start. Without that last condition, a crash loop was never reported. The overdue alert has a series for each holder, because the archive's sum would never reach zero.
 
 The time of a danger report is in the peer's status, so it is unknown while the peer is off. For a peer that emptied unobserved, the page says "nothing recorded", not "empty": only the disk can show that.
 Tabs share the token over a `BroadcastChannel`, because local storage would keep it after the browser closes.

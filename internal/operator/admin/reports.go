@@ -126,6 +126,7 @@ type Peer struct {
 
 	name               string // From the local register. Set only for a peer in danger.
 	startedAt          time.Time
+	sentCount          uint64 // Copies handed off since startedAt.
 	isUnpolled         bool
 	isUplinkMeasured   bool
 	availableByteCount int64

@@ -207,7 +207,8 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
 			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
 			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
-			if peer.startedAt = status.StartedAt.GetTime(); peer.HasReportedDanger && status.StateSince != 0 {
+			peer.startedAt, peer.sentCount = status.StartedAt.GetTime(), status.Holder.SentCount
+			if peer.HasReportedDanger && status.StateSince != 0 {
 				peer.DangerSince = status.StateSince.GetTime()
 			}
 		} else {

@@ -182,10 +182,11 @@ func findPausedRotation(s *Survey) health.Finding {
 }
 
 // ListSlowHolders returns the peers whose overdue documents could have moved, in ID order.
-// It omits a peer that has been running for less than an epoch, whose documents became overdue while it was off.
+// It omits a peer that started less than an epoch ago and has handed off since: its documents became overdue while it was off.
 func (s *Survey) ListSlowHolders() []*Peer {
 	return s.listPeers(func(peer *Peer) bool {
-		return peer.IsReachable && peer.GetMovableOverdueCount() > 0 && s.Status.Rotation != RotationPaused && s.Status.Time.Sub(peer.startedAt) >= s.Status.GetEpoch()
+		isCatchingUp := peer.sentCount > 0 && s.Status.Time.Sub(peer.startedAt) < s.Status.GetEpoch()
+		return peer.IsReachable && peer.GetMovableOverdueCount() > 0 && s.Status.Rotation != RotationPaused && !isCatchingUp
 	})
 }
 

@@ -39,7 +39,8 @@ func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
 		"absent, empty":    {Peer{ID: 1, State: StateAbsent}, protocol.HolderLoad{}, Status{UnreachablePeerCount: 1}, 0, 0, []health.Code{"healthy"}},
 		"alerted, empty":   {Peer{ID: 1, State: StateDanger, IsAlerted: true, IsEmpty: true}, protocol.HolderLoad{}, Status{}, 0, 0, []health.Code{"peers_alerted"}},
 		"danger, corrupt":  {Peer{ID: 1, HasReportedDanger: true, IsReachable: true}, damaged, Status{}, 2, 0, []health.Code{"peers_in_danger", "documents_lost"}},
-		"just started":     {reachable, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"healthy"}},
+		"catching up":      {Peer{ID: 1, State: StateActive, IsReachable: true, sentCount: 1}, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"healthy"}},
+		"restart loop":     {reachable, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"holders_slow"}},
 		"unpolled":         {Peer{ID: 1, isUnpolled: true}, overdue, Status{UnpolledPeerCount: 1}, 0, 0, []health.Code{"peers_unpolled"}},
 	} {
 		survey := Survey{Status: testCase.status, Peers: []Peer{testCase.peer}, isRevoked: func(protocol.PeerID) bool { return true }}
