@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxReadBackAttemptCount = 3
 	// readBackRetryPeriod is the time after the first pass in which a repetition may start.
 	readBackRetryPeriod = 30 * time.Second
+	// readBackRetryDelay precedes each repetition, because a client refuses a read of an absent holder at once.
+	readBackRetryDelay = 5 * time.Second
 )
 
 // readBack is the latest attempt to read one object back.
@@ -54,6 +57,10 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	retryContext, cancel := context.WithTimeout(ctx, readBackRetryPeriod)
 	defer cancel()
 	for range maxReadBackAttemptCount - 1 {
+		hasRefusal := slices.ContainsFunc(refused, func(read readBack) bool { return read.result.verdict.isRefusal() })
+		if !hasRefusal || concurrency.SleepFor(retryContext, readBackRetryDelay) != nil {
+			break
+		}
 		concurrency.VisitIndexes(retryContext, len(refused), b.Concurrency, func(rank int) {
 			if read := &refused[rank]; read.result.verdict.isRefusal() {
 				read.result = attemptRead(read.index)
