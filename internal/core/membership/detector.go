@@ -111,9 +111,10 @@ func (d *detector) reportPeers(unresponsive []protocol.PeerID) {
 	collectResults(due, d.verifyAbsence, func([]bool) { d.timer.Reset(d.reactor.AddJitter(d.getProbeInterval())) })
 }
 
-// isPartOfStorm reports whether a peer is alerted while many are ineligible. It is expected to switch off, and gets no work anyway.
+// isPartOfStorm reports whether a peer is alerted together with many others. It is expected to switch off, and gets no work anyway.
 func (d *detector) isPartOfStorm(peer protocol.PeerID) bool {
-	return d.table.IsAlerted(peer) && d.table.GetUnexpiredCount()-d.table.GetEligibleCount() >= maxReportedGapCount
+	isAlerted := func(record protocol.PeerRecord) bool { return d.table.IsAlerted(record.ID) }
+	return d.table.IsAlerted(peer) && d.table.EstimateCount(isAlerted) >= maxReportedGapCount
 }
 
 // chooseHelpers returns gossip neighbors, to which there is a connection. A peer that is cut off has none, and so reports nobody.

@@ -24,6 +24,24 @@ func TestVanishedPeersBecomeAbsentAndReturn(t *testing.T) {
 	t.Log("return:", c.waitForEligiblePeers(30*time.Second, c.peers[:41]))
 }
 
+func TestSingleAlertedPeerIsReportedBesideManyAbsentOnes(t *testing.T) {
+	t.Parallel()
+	const presentCount = 20
+	c := startCluster(t, presentCount+maxReportedGapCount)
+	crashPeers(c.peers[presentCount:])
+	c.waitForEligiblePeers(2*time.Minute, c.peers[:presentCount])
+	observer, alerted := c.peers[0], c.peers[presentCount-1]
+	order := protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Peers: []protocol.PeerID{alerted.reactor.Self}}
+	observer.process.Run(func() {
+		if _, err := observer.table.MergeOrder(directory.SignOrder(orderKey, order)); err != nil {
+			t.Error(err)
+		}
+	})
+	c.waitForEligiblePeers(time.Minute, c.peers[:presentCount-1])
+	crashPeers([]*testPeer{alerted})
+	c.waitUntil(time.Minute, "the alerted peer is absent", func() bool { return observer.table.IsAbsent(alerted.reactor.Self) })
+}
+
 func TestPausedPeerRefutesItsAbsence(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 20)
