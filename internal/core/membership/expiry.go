@@ -26,19 +26,22 @@ const (
 // HolderLister returns the holders in this peer's replica of a group, or nil if it has no replica.
 type HolderLister func(protocol.GroupID) []protocol.HolderLoad
 
-func scheduleExpiry(c peerContext, listHolders HolderLister) {
+// groupMembers has the members that have been sent the records of each group's absent holders.
+type groupMembers map[protocol.GroupID][]protocol.Member
+
+func scheduleExpiry(c peerContext, listHolders HolderLister, previous groupMembers) {
 	c.reactor.RunAfter(c.reactor.AddJitter(expiryInterval), func() {
-		retainRecordedHolders(c, listHolders)
+		notified := retainRecordedHolders(c, listHolders, previous)
 		ExpireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
 		c.reactor.ForgetSuspects()
-		scheduleExpiry(c, listHolders)
+		scheduleExpiry(c, listHolders, notified)
 	})
 }
 
 // retainRecordedHolders exempts the absent holders of this peer's groups from expiry.
-// It also sends their records to the other members, because a new witness may have expired them.
-func retainRecordedHolders(c peerContext, listHolders HolderLister) {
-	holders := map[protocol.PeerID]bool{}
+// It also sends their records to the members that are not in previous, because a new witness may have expired them.
+func retainRecordedHolders(c peerContext, listHolders HolderLister, previous groupMembers) groupMembers {
+	holders, notified := map[protocol.PeerID]bool{}, groupMembers{}
 	for _, group := range c.table.GetArchive().ListGroupIDs() {
 		var records []protocol.PeerRecord
 		for _, load := range listHolders(group) {
@@ -49,14 +52,16 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister) {
 			}
 		}
 		for page := range slices.Chunk(records, holderPageSize) {
-			for _, member := range c.table.GetRoute(group).Members {
-				if member.Peer != c.reactor.Self {
+			notified[group] = c.table.GetRoute(group).Members
+			for _, member := range notified[group] {
+				if member.Peer != c.reactor.Self && !slices.Contains(previous[group], member) {
 					c.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Peers: page})
 				}
 			}
 		}
 	}
 	c.table.SetRecordedHolders(holders)
+	return notified
 }
 
 // ExpireAddresses drops the addresses of the peers that have been absent for long. It keeps those of witnesses, whose groups may be waiting for them.

@@ -34,7 +34,7 @@ func StartLiveness(r *reactor.Reactor, table *directory.Table, gossip *directory
 	shared := peerContext{r, table, gossip}
 	startDetector(shared)
 	startRejoiner(shared)
-	scheduleExpiry(shared, listHolders)
+	scheduleExpiry(shared, listHolders, nil)
 }
 
 func (c peerContext) pingPeer(peer protocol.PeerID, done func(isAlive bool)) {
