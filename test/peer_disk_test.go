@@ -168,9 +168,7 @@ func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 	cluster.PutDocuments(more)
 	maps.Copy(documents, more)
 
-	cluster.ResumeRotation()
-	for range 3 {
-		cluster.WaitForHandoffs(1, documents.ListNames()...)
+	measureUsage := func() int {
 		usage, err := exec.Command("du", "-s", "-B1", filepath.Join(peer.DataDirectory, "copies")).Output()
 		testassert.RequireNoError(t, err)
 		var usedBytes int
@@ -178,6 +176,19 @@ func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 		if _, err := fmt.Sscan(string(usage), &usedBytes); err != nil || usedBytes > quota+4096 {
 			t.Fatalf("the copies occupy %q, expected at most %d bytes", usage, quota)
 		}
+		return usedBytes
+	}
+	// Stores fill two thirds of the quota, and handoffs the rest.
+	cluster.ResumeRotation()
+	cluster.WaitUntil("the quota has no space for two more documents", func(context.Context) error {
+		if usedBytes := measureUsage(); usedBytes+2*size <= quota {
+			return fmt.Errorf("the copies occupy %d of %d bytes", usedBytes, quota)
+		}
+		return nil
+	})
+	for range 3 {
+		cluster.WaitForHandoffs(1, documents.ListNames()...)
+		measureUsage()
 	}
 	cluster.ExpectDocuments(documents)
 	cluster.WaitForSingleCopies(len(documents))

@@ -133,9 +133,7 @@ func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
 
 func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
-	const populationFactor = 4
-	// A storm among 300 peers can stay within the budget of pushes, and then lacks the messages of the additional exchanges.
-	maxFactors := peerCost{"bytes": 1.3, "handshakes": 1.3, "messages": 1.6}
+	const populationFactor, maxFactor = 4, 1.3
 	var smaller map[string]peerCost
 	var runs sync.WaitGroup
 	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount) })
@@ -143,8 +141,8 @@ func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	runs.Wait()
 	for phase, costs := range smaller {
 		for quantity, cost := range costs {
-			if factor := larger[phase][quantity] / cost; factor > maxFactors[quantity] {
-				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactors[quantity])
+			if factor := larger[phase][quantity] / cost; factor > maxFactor {
+				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactor)
 			}
 		}
 	}

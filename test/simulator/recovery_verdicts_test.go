@@ -143,14 +143,28 @@ func (c *cluster) waitUntilOpen() {
 	c.waitForCondition(time.Minute, "the leader has opened the group", func() bool { return c.oracle.groups[0].ledger.GetProgress().IsOpen })
 }
 
+// runWithEachSurvivorRole runs script with the leader as survivor, and again with a follower that has caught up.
+func runWithEachSurvivorRole(t *testing.T, script func(c *cluster, survivor *host)) {
+	t.Helper()
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		leader, _ := c.getRoles()
+		script(c, leader)
+	})
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		c.RunFor(2 * time.Second)
+		_, followers := c.getRoles()
+		script(c, followers[0])
+	})
+}
+
 func TestLeaderAsksReturningPeersAndFinishesTheRecovery(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+	runWithEachSurvivorRole(t, func(c *cluster, survivor *host) {
 		holder := c.getHolder(c.objects[0])
 		other := c.findRunningHost(append(c.listWitnesses(), holder)...)
 		holder.crashPeer(false)
 		other.crashPeer(false)
-		c.destroyWitnesses(c.listHosts(isLeader)...)
+		c.destroyWitnesses(survivor)
 		c.requirePlan().requireThrough(recovery.StepFinish).process.Crash(true)
 		holder.startPeer()
 		c.RunFor(3 * time.Minute)
@@ -166,10 +180,10 @@ func TestLeaderAsksReturningPeersAndFinishesTheRecovery(t *testing.T) {
 
 func TestLeaderAcceptsNoLossOfAPeerThatWasRevokedAfterTheRun(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+	runWithEachSurvivorRole(t, func(c *cluster, survivor *host) {
 		holder := c.getHolder(c.objects[0])
 		holder.crashPeer(false)
-		c.destroyWitnesses(c.listHosts(isLeader)...)
+		c.destroyWitnesses(survivor)
 		c.requirePlan().requireThrough(recovery.StepFinish).process.Crash(true)
 		holder.destroyHost()
 		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{holder.record.ID}})
