@@ -15,6 +15,8 @@ A client in the LAN of a dialable peer failed to read 16 of 50 documents. It now
 | **Ask for a splice only if the callee has the client's public address** | Chosen. It costs one handshake in 5 minutes, only for a client behind a NAT, and only after a failed or stalled TCP connect. |
 
 The relay checks the address too, and opens the leg by sending the same `Splice` to the callee, so there is no new message kind.
+The first version failed about half of its runs: a client dials its contacts before it has a connection to ask on, and the backoff of that dial then failed its pings.
+The first connection now ends such a backoff.
 Peers do not use the fallback: many can share one address, and their slow dials would cause more dials.
 
 ## MTU black holes

@@ -52,6 +52,11 @@ func (e *Endpoint) openHairpinTunnel(ctx context.Context, target protocol.PeerID
 	return spliced
 }
 
+// lacksHairpinRelay reports whether this is a client without a connection, as while it dials its first contacts.
+func (e *Endpoint) lacksHairpinRelay() bool {
+	return e.config.Identity.Role != protocol.RolePeer && e.GetStatistics().OutboundCount == 0
+}
+
 // findPeerOutsideNAT returns a peer with an open connection from a private IPv4 address to a public one, or zero.
 func (e *Endpoint) findPeerOutsideNAT() protocol.PeerID {
 	e.mutex.Lock()

@@ -34,6 +34,7 @@ type dialFailure struct {
 	reachability protocol.Reachability
 	count        int
 	retryAt      time.Time
+	lackedRelay  bool // See lacksHairpinRelay. The first connection then ends the backoff.
 }
 
 func (l *link) isUnused(now time.Time) bool {
@@ -109,13 +110,13 @@ func (e *Endpoint) connectLink(ctx context.Context, peer protocol.PeerID, l *lin
 	if record := e.config.GetRecord(peer); record.Address != failure.address || record.Reachability != failure.reachability {
 		failure = dialFailure{address: record.Address, reachability: record.Reachability}
 	}
-	if time.Now().After(failure.retryAt) {
+	if lacksRelay := e.lacksHairpinRelay(); time.Now().After(failure.retryAt) || failure.lackedRelay && !lacksRelay {
 		c, err := e.dialPeer(ctx, identity.Target{Peer: peer, Channel: identity.ChannelControl})
 		if err == nil {
 			e.finishDial(l, c)
 			return
 		}
-		failure.cause = err
+		failure.cause, failure.lackedRelay = err, lacksRelay
 		failure.retryAt = time.Now().Add(redialBackoff.GetDelay(failure.count))
 		failure.count++
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -135,6 +136,22 @@ func TestRelayDialsOnlyATargetAtTheHostOfTheClient(t *testing.T) {
 		t.Errorf("the relay has the statistics %+v, expected no dial", statistics)
 	}
 	testassert.RequireNoError(t, requestSplice(client, peer.id))
+}
+
+func TestFirstConnectionOfAClientEndsTheBackoffOfEarlierDials(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	relay, stopped, client := archive.startPeer(1, Options{}), archive.createEndpoint(2, protocol.RolePeer, Options{}), archive.createClient(Options{})
+	for _, expectedCount := range []uint64{1, 2, 2} {
+		testassert.RequireCode(t, client.callEcho(stopped.id), protocol.CodeUnreachable)
+		if count := client.GetStatistics().FailedDialCount; count != expectedCount {
+			t.Fatalf("FailedDialCount is %d, expected %d", count, expectedCount)
+		}
+		client.mutex.Lock()
+		client.links[stopped.id].failure.retryAt = time.Now().Add(time.Hour)
+		client.mutex.Unlock()
+		testassert.RequireNoError(t, client.callEcho(relay.id))
+	}
 }
 
 func TestRelayRefusesAttachmentsBeyondItsLimit(t *testing.T) {
