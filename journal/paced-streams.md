@@ -83,6 +83,7 @@ Both ran 7% more handoffs than were due.
 | No limit at all in an evacuation | One flow starved beside the others, and its 2 MB took 19 s. |
 | Cancelling a stream that is far below the unused uplink | Beside a household upload one flow never gets that much. A 7.6 MB document was held for 170 s. |
 | No pacing of a large document on an unlimited link | The link had slowed down since, and 256 MiB left 6 minutes late. |
+| Taking any inconclusive measurement for an unlimited link | On 72 machines a 20 Mbit/s peer did so, took 1.8 times its share, and held a document for 742 s. We suspect that with 60 kB packets `TCP_INFO` seldom showed two in flight. Now any packet in flight counts on a path of 10 ms or more, an inconclusive result is none, and streams that wait for the network drop the estimate. |
 | Restarting the backoff of measurements at each change | A 100 Mbit/s peer with 0.1% loss measured about every 15 s. |
 
 ## Limits

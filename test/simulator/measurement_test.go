@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/protocol"
 )
 
@@ -71,5 +72,17 @@ func TestHolderCountsOverdueCopiesThatCouldMove(t *testing.T) {
 		c.waitForCondition(2*c.epoch, "the copy is overdue", func() bool { return holder.node.Holder.GetStatus().OverdueCount == 1 })
 		c.isolateHosts(holder)
 		c.waitForCondition(time.Minute, "a copy without a majority does not count", func() bool { return holder.node.Holder.GetStatus().OverdueCount == 0 })
+	})
+}
+
+func TestHandoffsCorrectAFalseEstimateOfNoLimit(t *testing.T) {
+	t.Parallel()
+	runScript(t, createHomeShape(0.2), func(c *cluster) {
+		c.importDocuments()
+		mistaken := c.hosts[0]
+		mistaken.crashPeer(true)
+		mistaken.uplinkEstimate = bandwidth.Estimate{IsMeasured: true}
+		mistaken.startPeer()
+		c.waitForCondition(c.epoch, "the peer has measured its uplink", mistaken.hasAccurateEstimate)
 	})
 }

@@ -14,7 +14,7 @@ const (
 	assumedUplink      = 1e6 / 8
 	minUnmeasuredLimit = 8 << 20
 	// A measurement sends trialSize bytes to each of paddingStreamCount peers. Only if the network limits one of
-	// those streams does it go on, for measurementDuration or protocol.MaxPaddingSize bytes in all.
+	// those streams, or has done so before, does it go on, for measurementDuration or protocol.MaxPaddingSize bytes in all.
 	paddingStreamCount  = 4
 	trialSize           = 256 << 10
 	measurementDuration = 3 * time.Second
@@ -29,7 +29,8 @@ const (
 	// A rate below an earlier one needs confirmationCount confirmations, because its cause may end.
 	confirmationCount = 8
 	// The acknowledgements of a large store use the uplink for about storeDuration.
-	storeDuration = 5 * time.Second
+	storeDuration   = 5 * time.Second
+	maxRenewalDelay = time.Minute
 )
 
 // measurementBackoff is the least pause after a measurement, by the number of those since a settled estimate changed.
@@ -85,8 +86,8 @@ func (l *Link) ScheduleStore(size int64, receive func()) {
 		e.running.waitingStores = append(e.running.waitingStores, l.reactor.RunAfter(measurementDuration, receive))
 		return
 	}
-	if size >= defaultBatchSize && e.IsMeasured && e.dueAt < l.reactor.GetNow()+storeDuration {
-		e.scheduleRenewal(storeDuration)
+	if delay := l.reactor.GetNow() + storeDuration - e.dueAt; size >= defaultBatchSize && e.IsMeasured && delay > 0 && delay < maxRenewalDelay {
+		e.timer.Reset(storeDuration)
 	}
 	receive()
 }
@@ -204,7 +205,7 @@ func (m *measurement) takeSample() {
 		time: l.reactor.GetNow(), sentBytes: l.deliveredBytes, servedBytes: int64(l.config.Shaper.GetByteCounts().Served),
 		isNetworkLimited: limitedCount > 0 && 2*limitedCount >= m.pendingCount,
 	}
-	if limitedCount > 0 && !m.isPastTrial {
+	if (limitedCount > 0 || l.estimator.Uplink > 0) && !m.isPastTrial {
 		m.isPastTrial, m.samples = true, nil
 		m.sendPadding(protocol.MaxPaddingSize)
 	}
@@ -216,11 +217,15 @@ func (m *measurement) takeSample() {
 	switch {
 	case l.urgency != UrgencyRotation:
 		m.finishMeasurement(Estimate{})
-	case m.pendingCount == 0 || latest.time-m.startedAt >= timeout || latest.sentBytes-m.samples[0].sentBytes >= protocol.MaxPaddingSize:
+	case m.pendingCount == 0 || latest.time-m.startedAt >= timeout || m.hasSentAll():
 		m.finishMeasurement(m.computeResult())
 	default:
 		m.timer.Reset(samplingInterval)
 	}
+}
+
+func (m *measurement) hasSentAll() bool {
+	return m.samples[len(m.samples)-1].sentBytes-m.samples[0].sentBytes >= protocol.MaxPaddingSize
 }
 
 func (m *measurement) finishMeasurement(result Estimate) {
@@ -241,8 +246,13 @@ func (m *measurement) computeResult() Estimate {
 	first, middle, last := samples[0], samples[len(samples)/2], samples[len(samples)-1]
 	limitedCount := len(slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !s.isNetworkLimited }))
 	switch {
-	case limitedCount < max(minSampleCount, len(samples)*2/3):
+	case !m.isPastTrial:
 		return Estimate{IsMeasured: m.successCount > 0}
+	case m.pendingCount == 0 && !m.hasSentAll():
+		return Estimate{}
+	case limitedCount < max(minSampleCount, len(samples)*2/3):
+		// After any sign of a limit, only a high rate shows that there is none.
+		return Estimate{IsMeasured: m.hasSentAll() && (limitedCount == 0 || len(samples) < minSampleCount)}
 	case middle.sentBytes == first.sentBytes || middle.sentBytes == last.sentBytes:
 		return Estimate{} // A stall is no rate.
 	default:

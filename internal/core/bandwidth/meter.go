@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -50,6 +51,10 @@ func (l *Link) closeWindow() {
 // checkEstimate requests a measurement if the streams contradict the estimate. Their receivers may be the cause, so they never lower it.
 func (l *Link) checkEstimate() {
 	l.closeWindow()
+	if l.isUnlimited() {
+		l.checkUnlimitedEstimate()
+		return
+	}
 	var slowCount, otherCount int
 	for _, t := range l.transfers {
 		switch {
@@ -66,5 +71,19 @@ func (l *Link) checkEstimate() {
 	}
 	if l.meter.slowTickCount >= int(slowDuration/tickInterval) {
 		l.estimator.requestMeasurement()
+	}
+}
+
+// checkUnlimitedEstimate drops the estimate if the network has limited streams in most samples. Unpaced streams may be too short to have a rate.
+func (l *Link) checkUnlimitedEstimate() {
+	const contradictingTickCount = 4
+	if streaming := l.listStreaming(); slices.ContainsFunc(streaming, func(t *Transfer) bool { return t.isNetworkLimited && t.rate > 0 }) {
+		l.meter.slowTickCount++
+	} else if len(streaming) > 0 {
+		l.meter.slowTickCount = max(l.meter.slowTickCount-1, 0)
+	}
+	if e := &l.estimator; l.meter.slowTickCount >= contradictingTickCount && l.reactor.GetNow() >= e.allowedAt {
+		e.Estimate, l.meter.slowTickCount = Estimate{}, 0
+		e.requestMeasurement()
 	}
 }

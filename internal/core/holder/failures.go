@@ -47,3 +47,16 @@ func classifyStreamError(err error) protocol.HandoffFailure {
 		return protocol.FailureRefused
 	}
 }
+
+// hasFailingBatch reports whether the handoffs of the most overdue movable batch keep failing.
+func (h *Holder) hasFailingBatch() bool {
+	for _, b := range h.inventory.batches {
+		if b.deadline > h.reactor.GetNow() {
+			break
+		}
+		if !b.group.isBlocked && slices.ContainsFunc(b.copies, func(held *heldCopy) bool { return held.state < stateDamaged }) {
+			return b.failureCount >= recurringFailureCount
+		}
+	}
+	return false
+}
