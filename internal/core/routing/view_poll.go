@@ -20,7 +20,7 @@ const (
 	// pollRepeatInterval is the wait before a poll asks the silent peers again, because a partition may have dropped its requests.
 	pollRepeatInterval = 3 * time.Second
 	// maxAskedCount bounds the peers that one poll asks at once.
-	maxAskedCount = 32
+	maxAskedCount = 64
 	// maxDenialCount is the number of denials after which a poll without a view tries no further peer.
 	maxDenialCount = 3
 )
@@ -64,7 +64,7 @@ func (p *viewPoll) startPoll(askedCount int) {
 	p.graceTimer = r.NewTimer(p.finishPoll)
 	p.hedgeTimer = r.RunAfter(pollHedgeDelay, func() {
 		p.hedgeTimer.Reset(pollHedgeDelay)
-		if len(p.connected)+p.confirmingCount < max(p.requiredCount, 1) {
+		if p.isExhaustive || len(p.connected)+p.confirmingCount < max(p.requiredCount, 1) {
 			p.askCandidates(len(p.asking))
 		}
 		if p.viewer.hasWaiters() || p.confirmingCount == 0 {
