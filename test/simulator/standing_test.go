@@ -156,3 +156,37 @@ func TestStarvedWitnessAnswersAfterItsCheckInsteadOfRefusing(t *testing.T) {
 		c.assertTrue(slices.Equal(results, []error{nil}), "the request ended with %v, expected an answer", results)
 	})
 }
+
+func TestNewWitnessGetsALeaseAfterASlowFirstCheck(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 100, groupCount: 8, witnessCount: 5, objectCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.RunFor(time.Minute)
+		holders := c.listHosts(func(h *host) bool { return h.table.GetReplicaCount(h.record.ID) == 0 })
+		viewCounts, delayEndsAt := map[protocol.PeerID]int{}, c.GetNow()+10*time.Second
+		c.Intercept = func(_, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			if _, isView := envelope.Body.Message.(*protocol.View); !isView || c.GetNow() > delayEndsAt {
+				return false
+			}
+			c.Schedule(min(time.Duration(viewCounts[to]), 3)*time.Second, deliver)
+			viewCounts[to]++
+			return true
+		}
+		for _, h := range holders {
+			h.crashPeer(false)
+			h.startPeer()
+		}
+		c.RunFor(time.Minute)
+		c.listWitnesses()[0].setState(protocol.PeerDanger)
+		c.RunFor(time.Minute)
+		recruits := slices.DeleteFunc(holders, func(h *host) bool { return h.table.GetReplicaCount(h.record.ID) == 0 })
+		c.assertTrue(len(recruits) > 0, "no restarted peer became a witness")
+		caller, isConnected := c.listWitnesses()[0].process, false
+		caller.Run(func() {
+			reactor.Call(caller.Reactor, recruits[0].record.ID, &protocol.GetView{}, time.Second, func(view *protocol.View, err error) {
+				isConnected = err == nil && view.IsConnected
+			})
+		})
+		c.RunFor(2 * time.Second)
+		c.assertTrue(isConnected, "new witness %s has no lease", recruits[0])
+	})
+}

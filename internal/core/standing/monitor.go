@@ -303,7 +303,7 @@ func (m *Monitor) finishCheck() {
 	round.timer.Stop()
 	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
 	if 2*round.answeredCount > len(round.sample) && !m.isRevoked() {
-		m.lease, m.retryCount = round, 0
+		m.lease, m.retryCount, round.awaitsLateReplies = round, 0, false
 		renewalAge := minRenewalAge + time.Duration(uint64(m.reactor.Self)%uint64(maxRenewalAge-minRenewalAge))
 		m.checkTimer.Reset(max(0, round.startedAt+renewalAge-m.reactor.GetNow()))
 	} else if isFirstEnd || round.awaitsLateReplies {
