@@ -139,6 +139,23 @@ func TestGroupThatReplacesWitnessesDuringThePollIsNotRebuilt(t *testing.T) {
 	})
 }
 
+func TestUnfinishedRecoveryWithoutGroupStatusIsReportedAsNoMajority(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		c.destroyWitnesses()
+		c.requirePlan().requireThrough(recovery.StepAdopt)
+		c.holdMessages(isGroupRequest[*protocol.GetGroupStatus])
+		run := c.startRecovery(c.findRunningHost(), recovery.Options{})
+		run.runThrough(recovery.StepReport)
+		result := run.getResult()
+		c.assertTrue(protocol.GetCode(result.Err) == protocol.CodeNoMajority && !errors.Is(result.Err, recovery.ErrGroupIsAlive) && result.Generation == 0,
+			"the result is %+v, expected CodeNoMajority and no new generation", result)
+		c.passMessages()
+		c.resumeRecovery(c.findRunningHost())
+		c.assertFirstObjectIs(1)
+	})
+}
+
 func (c *cluster) waitUntilOpen() {
 	c.waitForCondition(time.Minute, "the leader has opened the group", func() bool { return c.oracle.groups[0].ledger.GetProgress().IsOpen })
 }

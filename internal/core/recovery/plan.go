@@ -10,7 +10,7 @@ import (
 )
 
 // ErrGroupIsAlive is matched by the error for a group that needs no recovery.
-var ErrGroupIsAlive = errors.New("the group is not rebuilt")
+var ErrGroupIsAlive = errors.New("the group needs no recovery")
 
 // survivor is a replica that a peer reported. A disqualified one, such as the valid prefix of a damaged log, cannot vote but is a survivor.
 type survivor struct {
@@ -32,7 +32,8 @@ type generationPlan struct {
 	awaitedWitnesses []protocol.Member
 }
 
-// checkMajorityIsLost returns an error that matches ErrGroupIsAlive if a majority of the voters answered.
+// checkMajorityIsLost returns an error if a majority of the voters answered. It matches ErrGroupIsAlive
+// only in generation 0, because a poll does not show whether the recovery of a later generation has finished.
 func (p *groupPoll) checkMajorityIsLost() error {
 	liveCount := 0
 	for _, found := range p.survivors {
@@ -42,6 +43,12 @@ func (p *groupPoll) checkMajorityIsLost() error {
 	}
 	if liveCount <= p.route.CountVoters()/2 {
 		return nil
+	}
+	if generation := p.route.Position.GetGeneration(); generation > 0 {
+		return protocol.NewError(protocol.CodeNoMajority,
+			"%d of the %d voters of generation %d of group %d are alive, but no leader has reported whether its recovery is finished: "+
+				"check that they reach each other, and repeat the command, if necessary with a longer --reply-timeout",
+			liveCount, p.route.CountVoters(), generation, p.route.Group)
 	}
 	return fmt.Errorf("%w: %d of the %d voters of group %d are alive, so wait for their election, and check that they reach each other",
 		ErrGroupIsAlive, liveCount, p.route.CountVoters(), p.route.Group)
