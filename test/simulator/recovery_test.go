@@ -222,12 +222,22 @@ func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) 
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		clear(c.oracle.groups[0].bootstrapMembers)
 		// The first bootstrap member tries to recruit before a poll tells it that it was replaced.
-		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+		// A recruited learner may delete its replica before its promotion, so the test counts the replies to CreateReplica.
+		probeCount, createdReplicaCount := 0, 0
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			if _, isProbe := message.(*protocol.ProbeMembership); isProbe && from == abandoned && to.isRunning() && to.node.Witness.GetReplica(0) == nil {
+				probeCount++
+			}
+			if _, isCreated := message.(*protocol.Member); isCreated && to == abandoned {
+				createdReplicaCount++
+			}
 			_, isPoll := message.(*protocol.PollReplica)
 			return from == abandoned && isPoll
 		})
 		abandoned.process.Resume()
 		c.RunFor(20 * time.Second)
+		c.assertTrue(probeCount > 0 && createdReplicaCount == 0,
+			"the first bootstrap member sent %d probes to peers without a replica and created %d replicas, expected at least 1 and 0", probeCount, createdReplicaCount)
 		c.endFaults()
 		c.waitForCondition(time.Minute, "the first bootstrap member has deleted its replica", func() bool { return abandoned.node.Witness.GetLedger(0) == nil })
 		c.assertFirstObjectIs(stored.value)
