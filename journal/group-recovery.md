@@ -126,3 +126,26 @@ file and simulator regression tests, but no real peers and no mixed releases.
 | 56066e6 | No loss found. By reading only: `CreateDirectory` fails after it has created the directory if the parent cannot be opened, which Windows does for writing. A repetition succeeds. |
 
 Both were fixed in 55765f9: a run postpones a copy with a read error while a peer is silent (`TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsSilent`), and an unreadable parent is skipped.
+
+## A rebuilt group whose leader has a slow uplink
+
+In a promise check on Mixed links (1236323, seed 92427284, 4 s epoch), a rebuilt group with about 8,000 documents answered almost nothing for 50 s.
+The load average was above 300, but three other groups kept working. A follower's witness log has the last 36 s, all in one term, so the group had a leader.
+That leader had a 5 Mbit/s uplink, and up to 296 entries were uncommitted.
+
+A caller repeats a command through another witness after 1.5 s or more, and the leader appended each repetition, which delayed the commits further.
+
+| Command | Entries | Repetitions | Bytes | Bytes of repetitions |
+|---|---|---|---|---|
+| `Adopt` | 35 | 22 | 1,293,599 | 778,646 |
+| `PrepareHandoff` | 134 | 32 | 546,060 | 127,961 |
+| Others | 501 | 215 | 215,251 | 54,425 |
+
+A repetition here is an entry with the same caller and command as an earlier one.
+
+- A repeated `Adopt` now waits for the pending entry (`TestRepeatedAdoptCommandSharesOneLogEntry`). That avoids at most 38% of these bytes. The gain in time was not measured.
+- Other commands are still appended again. Two equal commands can be distinct operations, so each kind needs its own argument.
+- Nothing moves leadership away from a slow uplink, and a run still sends up to 64 `Adopt` commands at once.
+
+Meanwhile `recover-group` exited with `group_is_alive`, which callers take as final, because the voters answered its poll and the leader sent no status.
+For a generation above 0 that case is now `no_majority` (`TestUnfinishedRecoveryWithoutGroupStatusIsReportedAsNoMajority`).

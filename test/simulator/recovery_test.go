@@ -243,3 +243,41 @@ func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) 
 		c.assertFirstObjectIs(stored.value)
 	})
 }
+
+func TestRepeatedAdoptCommandSharesOneLogEntry(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		c.destroyWitnesses()
+		administrator := c.recoverGroup(c.findRunningHost(holder))
+		c.RunFor(5 * time.Second)
+		leader, _ := c.getRoles()
+		getLastIndex := func() uint64 { return leader.node.Witness.GetReplicaState(0).LastIndex }
+		// The second round shows that an applied command is proposed again.
+		for range 2 {
+			const requestCount = 3
+			initialIndex, replyCount := getLastIndex(), 0
+			deliverRaftMessages := c.holdMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message) })
+			administrator.process.Run(func() {
+				command := &protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels, Generation: 1}
+				for range requestCount {
+					request := &protocol.GroupRequest{Body: protocol.Operation{Message: command}}
+					reactor.Call(administrator.process.Reactor, leader.record.ID, request, 5*time.Second, func(response *protocol.GroupResponse, err error) {
+						c.assertNoError(err)
+						_, err = protocol.CastReply[*protocol.Outcome](response.Body.Message, nil)
+						c.assertNoError(err)
+						replyCount++
+					})
+				}
+			})
+			c.RunFor(500 * time.Millisecond)
+			entryCount := getLastIndex() - initialIndex
+			c.assertTrue(entryCount == 1 && replyCount == 0, "%d entries and %d replies before the commit, expected 1 and 0", entryCount, replyCount)
+			c.passMessages()
+			deliverRaftMessages()
+			c.waitForCondition(2*time.Second, "every request has a reply", func() bool { return replyCount == requestCount })
+		}
+		c.finishRecovery(administrator)
+		c.assertFirstObjectIs(1)
+	})
+}

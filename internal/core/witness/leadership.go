@@ -37,6 +37,8 @@ type leadership struct {
 	supervisor *supervisor
 	notifier   *notifier
 	repairer   *repairer
+
+	pendingAdoptions map[adoptionKey][]replyFunc
 }
 
 func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
@@ -51,6 +53,8 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
+
+		pendingAdoptions: map[adoptionKey][]replyFunc{},
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -118,6 +122,9 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)
+		return
+	case *protocol.Adopt:
+		l.proposeAdoption(caller, request, reply)
 		return
 	case *protocol.Commit:
 		if l.reader.deferCommit(caller, request, reply) {
