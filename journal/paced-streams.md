@@ -64,7 +64,10 @@ These runs precede the 2 s margin and the shorter burst of a popular document.
 One run of `mixed-storm` reported no evacuation time and one violation, whose text we did not keep. Its import took 151 s, so our limit of 250 s probably ended it.
 On `home` a peer used 3.0 to 3.5% of a core and 33 MB. The holds of `full` peak about an epoch after the import, and had fallen to 68 to 77 s at the end.
 
-Each variant below ran once, just before the run with the same seed.
+With those two changes and six scenarios at once, at `1236323`, holds were 59 s on `home`, 58 to 61 on `mixed`, 60 to 62 in `storm`, 60 to 64 in `hot`, 72 to 78 in `household` and 68 to 93 in `full`.
+`84893f1` had 67 to 73, no result, 65 to 82, 69 to 87, 77 to 101 and 83 to 107 in alternating runs. One further run of `hot`, with seed 41 on a shared machine, still had 78 s.
+
+Each variant below ran once, just before the run of `f287b6c` with the same seed.
 
 | Variant | Result, against that run |
 |---|---|
