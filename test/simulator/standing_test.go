@@ -167,7 +167,7 @@ func TestNewWitnessGetsALeaseAfterASlowFirstCheck(t *testing.T) {
 			if _, isView := envelope.Body.Message.(*protocol.View); !isView || c.GetNow() > delayEndsAt {
 				return false
 			}
-			c.Schedule(min(time.Duration(viewCounts[to]), 3)*time.Second, deliver)
+			c.Schedule(time.Duration(min(viewCounts[to], 3))*time.Second, deliver)
 			viewCounts[to]++
 			return true
 		}
