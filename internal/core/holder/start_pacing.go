@@ -11,6 +11,8 @@ const (
 
 	maxRotationPeriod   = 45 * time.Second
 	maxEvacuationPeriod = 10 * time.Second
+	// maxAlertPeriod is longer, because an alert may evacuate more peers at once than their machines can serve.
+	maxAlertPeriod = 25 * time.Second
 	// minEvacuationPeriod lets the delay of a storm show before all its handoffs have started.
 	minEvacuationPeriod = 3 * time.Second
 
@@ -21,10 +23,14 @@ const (
 // getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
 func (h *Holder) getPacingPeriod() time.Duration {
 	period := latencyGain * max(h.reactor.GetLatency()-toleratedLatency, 0)
-	if h.isEvacuating() {
+	switch {
+	case h.table.IsAlerted(h.reactor.Self):
+		return min(max(period, minEvacuationPeriod), maxAlertPeriod)
+	case h.isEvacuating():
 		return min(max(period, minEvacuationPeriod), maxEvacuationPeriod)
+	default:
+		return min(period, maxRotationPeriod)
 	}
-	return min(period, maxRotationPeriod)
 }
 
 // getPacingInterval returns the least time from the start of the last handoff to that of the next.
