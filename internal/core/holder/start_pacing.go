@@ -4,12 +4,12 @@ import "time"
 
 // In a saturated archive more handoffs at a time finish no sooner, and delay reads and heartbeats. Even one for each
 // peer can be too many. A holder therefore spreads its load over latencyGain times the latency of replies beyond
-// toleratedLatency. The limits keep a slow path from making it late. journal/start-pacing.md has the measurements.
+// toleratedLatency. The limits bound the delay on a slow path. journal/start-pacing.md has the measurements.
 const (
 	toleratedLatency = 50 * time.Millisecond
 	latencyGain      = 150
 
-	maxRotationPeriod   = 45 * time.Second
+	maxRotationPeriod   = 2 * time.Minute
 	maxEvacuationPeriod = 10 * time.Second
 	// maxAlertPeriod is longer, because an alert may evacuate more peers at once than their machines can serve.
 	maxAlertPeriod = 25 * time.Second

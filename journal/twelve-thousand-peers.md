@@ -1,0 +1,3 @@
+# Twelve thousand peers
+
+[performance.md](../docs/performance.md) has the figures.
