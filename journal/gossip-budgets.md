@@ -57,6 +57,28 @@ The third relayed only to subscribers, and batched routes for 10 s: no fewer mes
 The late agreement is not the gossip's tail. A peer has 45 stale routes when the storm ends, 6.5 after 3 s and 1.3 after 6 s, but groups go on changing
 their members for 24 s. Exchanges every 1 or 1.5 s instead of 3 gained nothing in three seeds.
 
+### Pushes during a backlog
+
+The test later failed with 1.34 times the messages in a storm. Route pushes grew from 7 to 46 for each peer, and the messages of exchanges from about 19 to 47:
+each refilled token cost a message on every link for one route, and expedited exchanges ran in addition to the rounds. Seed 1, where a peer of 300 sends 220 to 225 messages:
+
+| Design | Messages for each of 1,200 peers | Agreement after the storm |
+|---|---|---|
+| Before | 296 | 37 s |
+| A backlog advances the next round, and has no timer of its own | 293 | 39 s |
+| A route beyond the budget restarts the refill | 284 | 42 s |
+| **Both** | 272 | 47 s |
+| Both, and queued routes are discarded | 270 | 49 s |
+| Batches of up to 4 s | 293 | 39 s |
+| 4 tokens instead of 16 | 305 | 45 s |
+| The first change, and pulled routes are not pushed | 290 | 46 s |
+
+So the refill now stops after all. On seeds 0 to 3 the factor is 1.06 to 1.24, and was 1.10 to 1.34. The price is that the last of 1,200 directories agrees
+39 to 47 s after a storm instead of 33 to 37 s, and 25 to 35 s after a heal instead of 14 to 20 s. A storm also costs each peer about 0.6 more handshakes.
+With 6 objects for each peer instead of 2, the factor of messages is 1.09 to 1.30, but that of handshakes is 1.18 to 1.41 (before: 1.16 to 1.37).
+
+### Orders
+
 An order now goes to a file of its own. At 12,000 peers that replaces 0.7 MB written and 0.7 MB erased on each peer by the size of the order.
 
 ## Faults under overload

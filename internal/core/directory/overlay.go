@@ -15,7 +15,7 @@ const (
 	maxSubscriberCount = 16
 	// subscriptionPeriod exceeds the longest time between two exchanges with one neighbor.
 	subscriptionPeriod = time.Minute
-	// backlogInterval is the delay of the exchange that follows a change that was not pushed. Changes of one entry within it travel as one.
+	// backlogInterval is the maximum delay of the round that follows a change that was not pushed. Changes of one entry within it travel as one.
 	backlogInterval = 3 * time.Second
 
 	// A round also probes a random peer with probability minProbeProbability, or more often if the archive
@@ -46,7 +46,6 @@ type overlay struct {
 	subscribers []subscriber      // Oldest first.
 
 	roundTimer         *reactor.Timer
-	backlogTimer       *reactor.Timer
 	roundCount         int
 	refillTimer        *reactor.Timer
 	refillFailureCount int
@@ -60,7 +59,6 @@ type subscriber struct {
 func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, func(error))) *overlay {
 	o := &overlay{reactor: r, table: t, runExchange: runExchange, reportDenial: func(protocol.PeerID) {}}
 	o.roundTimer = r.RunAfter(r.AddJitter(roundBackoff.Min), o.runRound)
-	o.backlogTimer = r.NewTimer(o.synchronizeNextNeighbor)
 	o.refillTimer = r.RunAfter(0, o.refillNeighbors)
 	r.ObserveDisconnects(o.dropLinks)
 	return o
@@ -115,12 +113,8 @@ func (o *overlay) synchronizeNextNeighbor() {
 	}
 }
 
-// expediteExchange shortens the interval of exchanges for as long as changes exceed the budget of pushes.
-func (o *overlay) expediteExchange() {
-	if !o.backlogTimer.IsRunning() {
-		o.backlogTimer.Reset(o.reactor.AddJitter(backlogInterval))
-	}
-}
+// expediteExchange shortens the interval of rounds for as long as changes exceed the budget of pushes.
+func (o *overlay) expediteExchange() { o.roundTimer.RunWithin(backlogInterval) }
 
 // synchronizePeer runs an exchange. A peer that completes it is a neighbor, and one that fails is not.
 func (o *overlay) synchronizePeer(peer protocol.PeerID) {

@@ -24,6 +24,11 @@ func (b *pushBudget) countUsedTokens(now reactor.Instant) int {
 	return int(max(b.fullAt-now+b.refillInterval-1, 0) / b.refillInterval)
 }
 
+// restartRefill empties the bucket, so that the next token is available after a whole refillInterval.
+func (b *pushBudget) restartRefill(now reactor.Instant) {
+	b.fullAt = now + time.Duration(b.capacity)*b.refillInterval
+}
+
 func (b *pushBudget) takeToken(now reactor.Instant) (isTaken bool) {
 	if isTaken = b.countUsedTokens(now) < b.capacity; isTaken {
 		b.fullAt = max(b.fullAt, now) + b.refillInterval

@@ -70,6 +70,10 @@ func (p *pusher) enqueueChange(key entryKey, class pushClass) {
 	case class == pushAlways || budget.takeToken(now):
 		p.queue, p.isQueued[key] = append(p.queue, key), true
 	default:
+		if key.kind == ChangeRoute {
+			// During a backlog, each new token would cost one message per link for a single route that exchanges also deliver.
+			budget.restartRefill(now)
+		}
 		p.overlay.expediteExchange()
 		return
 	}
