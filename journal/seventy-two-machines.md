@@ -32,3 +32,24 @@ Rotation keeps up in a storm, and `peers` showed 17 to 20 Mbit/s for 65 of the 7
 The read tail did not improve. The suspected cause, not yet tested, is the downlink: senders pace their own uplinks, but several can choose one receiver,
 which on the emulated homes has five times the rate. Every warning about recurring handoff failures named `slow_receiver`.
 The next step is to give the emulated homes equal rates each way, and to let a receiver admit streams by its measured downlink.
+
+## With paced streams
+
+Three further runs had the same machines, faults and timing. Their imports ran before the links were limited.
+Two of them then killed and restarted every peer, so that each would measure its link anew.
+
+| | Restarted, `192446f` | Restarted, `1236323` | Not restarted, `1236323` |
+|---|---|---|---|
+| Longest hold in the first wave of deadlines | **742 s** | **863 s** | 594 s before the alert |
+| Longest hold later in the storm | **745 s** | **697 s** | 653 s |
+| Fullest peer over the mean | 1.79 | 1.82 | 1.25 |
+| Steady read p99; two-copy p99 | 3.6 s; 1.2 s | 3.4 s; 1.4 s | 3.9 s; 1.6 s |
+| Failed transfers in the storm | 677 | 639 | 212 |
+
+No answer was wrong, and every audit was complete and clean. The restarts exposed three faults.
+
+1. **An inconclusive measurement counted as an unlimited link.** In the first run that happened more than ten times in the storm. [paced-streams.md](paced-streams.md) has the fix. The 66 machines of the second run that kept their power had no such result after the start.
+2. **The plan counted on an unlimited link.** Two peers of the second run measured no limit while the limits were being applied. They had nothing due, so no stream corrected that for
+   7 minutes, and by then their load could not leave in time. The plan of a wave now uses the rate of a home link. A unit test covers that; the run was not repeated.
+3. **A restart forgets the spread of first hold durations.** It is not on disk, so after an import all deadlines fall together, and that wave recurs. The links carried it at
+   1.45 times the mean rate, but not beside an evacuation into downlinks of 20 Mbit/s. This is not fixed. One restarted peer causes no such wave.

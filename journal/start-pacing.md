@@ -26,9 +26,11 @@ The latency of replies includes the leader's and the receiver's queues, and alre
 
 ## Bounds of the delay
 
-The pause is in proportion to the handoff's share of the holder's load, so the pauses of a whole load add up to at most 45 s. The grace period is 60 s.
-A home with 3,333 documents needs 267 s of its uplink anyway. An evacuation is spread over at most 10 s.
-It is spread over at least 3 s, because all 13 batches of a peer otherwise started before the first slow reply.
+The pause is in proportion to the handoff's share of the holder's load, so the pauses of a whole load add up to at most 2 minutes, a fifth of the epoch.
+That needs replies of 850 ms. A holder whose whole load is overdue misses the grace period of 60 s if they take over 450 ms.
+A home with 3,333 documents needs 267 s of its uplink anyway. An evacuation is spread over at most 10 s, or 25 s under an alert.
+The first limits, 45 s and 10 s, still let 12,000 peers start more than 100 machines could complete.
+An evacuation is spread over at least 3 s, because all 13 batches of a peer otherwise started before the first slow reply.
 
 ## Slow machines
 

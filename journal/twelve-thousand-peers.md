@@ -1,3 +1,62 @@
-# Twelve thousand peers
+# Storms and splits at 12,000 peers
 
-[performance.md](../docs/performance.md) has the figures.
+## Problem
+
+At `84893f1` the archive collapsed after a split on 100 machines: it answered 10% of the reads, needed 90 s to recover, and held objects past their limit.
+A storm took 48 s, and rotation saturated at 381,000 handoffs a second. [gossip-budgets.md](gossip-budgets.md), [fewer-mechanisms.md](fewer-mechanisms.md),
+[start-pacing.md](start-pacing.md) and [paced-streams.md](paced-streams.md) describe the changes. This entry has every run that followed them.
+
+## Runs
+
+[performance.md](../docs/performance.md#full-scale) describes the workload. Runs 2, 3 and 5 shared their machines. About a tenth of the machines lost over 10% of their time to other guests,
+and runs 2 to 5 overlapped with other runs of ours, so small differences prove nothing.
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Code | `990985d` | `1236323` | `ea4688d` | `e7863fa` without `59fbfd4` | `3ba29ed` |
+| Limits of pacing under an alert, and in rotation | 10, 45 s | 10, 45 s | 10, 45 s | 25, 45 s | 25, 120 s |
+| Steady CPU per peer | 0.41% | 0.38% | 0.41% | 0.35% | 0.43% |
+| Storm: median and last empty disk | 14, 27 s | 23, 43 s | 20, 35 s | 22, 38 s | 16, 27 s |
+| Storm: reads answered | 99.5% | 97% | 97.7% | 98.7% | 99.6% |
+| Heal: seconds until 99% of the reads are answered | 15 | 28 | 27 | 25 | 20 |
+| Handoffs/s and reads answered with a 50 s epoch | 798,000; 99.5% | | 661,000; 91% | | |
+| The same with a 20 s epoch | | | 674,000; 88% | | 732,000; 97% |
+| Age of the archive at the audit | Under an epoch | 11 minutes | Under an epoch | 11 minutes | Under an epoch |
+| Violations | None | **71 wrong answers** | None | None | None |
+
+The runs with short epochs began with the whole archive overdue, and had no audit. They show throughput, not timeliness.
+
+**Run 2 does not count.** Its readers started before the slowest machine had stored its share. They got "not found" for objects that did not exist yet, and the late import then replaced
+some of their overwrites. We restarted the readers; the 71 answers are from after that. All 13 objects that we looked up were in that machine's groups, and the 9 whose groups answered had last been
+written while it was importing. The audit covered 94 of 100 shards, and found nothing. Later runs waited for every import.
+
+**Run 2 also found a fault.** After the storm a peer needed 0.68% of a core, and the read p99 stayed at 1 s. Of 400 witnesses, 58 had no lease. A peer whose first check had been completed
+by late replies never made another, and as a witness marked each answer as isolated. Clients then compared views for about a third of their reads. With the fix, run 3 returned to 0.46% and 70 ms.
+
+## Profile
+
+Shares of one machine's samples in run 1, from `perf`:
+
+| | Steady | Storm |
+|---|---|---|
+| All 120 peers | 12.6% | 53.3% |
+| of which TLS handshakes and dials | 3.1% | 13.3% |
+| garbage collection, scheduler and `sysmon` of 120 Go runtimes | 4.3% | 12.8% |
+| reading and writing control messages | 1.8% | 5.3% |
+| sending, receiving and storing objects | 0.8% | 8.7% |
+| Raft, ledger and witness log | 0.7% | 4.2% |
+| Virtual network | 5.5% | 12.3% |
+| Kernel workers | 2.9% | 10.0% |
+| Load generator | 3.0% | 4.8% |
+
+A storm moves 6.7 million objects. At the 55 µs that a handoff costs among 100 connected peers, 400 cores would need about a second.
+Here nearly every batch of 250 objects needs one or two handshakes, and the machines peak at 490,000 to 600,000 handoffs a second. So the headroom is in handshakes and in the
+runtime's wakeups, not in the protocol. Larger batches would halve the handshakes, but coarsen the placement.
+
+## What remains
+
+- **The heal saturates the processors for 15 s.** In its first 30 s a peer makes 30 handshakes, a third of them for reads. Groups also replace 1,500 witnesses during and after the split, at 1.1 MB of snapshots for each peer.
+  Postponing repair while many groups lack a witness would save that, at the price of less redundancy in a real mass loss.
+- **Answered reads are slow in a split.** Their median was about 50 ms in run 1, and 1 to 2 s later. We suspect the [confirmation of leases](lease-confirmation.md), which changed in between.
+- **Overload still causes elections**, 19 in 30 s among 1,024 groups.
+- **Run 1 was the fastest.** Its storm had the same messages and handshakes for each peer as that of run 3, which points to the machines. A regression is not excluded.
