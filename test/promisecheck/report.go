@@ -46,8 +46,8 @@ func printSummary(history *record, output io.Writer) {
 	fmt.Fprintf(output, "%d faults: %v\n", len(faults), faultCounts)
 	fmt.Fprintf(output, "%d epochs of static names, %d probes, %d evacuated disks, %d destroyed copies, %d orders\n",
 		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
-	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups; group %d had %d superseded copies, survivor: %t\n",
-		len(history.RecoveryRuns), len(findRebuiltGroups(history)), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
+	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups, %d kept copies; group %d had %d superseded copies, survivor: %t\n",
+		len(history.RecoveryRuns), len(findRebuiltGroups(history)), len(history.Discards), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
 	fmt.Fprintf(output, "%d damaged files, %d rescues; %d revoked peers, paused: %t, survivor: %t, %d rebuilt groups\n", len(history.Damages), len(history.Rescues),
 		len(history.MassLoss.RevokedPeers), history.MassLoss.PausesPeers, history.MassLoss.HasSurvivor, len(history.MassLoss.RebuiltGroups))
 	fmt.Fprintf(output, "longest hold duration without a fault: %.1f s of %s\n", longestHoldDuration.Seconds(), history.Epoch+rotationGracePeriod)
