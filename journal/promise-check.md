@@ -271,3 +271,71 @@ a group that takes a put, is then rebuilt, and is reported without a generation 
 | `startLongHandoff` breaks its stream 125 ms later | Accepted. Its tests pass with the former timing too. |
 | `TestBrokenStreamCommitsTheDocumentsThatArrived` waits 12 s between attempts | As strict: the same assertion within the same timeout. |
 | `TestRepeatedStreamDoesNotReplaceFinishedCopy` also restarts the receiver; scripts instead of seeds catch some mutations | Stricter, and as strict. No seed test was removed. |
+
+# Fifth check: kept versions, confirmed leases and paced streams
+
+A reader who wrote none of the product repeated the check. It has one new check, of kept versions, so 24 in all. No limit or exemption was changed.
+
+| Promise | Coverage |
+|---|---|
+| P1 to P5, the meaning of answers, safe disks, orders, failing disks, rescue, recovery, salvage | As before |
+| A recovery keeps only doubtful versions | Partly. `--discard-all` precedes the count of copies, and removed 532 to 1,818 in a complete run. The check rejects only the last version written, and one whose object was read and then overwritten. |
+| A client with silent contacts beside revoked peers; stopped clocks; `--accept-stale`; `--save`; `alert --domain`; a damaged disk accepts nothing; roles; S3; two releases together | Only other tests |
+| 12,000 peers, the epoch of 10 minutes, a mean of 200 KB, lasting churn | Not this checker |
+
+## Runs
+
+Each had 20 of the 32 cores of a shared machine, and up to four ran at once. With 100 peers the full disk was omitted, because the mount was denied in that namespace.
+The schedule skips a fault that cannot start, so no single run has every kind; together they do.
+
+| Seed | Product | Links, peers, clients | Load average | Operations | Faults | Result |
+|---|---|---|---|---|---|---|
+| 60266953 | d307c92 | loopback, 24, 24 | 45 to 107 | 193,752 | 48 | **2 gets refused as `corrupt`,** a fault of the checker |
+| 793819128 | d307c92 | mixed, 24, 24 | 7 to 537 | 81,767 | 38 | **4 final reads refused after 3 s** |
+| 830658913 | 1236323 | loopback, 24, 24 | 9 to 160 | 154,708 | 40 | pass |
+| 747023247 | 1236323 | loopback, 100, 128 | 107 to 537 | 540,747 | 108 | pass |
+| 596260646 | 1236323 | home, 70% outbound-only, 36, 24 | 9 to 537 | 100,284 | 63 | pass |
+| 92427284 | 1236323 | mixed, 24, 24 | 9 to 537 | 35,685 | 39 | **1 evacuation over 64 s. Aborted in the recovery,** with `no_majority` |
+| 62823085 | 1d99ad9 | loopback, 24, 24 | 8 to 48 | 214,136 | 42 | pass |
+| 679606001 | 1d99ad9 | mixed, 24, 24 | 8 to 155 | 89,222 | 41 | pass |
+| 489878529 | d40d352 | mixed, 24, 24 | 6 to 45 | 114,583 | 47 | **4 evacuations over 64 s** |
+| 382307765 | d40d352 | home, 70% outbound-only, 36, 24 | 11 to 31 | 30,383 | 53 | Interrupted in the first final reading, for a newer commit |
+| 910168858 | e7863fa | mixed, 24, 24 | 5 to 43 | 83,905 | 40 | **No listing confirmed the rotation within 64 s** of the mass loss |
+| 357998012 | 3ba29ed | loopback, 100, 128 | 29 to 247 | 557,959 | 108 | pass |
+| 703725470 | 8be610f | loopback, 24, 24 | 39 to 224 | 257,457 | 42 | pass |
+
+Every history is linearizable, and no run shows a lost or duplicate copy. A comparison of 1236323 with 84893f1 on seed 92427284 was stopped after 12 s, for a newer commit.
+
+## Findings of the runs
+
+| Finding | Evidence | State |
+|---|---|---|
+| Witnesses in danger keep the log of the large group for over 64 s | They had no documents, and `danger` correctly exited with 4. With seed 489878529 the first successor had 5 Mbit/s, became the leader, and replaced nobody. Seed 92427284 missed the limit by 0.5 s. | **Open.** The third check found it too. |
+| A rebuilt group of 8,000 objects answers too slowly | With seed 92427284 it reported no status for about 50 s. With 910168858 `ls --timeout 5s` failed, although every object had rotated by the final reading. Both bootstrap members had 5 Mbit/s. | **Open.** 59fbfd4 removes repeated `Adopt` entries, and preceded the second run. |
+| `recover-group` called that closed group "not rebuilt", with exit code 1 | Seed 92427284 | Fixed in 4a73547 |
+| Four reads from two running, outbound-only holders are refused | A ping took over 1.5 s, while other reads from those holders took up to 2.5 s. | **Open.** The cause is unknown, and it did not recur. |
+| The checker cannot attribute an injected read error | Both errors name the file that had the fault. The copies arrived and left during it, so `isExplainedByDamage` has no sign of them. Both were read intact later. | Unchanged, so it can recur. |
+
+The first two probably share a cause: a leader stays on a slow uplink, since 549ed84 removed its transfer to a better link. No experiment has tested that.
+
+## Review of the last changes
+
+| Change | Verdict |
+|---|---|
+| a326daf, the confirmation in a second call | **A stale read, fixed in 1d99ad9.** See below. |
+| b12698d, 59a5c1b, a9a337a, 8ff1c23 | No fault found by reading. |
+| 38449d7, the salvage check after seed 591 | Accepted. The trace shows revoked peers commit the store and only then learn of their revocation, so the old check demanded a version that they had replaced. At 25fc366 the seed fails with the old check and passes with the new one, which fails if kept copies do not evacuate. The promise is narrower: the document stays refused, and its successor is only kept. The branch for a delete has no script. |
+| ea47f9f, kept versions and the survivor | Stricter: nothing had filled `origins`. Its one exemption is for the spare copies of a withheld version. |
+| `TestPeerCostDoesNotGrowWithThePopulation` in 8f978d2 and 2c0bdad | **Weaker.** The limit of 1.3 is restored, but the workload has a third of the objects. Counting handshakes from no connections is sound. |
+
+| Growth of a storm's messages and handshakes, for 4 times the peers | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| The former test | **1.45, 1.66** | 1.24, 1.27 | 1.00, 1.03 |
+| The new one with the former 6 objects for each peer | **1.33, 1.36** | 1.16, 1.21 | 1.17, 1.14 |
+| The new one | 1.27, 1.17 | 1.17, 1.08 | 1.15, 0.99 |
+
+**The stale read.** Three pending confirmations stopped a poll from doubling the contacts that it asks. Resumed revoked witnesses delay theirs for longer than the grace period,
+so a client whose next contacts were silent never asked an informed one that it could reach. With 24 contacts, of which 1, 2 or 4 informed ones answered,
+25, 12 and 3 of 40 simulator seeds read the overwritten version. None did before a326daf, or with the fix.
+An older limit of 32 concurrent calls had the same effect with 48 contacts, in 3 of 20 seeds. It is now 64.
+A contact that is asked in the last doubling still has less than the 1.5 s that docs/promises.md states. `spec/standing.pml` assumes that every contact is asked, so it shows none of this.
