@@ -302,6 +302,7 @@ The schedule skips a fault that cannot start, so no single run has every kind; t
 | 382307765 | d40d352 | home, 70% outbound-only, 36, 24 | 11 to 31 | 30,383 | 53 | Interrupted in the first final reading, for a newer commit |
 | 910168858 | e7863fa | mixed, 24, 24 | 5 to 43 | 83,905 | 40 | **No listing confirmed the rotation within 64 s** of the mass loss |
 | 357998012 | 3ba29ed | loopback, 100, 128 | 29 to 247 | 557,959 | 108 | pass |
+| 313461622 | 3ba29ed | home, 70% outbound-only, 36, 24 | 11 to 252 | 87,177 | 56 | **1 final read refused after 3 s** |
 | 703725470 | 8be610f | loopback, 24, 24 | 39 to 224 | 257,457 | 42 | pass |
 
 Every history is linearizable, and no run shows a lost or duplicate copy. A comparison of 1236323 with 84893f1 on seed 92427284 was stopped after 12 s, for a newer commit.
@@ -313,7 +314,7 @@ Every history is linearizable, and no run shows a lost or duplicate copy. A comp
 | Witnesses in danger keep the log of the large group for over 64 s | They had no documents, and `danger` correctly exited with 4. With seed 489878529 the first successor had 5 Mbit/s, became the leader, and replaced nobody. Seed 92427284 missed the limit by 0.5 s. | **Open.** The third check found it too. |
 | A rebuilt group of 8,000 objects answers too slowly | With seed 92427284 it reported no status for about 50 s. With 910168858 `ls --timeout 5s` failed, although every object had rotated by the final reading. Both bootstrap members had 5 Mbit/s. | **Open.** 59fbfd4 removes repeated `Adopt` entries, and preceded the second run. |
 | `recover-group` called that closed group "not rebuilt", with exit code 1 | Seed 92427284 | Fixed in 4a73547 |
-| Four reads from two running, outbound-only holders are refused | A ping took over 1.5 s, while other reads from those holders took up to 2.5 s. | **Open.** The cause is unknown, and it did not recur. |
+| Five reads from three running, outbound-only holders are refused after 3 s | Other reads from those holders took up to 3.6 s at that time, instead of 0.4 s. In four cases a ping took over 1.5 s. The fifth lacked the confirmation of its group, at a load average under 35. | **Open.** A large read may fill the path; that is unproven. |
 | The checker cannot attribute an injected read error | Both errors name the file that had the fault. The copies arrived and left during it, so `isExplainedByDamage` has no sign of them. Both were read intact later. | Unchanged, so it can recur. |
 
 The first two probably share a cause: a leader stays on a slow uplink, since 549ed84 removed its transfer to a better link. No experiment has tested that.
