@@ -33,6 +33,23 @@ written while it was importing. The audit covered 94 of 100 shards, and found no
 **Run 2 also found a fault.** After the storm a peer needed 0.68% of a core, and the read p99 stayed at 1 s. Of 400 witnesses, 58 had no lease. A peer whose first check had been completed
 by late replies never made another, and as a witness marked each answer as isolated. Clients then compared views for about a third of their reads. With the fix, run 3 returned to 0.46% and 70 ms.
 
+## On 1,000 machines
+
+One run at `3ba29ed` had 12 peers and a load generator on each one-core machine. It lasted 170 s: an alert at 12 s, a 60/40 split from about 60 to 125 s, and power loss on 50 machines at about its end.
+It had no whole epoch, no short epoch and no mass loss. **It failed, and does not count.**
+
+| | Result |
+|---|---|
+| Storm | Half the disks were empty after 28 to 31 s. The rest ran into the split, and 97 of the 1,906 peers that had begun were not empty at the end. Reads fell to 80%. |
+| Heal | 9 to 41% of the reads were answered in the 40 s that remained, and 138 groups still had no sampled majority. |
+| Wrong answers | 214, all "not found". The 213 whose names were recorded belong to four groups, whose import our script had interrupted. |
+| Audit | 472 of 1,000 shards ended in time, with no missing object and **1,536 duplicates**. Every recorded example was on one of two machines. |
+| Read-back | 323 objects were refused. |
+
+The virtual network lost links by itself: 2 machines were partly unreachable before the faults, and 12 at the end, among them those two. A sender that is cut off keeps its copy,
+which would explain the duplicates, but we could not confirm that they were wiped later. The slow recovery is unexplained. It is much worse than on 100 machines.
+One difference is that 1,000 clients, not 100, compare views and pull the directory.
+
 ## Profile
 
 Shares of one machine's samples in run 1, from `perf`:
@@ -60,3 +77,4 @@ runtime's wakeups, not in the protocol. Larger batches would halve the handshake
 - **Answered reads are slow in a split.** Their median was about 50 ms in run 1, and 1 to 2 s later. We suspect the [confirmation of leases](lease-confirmation.md), which changed in between.
 - **Overload still causes elections**, 19 in 30 s among 1,024 groups.
 - **Run 1 was the fastest.** Its storm had the same messages and handshakes for each peer as that of run 3, which points to the machines. A regression is not excluded.
+- **`beb9c8a` has not run at this size.** It sends fewer routes, and in the simulator directories then agree up to 15 s later after a heal.
