@@ -33,21 +33,10 @@ func TestPendingConfirmationsDoNotStopTheSearchForAnInformedContact(t *testing.T
 }
 
 func readBesideSilentContacts(c *cluster, stopsClocks bool, reachableCount int) {
-	c.setRotationPaused(true)
-	c.loadObjects(smallObjectSize)
-	c.RunFor(time.Minute)
-	s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, append(c.listWitnesses(), c.getHolder(c.objects[0])), true}
-	removeCut, pausedAt := c.isolateHosts(s.absent...), c.GetNow()
-	var cache []protocol.PeerRecord
-	for _, h := range s.absent {
-		h.process.Pause()
-		cache = append(cache, h.record)
-	}
-	c.RunFor(time.Minute)
-	s.recoverGroup(true)
+	paused, cache, pausedAt, removeCut := c.recoverPausedGroup()
 	stored := c.assertResult(c.storeFirstObject(), resultOK)
 	removeCut()
-	for _, h := range s.absent {
+	for _, h := range paused {
 		if stopsClocks {
 			h.process.RewindClocks(c.GetNow() - pausedAt)
 		}

@@ -7,22 +7,27 @@ import (
 	"custody/internal/protocol"
 )
 
-// runBesideResumedGroup pauses the witnesses and the holder with their clocks, recovers the group, overwrites the object,
-// and resumes them. It expects the reader that startReader returns to get the new version, although informed peers answer 500 ms late.
-func runBesideResumedGroup(c *cluster, startReader func(cache []protocol.PeerRecord, removeCut func()) *client) {
+// recoverPausedGroup isolates and pauses the witnesses and the holder, and recovers their group. cache has their records.
+func (c *cluster) recoverPausedGroup() (paused []*host, cache []protocol.PeerRecord, pausedAt time.Duration, removeCut func()) {
 	c.setRotationPaused(true)
 	c.loadObjects(smallObjectSize)
 	c.RunFor(time.Minute)
 	s := &revocationScenario{isRevoked: true, absent: append(c.listWitnesses(), c.getHolder(c.objects[0]))}
 	s.recoveryScenario = recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}
-	removeCut, pausedAt := c.isolateHosts(s.absent...), c.GetNow()
-	var cache []protocol.PeerRecord
+	removeCut, pausedAt = c.isolateHosts(s.absent...), c.GetNow()
 	for _, h := range s.absent {
 		h.process.Pause()
 		cache = append(cache, h.record)
 	}
 	c.RunFor(time.Minute)
 	s.recoverGroup(true)
+	return s.absent, cache, pausedAt, removeCut
+}
+
+// runBesideResumedGroup pauses the witnesses and the holder with their clocks, recovers the group, overwrites the object,
+// and resumes them. It expects the reader that startReader returns to get the new version, although informed peers answer 500 ms late.
+func runBesideResumedGroup(c *cluster, startReader func(cache []protocol.PeerRecord, removeCut func()) *client) {
+	paused, cache, pausedAt, removeCut := c.recoverPausedGroup()
 	stored := c.assertResult(c.storeFirstObject(), resultOK)
 
 	c.Intercept = func(from, to protocol.PeerID, _ protocol.Envelope, deliver func()) bool {
@@ -32,7 +37,7 @@ func runBesideResumedGroup(c *cluster, startReader func(cache []protocol.PeerRec
 		}
 		return isDelayed
 	}
-	for _, h := range s.absent {
+	for _, h := range paused {
 		h.process.RewindClocks(c.GetNow() - pausedAt)
 		h.process.Resume()
 	}
