@@ -46,7 +46,7 @@ func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err 
 	if len(pages) == 0 {
 		return false, s.labels.zeroExtents(slots)
 	}
-	backup, err := s.allocator.reserveBackup(int64(len(pages)))
+	backup, err := s.acquireBackup(int64(len(pages)))
 	if err != nil {
 		return false, s.labels.zeroExtents(slots)
 	}
@@ -66,6 +66,17 @@ func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err 
 		s.staleBackups = append(s.staleBackups, stale)
 	}
 	return err == nil, err
+}
+
+// acquireBackup prefers the pages of a stale backup, so that the retries of a failing wipe allocate none. It requires wipeMutex.
+func (s *Store) acquireBackup(length int64) (extent, error) {
+	for index, stale := range s.staleBackups {
+		if stale.getLength() >= length {
+			s.staleBackups = slices.Delete(s.staleBackups, index, index+1)
+			return stale.extent, nil
+		}
+	}
+	return s.allocator.reserveBackup(length)
 }
 
 func (s *Store) eraseBackup(backup extent) error {

@@ -27,3 +27,15 @@ func TestWipeAfterFailedFsyncErasesTheBackupOfItsKey(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriesOfAFailingWipeReuseOneBackup(t *testing.T) {
+	store := openRecordedStore(t, func() {})
+	labels := storeObjects(t, store.Store, 1, 100, 100)
+	for range 20 {
+		store.labelFile.nextSyncErr = syscall.EIO
+		testassert.RequireErrorIs(t, store.Wipe(testGroup, getRefs(labels[0])), syscall.EIO)
+	}
+	requireEqual(t, "stale backup count", len(store.staleBackups), 1)
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+	store.checkCrashStates(t, expectation{labels[0]: false, labels[1]: true})
+}
