@@ -22,7 +22,7 @@ linters:
         core:
           files: ["**/internal/core/**", "!$test"]
           list-mode: lax
-          allow: [custody/internal/core, custody/internal/protocol, custody/internal/base/units, net/netip]
+          allow: [custody/internal/core, custody/internal/protocol, custody/internal/base/tokenbucket, custody/internal/base/units, net/netip]
           deny:
             - {pkg: custody, desc: the core reaches other layers only through interfaces}
             - {pkg: os, desc: the core performs no I/O}

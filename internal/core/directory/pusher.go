@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"custody/internal/base/tokenbucket"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -34,7 +35,7 @@ type pusher struct {
 	overlay *overlay
 	timer   *reactor.Timer
 
-	recordBudget, routeBudget pushBudget
+	recordBudget, routeBudget tokenbucket.Bucket
 
 	queue    []entryKey
 	isQueued map[entryKey]bool
@@ -67,17 +68,17 @@ func (p *pusher) enqueueChange(key entryKey, class pushClass) {
 	case class == pushNever:
 		return
 	case p.isQueued[key]:
-	case class == pushAlways || budget.takeToken(now):
+	case class == pushAlways || budget.TakeToken(now):
 		p.queue, p.isQueued[key] = append(p.queue, key), true
 	default:
 		if key.kind == ChangeRoute {
 			// During a backlog, each new token would cost one message per link for a single route that exchanges also deliver.
-			budget.restartRefill(now)
+			budget.RestartRefill(now)
 		}
 		p.overlay.expediteExchange()
 		return
 	}
-	if class == pushAlways || class == pushUrgent && budget.countUsedTokens(now) <= maxUrgentTokenCount {
+	if class == pushAlways || class == pushUrgent && budget.CountUsedTokens(now) <= maxUrgentTokenCount {
 		p.timer.RunWithin(urgentDelay)
 	} else if !p.timer.IsRunning() {
 		p.timer.Reset(p.reactor.AddJitter(batchDelay))

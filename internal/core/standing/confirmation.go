@@ -1,12 +1,13 @@
 package standing
 
-import "time"
+import (
+	"time"
 
-// Clients together can start one check in each confirmationInterval, after a burst of confirmationBurstCount.
-const (
-	confirmationInterval   = time.Second
-	confirmationBurstCount = 10
+	"custody/internal/base/tokenbucket"
 )
+
+// Each check that clients start takes one token.
+var confirmationBudget = tokenbucket.Bucket{Capacity: 10, RefillInterval: time.Second}
 
 // confirmLease passes to done whether most of the sample answered a check that began after this call.
 // No clock shows the pause of a virtual machine, so the lease alone may predate a revocation.
@@ -26,14 +27,14 @@ func (m *Monitor) hasFailedCheck() bool {
 
 func (m *Monitor) scheduleConfirmation() {
 	if len(m.confirmations) > 0 && m.current.hasEnded && m.retryCount == 0 {
-		m.checkTimer.RunWithin(max(0, m.budgetFullAt-(confirmationBurstCount-1)*confirmationInterval-m.reactor.GetNow()))
+		m.checkTimer.RunWithin(m.confirmationBudget.GetDelay(m.reactor.GetNow()))
 	}
 }
 
 // takeConfirmations returns the calls of confirmLease that a new check answers, and charges that check to the budget.
 func (m *Monitor) takeConfirmations() (confirmations []func(bool)) {
 	if confirmations, m.confirmations = m.confirmations, nil; len(confirmations) > 0 {
-		m.budgetFullAt = max(m.budgetFullAt, m.reactor.GetNow()) + confirmationInterval
+		m.confirmationBudget.ChargeTokens(m.reactor.GetNow(), 1)
 	}
 	if m.current != nil {
 		confirmations = append(confirmations, m.current.confirmations...)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/base/tokenbucket"
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
@@ -63,8 +64,8 @@ type Monitor struct {
 	tickedAtWallTime protocol.Timestamp
 
 	// confirmations wait for a check that has not started.
-	confirmations []func(isConnected bool)
-	budgetFullAt  reactor.Instant // When clients can start a whole burst of checks again.
+	confirmations      []func(isConnected bool)
+	confirmationBudget tokenbucket.Bucket
 
 	// heldRequests are the group requests that wait for the first check after a pause, during which isResuming is set.
 	heldRequests []func()
@@ -93,7 +94,7 @@ type check struct {
 // NewMonitor starts the first check. The handler of GroupRequest must already be registered.
 func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, router *routing.Router) *Monitor {
 	m := &Monitor{reactor: r, table: table, gossip: gossip, router: router, tickedAt: r.GetNow(), tickedAtWallTime: r.Clock.GetWallTime()}
-	m.checkTimer = r.NewTimer(m.repeatCheck)
+	m.checkTimer, m.confirmationBudget = r.NewTimer(m.repeatCheck), confirmationBudget
 	var ticker *reactor.Timer
 	ticker = r.RunAfter(tickInterval, func() {
 		ticker.Reset(tickInterval)

@@ -24,7 +24,7 @@ func Open(directory string, options Options) (*Store, []Batch, error) {
 }
 
 func openStore(directory string, options Options, wrapFile func(systemFile) diskFile) (*Store, []Batch, error) {
-	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}}
+	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}, readBackBudget: newReadBackBudget()}
 	var batches []Batch
 	err := store.openFiles(directory, options, wrapFile)
 	if err == nil {

@@ -3,6 +3,8 @@ package blobstore
 import (
 	"sync"
 	"time"
+
+	"custody/internal/base/tokenbucket"
 )
 
 // A disk that reads minReadBackRate has every batch read back. Beyond that allowance a store spends at most
@@ -12,12 +14,18 @@ const (
 	minReadBackRate   = 20e6 // Bytes per second.
 	readBackTimeRatio = 20
 	readBackBurst     = 250 * time.Millisecond
+	maxReadBackDebt   = 3 * readBackBurst
 )
 
 // readBackBudget is a token bucket of time. It is safe for concurrent use.
 type readBackBudget struct {
-	mutex  sync.Mutex
-	fullAt time.Time
+	mutex       sync.Mutex
+	createdAt   time.Time
+	nanoseconds tokenbucket.Bucket
+}
+
+func newReadBackBudget() *readBackBudget {
+	return &readBackBudget{createdAt: time.Now(), nanoseconds: tokenbucket.Bucket{Capacity: int(readBackBurst), RefillInterval: readBackTimeRatio * time.Nanosecond}}
 }
 
 // runCheck returns nil without running readBack if the budget is exhausted.
@@ -37,10 +45,9 @@ func (b *readBackBudget) runCheck(byteCount int64, readBack func() error) error 
 
 // chargeDuration reports whether any budget remains. It caps the debt, so that one stall suspends the checks only briefly.
 func (b *readBackBudget) chargeDuration(duration time.Duration) bool {
-	const refillDuration = readBackTimeRatio * readBackBurst
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	debt := min(max(time.Until(b.fullAt), 0)+readBackTimeRatio*duration, 3*refillDuration)
-	b.fullAt = time.Now().Add(debt)
-	return debt < refillDuration
+	now := time.Since(b.createdAt)
+	b.nanoseconds.ChargeTokens(now, int(min(duration, maxReadBackDebt-time.Duration(b.nanoseconds.CountUsedTokens(now)))))
+	return b.nanoseconds.GetDelay(now) == 0
 }

@@ -18,7 +18,7 @@ func TestReadBackBudgetSamplesOnlyASaturatedDisk(t *testing.T) {
 		{1e3, 500 * time.Millisecond, 90, 110},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var budget readBackBudget
+			budget := newReadBackBudget()
 			checkedCount, ticks := 0, time.Tick(time.Second)
 			for range batchCount {
 				<-ticks

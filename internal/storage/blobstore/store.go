@@ -82,7 +82,7 @@ type Store struct {
 	files           []systemFile
 	labels, objects sharedFile
 	allocator       allocator
-	readBackBudget  readBackBudget
+	readBackBudget  *readBackBudget
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
