@@ -7,8 +7,10 @@ gateway_address=127.0.0.1:$((base_port + 1))
 run_directory=$(mktemp -d)
 server_pids=()
 
+# stop_servers [PID...] first kills the given processes, which are frozen and would ignore SIGTERM.
 stop_servers() {
   local exit_code=$?
+  (($# == 0)) || kill -KILL "$@" || true
   ((${#server_pids[@]} == 0)) || kill "${server_pids[@]}" || true
   wait
   ((exit_code == 0)) || tail -n 20 "$run_directory"/*.log >&2
