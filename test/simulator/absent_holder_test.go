@@ -50,3 +50,21 @@ func TestReadReachesADistantHolderAfterItsReturn(t *testing.T) {
 		}
 	})
 }
+
+func TestListedHolderCostsFewRoundTripsAndIsReadAtItsReturn(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.peerCount = 40
+	runPausedScript(t, size, func(c *cluster) {
+		c.Conditions.MaxLatency = 5 * time.Millisecond
+		holder := c.getHolder(c.objects[0])
+		holder.process.Pause()
+		c.RunFor(5 * time.Minute)
+		readers := []*client{c.startClient(protocol.RoleReader), c.startClient(protocol.RoleReader)}
+		code, duration := c.measureRead(readers[0], false)
+		c.assertTrue(code == protocol.CodeHolderUnreachable && duration < 200*time.Millisecond, "the read had code %s after %s, expected a refusal within 200 ms", code, duration)
+		holder.process.Resume()
+		code, _ = c.measureRead(readers[1], false)
+		c.assertTrue(code == protocol.CodeOK, "the read at the holder's return had code %s, expected success", code)
+	})
+}

@@ -15,11 +15,16 @@ const (
 	presenceTimeout = 5 * time.Second
 	// absenceLifetime is the time after its last evidence at which an absence is discarded.
 	absenceLifetime = 10 * time.Minute
-	// absenceWait is the wait for the ping of an absent peer. A refusal, with the group's confirmation, then takes under a second.
-	absenceWait = 750 * time.Millisecond
-	// recentAbsenceAge is the age up to which evidence shortens the wait for a ping to absenceWait.
+	// maxAbsenceWait is the wait for the ping of a peer that has just failed. A refusal, with the group's confirmation, then takes under a second.
+	maxAbsenceWait = 750 * time.Millisecond
+	// A peer that a witness lists as absent gets the time of a handshake and a reply: listedWaitFactor typical latencies, and at least minAbsenceWait.
+	listedWaitFactor = 4
+	minAbsenceWait   = 20 * time.Millisecond
+	// recentAbsenceAge is the age up to which evidence shortens the wait for a ping.
 	// A peer with older evidence may have returned, and a new connection to it can take seconds.
 	recentAbsenceAge = 3 * time.Second
+	// maxListingDelay is the time in which the return of a peer reaches the directories of the witnesses.
+	maxListingDelay = time.Minute
 )
 
 var errPeerAbsent = errors.New("it answers no ping")
@@ -31,27 +36,52 @@ type presenceCheck struct {
 	err       error          // Not nil once the timer has expired.
 }
 
-// markAbsent records that a witness lists peer as absent, or that it has not answered this client.
-// That only shortens the wait for the peer: no read is refused without an unanswered ping.
-func (c *Client) markAbsent(peer protocol.PeerID) {
-	if _, isMarked := c.absences[peer]; !isMarked {
-		maps.DeleteFunc(c.absences, func(marked protocol.PeerID, _ reactor.Instant) bool { return !c.isAbsent(marked) })
+// absence has the times until which the evidence that a peer is away is recent.
+// Evidence only shortens the wait for the peer: no read is refused without an unanswered ping.
+type absence struct {
+	listedUntil reactor.Instant // A witness lists the peer as absent.
+	failedUntil reactor.Instant // The peer has not answered this client.
+	// The peer has answered after an absence, so a listing may be outdated.
+	returnedUntil reactor.Instant
+}
+
+func (c *Client) updateAbsence(peer protocol.PeerID, update func(evidence *absence, recentUntil reactor.Instant)) {
+	now := c.reactor.GetNow()
+	evidence, isRecorded := c.absences[peer]
+	if !isRecorded {
+		maps.DeleteFunc(c.absences, func(other protocol.PeerID, recorded absence) bool {
+			return !c.isAbsent(other) && recorded.returnedUntil <= now
+		})
 	}
-	c.absences[peer] = c.reactor.GetNow()
+	update(&evidence, now+recentAbsenceAge)
+	c.absences[peer] = evidence
 }
 
-func (c *Client) isAbsent(peer protocol.PeerID) bool {
-	return c.isMarkedAfter(peer, c.reactor.GetNow()-absenceLifetime)
-}
-
-func (c *Client) isMarkedAfter(peer protocol.PeerID, instant reactor.Instant) bool {
-	markedAt, isMarked := c.absences[peer]
-	return isMarked && markedAt > instant
+func (c *Client) markAbsent(peer protocol.PeerID) {
+	c.updateAbsence(peer, func(evidence *absence, recentUntil reactor.Instant) { evidence.failedUntil = recentUntil })
 }
 
 func (c *Client) recordLocation(location *protocol.Location) {
 	if location.IsHolderAbsent {
-		c.markAbsent(location.Holder)
+		c.updateAbsence(location.Holder, func(evidence *absence, recentUntil reactor.Instant) { evidence.listedUntil = recentUntil })
+	}
+}
+
+func (c *Client) isAbsent(peer protocol.PeerID) bool {
+	evidence := c.absences[peer]
+	recentUntil := max(evidence.listedUntil, evidence.failedUntil)
+	return recentUntil != 0 && c.reactor.GetNow() < recentUntil+absenceLifetime
+}
+
+// getPresenceWait returns how long callers wait for a ping that was sent at requestedAt.
+func (c *Client) getPresenceWait(peer protocol.PeerID, requestedAt reactor.Instant) time.Duration {
+	switch evidence, longest := c.absences[peer], c.reactor.ScaleTimeout(maxAbsenceWait); {
+	case evidence.listedUntil > requestedAt && evidence.returnedUntil <= requestedAt:
+		return min(max(listedWaitFactor*c.reactor.GetLatency(), minAbsenceWait), longest)
+	case max(evidence.listedUntil, evidence.failedUntil) > requestedAt:
+		return longest
+	default:
+		return absenceLifetime // The timeout of the ping ends the wait.
 	}
 }
 
@@ -68,19 +98,21 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 	}
 	check := &presenceCheck{callbacks: []func(error){done}}
 	requestedAt := c.reactor.GetNow()
-	check.timer = c.reactor.RunAfter(c.reactor.ScaleTimeout(absenceWait), func() {
-		if c.isMarkedAfter(peer, requestedAt-recentAbsenceAge) {
-			check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
+	updateWait := func() {
+		if remaining := requestedAt + c.getPresenceWait(peer, requestedAt) - c.reactor.GetNow(); remaining > 0 {
+			check.timer.Reset(remaining)
 		} else {
-			check.timer.Reset(noWaitCheckInterval)
+			check.reportResult(ClassifyError(protocol.CodeUnreachable, errPeerAbsent, "peer %s is absent", peer))
 		}
-	})
-	c.presenceChecks[peer] = check
+	}
+	check.timer, c.presenceChecks[peer] = c.reactor.NewTimer(updateWait), check
+	updateWait()
 	c.sendPresencePing(peer, check, requestedAt+presenceTimeout, c.reactor.IsConnected(peer))
-	if !c.isMarkedAfter(peer, requestedAt-recentAbsenceAge) && heldObject != (protocol.ObjectID{}) {
+	if c.absences[peer].listedUntil <= requestedAt && heldObject != (protocol.ObjectID{}) {
 		routing.Call(c.router, c.getGroup(heldObject), &protocol.Locate{Object: heldObject}, presenceTimeout, func(location *protocol.Location, err error) {
 			if err == nil && c.presenceChecks[peer] == check {
 				c.recordLocation(location)
+				updateWait()
 			}
 		})
 	}
@@ -92,7 +124,9 @@ func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, de
 		switch code := protocol.GetCode(err); {
 		case err == nil || code == protocol.CodeOverloaded || code == protocol.CodeDenied: // A refusal is an answer.
 			err = nil
-			delete(c.absences, peer)
+			if c.isAbsent(peer) {
+				c.absences[peer] = absence{returnedUntil: c.reactor.GetNow() + maxListingDelay}
+			}
 		case mayRepeat && c.reactor.GetNow() < deadline:
 			c.sendPresencePing(peer, check, deadline, false)
 			return

@@ -43,7 +43,7 @@ type Client struct {
 	writeQueues map[protocol.GroupID]*writeQueue // Only those of the groups that are preparing a store.
 	pings       map[pingKey][]func(error)
 
-	absences       map[protocol.PeerID]reactor.Instant // The time of the last evidence.
+	absences       map[protocol.PeerID]absence
 	presenceChecks map[protocol.PeerID]*presenceCheck
 }
 
@@ -58,7 +58,7 @@ func NewClient(config Config) *Client {
 		writeQueues: map[protocol.GroupID]*writeQueue{},
 		pings:       map[pingKey][]func(error){},
 
-		absences: map[protocol.PeerID]reactor.Instant{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
+		absences: map[protocol.PeerID]absence{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
 	}
 }
 
