@@ -72,3 +72,18 @@ func joinBehindBlackHole(t *testing.T, c *testcluster.Cluster, spec homenet.Spec
 	c.UpdateRouter(peer, func(router *homenet.Router) { router.MaxPacketSize = 1492 })
 	return peer, held
 }
+
+func TestSecondAddressIsWithdrawnWhenItFails(t *testing.T) {
+	t.Parallel()
+	homes := homenet.Population{AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homes, func(c *testcluster.Cluster) {
+		peers := c.GetPeers()
+		for _, peer := range peers {
+			waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" })
+		}
+		c.UpdateRouter(peers[0], func(router *homenet.Router) { router.AllowsInboundIPv6 = false })
+		waitForRecord(c, peers[0], func(reachability protocol.Reachability) bool {
+			return reachability.SecondAddress == "" && isDialable(reachability)
+		})
+	})
+}

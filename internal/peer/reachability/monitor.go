@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// portCheckInterval is the period of a dialable peer's cheap check, which one observer answers on an open connection.
+	// portCheckInterval is the period of the cheap check of each announced address, which one observer answers on an open connection.
 	portCheckInterval = 20 * time.Second
 	// fullCheckInterval also renews the port mapping.
 	fullCheckInterval = 10 * time.Minute
@@ -68,12 +68,15 @@ type Monitor struct {
 	mapping       *portmap.Mapping
 	nextMappingAt time.Time
 	failureCount  int
-	portObserver  protocol.PeerID
+	portObservers map[transport.Family]protocol.PeerID
 }
 
 // NewMonitor returns a Monitor that only answers CollectObservations until Run is called.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{Config: config, checkRequests: make(chan struct{}, 1), relayRequests: make(chan struct{}, 1)}
+	return &Monitor{
+		Config: config, checkRequests: make(chan struct{}, 1), relayRequests: make(chan struct{}, 1),
+		portObservers: map[transport.Family]protocol.PeerID{},
+	}
 }
 
 // Run returns when ctx has ended and the port mapping is removed.
@@ -114,8 +117,12 @@ func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
 		if m.mapping != nil && m.mapping.IsRenewalDue(time.Now()) {
 			m.renewMapping(ctx)
 		}
-		if self := m.getSelf(); !self.Reachability.IsOutboundOnly && m.isPortClosed(ctx, self.Address) {
+		self := m.getSelf()
+		if !self.Reachability.IsOutboundOnly && m.isPortClosed(ctx, self.Address, transport.FamilyAny) {
 			m.failureCount++
+			return
+		}
+		if second := self.Reachability.SecondAddress; second != "" && m.isPortClosed(ctx, second, getFamily(second)) {
 			return
 		}
 	}

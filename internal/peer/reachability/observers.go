@@ -31,11 +31,8 @@ type Observation struct {
 
 // CollectObservations asks a few peers to connect to the announced port, at the IP address from which they see this peer.
 func (m *Monitor) CollectObservations(ctx context.Context) []Observation {
-	announced, family := m.getSelf().Address, transport.FamilyIPv6
-	if hasFamily(announced, transport.FamilyIPv4) {
-		family = transport.FamilyIPv4
-	}
-	return m.observeFamily(ctx, family, getPort(announced))
+	announced := m.getSelf().Address
+	return m.observeFamily(ctx, getFamily(announced), getPort(announced))
 }
 
 func (m *Monitor) observeFamily(ctx context.Context, family transport.Family, port uint16) []Observation {
@@ -103,6 +100,14 @@ func hasFamily(address string, family transport.Family) bool {
 	return address != "" && (err != nil || family == transport.FamilyAny || literal.Addr().Is4() == (family == transport.FamilyIPv4))
 }
 
+// getFamily returns FamilyIPv4 for a host name.
+func getFamily(address string) transport.Family {
+	if hasFamily(address, transport.FamilyIPv4) {
+		return transport.FamilyIPv4
+	}
+	return transport.FamilyIPv6
+}
+
 // chooseObservers falls back to outbound-only peers, so that an archive recovers if all have failed their checks at once.
 func (m *Monitor) chooseObservers(count int, family transport.Family) []protocol.PeerRecord {
 	observers := m.choosePeers(count, func(record protocol.PeerRecord) bool {
@@ -136,24 +141,24 @@ func (m *Monitor) choosePeers(count int, isAllowed func(protocol.PeerRecord) boo
 	return chosen[:min(len(chosen), count)]
 }
 
-// isPortClosed is the cheap check. It keeps its observer for as long as that answers.
-func (m *Monitor) isPortClosed(ctx context.Context, address string) bool {
-	if m.portObserver == 0 {
-		observers := m.chooseObservers(1, transport.FamilyAny)
+// isPortClosed is the cheap check. It keeps its observer of family for as long as that answers.
+func (m *Monitor) isPortClosed(ctx context.Context, address string, family transport.Family) bool {
+	if m.portObservers[family] == 0 {
+		observers := m.chooseObservers(1, family)
 		if len(observers) == 0 {
 			return false
 		}
-		m.portObserver = observers[0].ID
+		m.portObservers[family] = observers[0].ID
 	}
 	replies := make(chan *protocol.DialBackResult, 1)
 	m.Host.Run(func() {
 		query := &protocol.DialBack{DialAddress: address, SkipsHandshake: true}
-		reactor.Call(m.Host.Reactor, m.portObserver, query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
+		reactor.Call(m.Host.Reactor, m.portObservers[family], query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
 	})
 	select {
 	case reply := <-replies:
 		if reply == nil || reply.DialError != "" {
-			m.portObserver = 0
+			delete(m.portObservers, family)
 		}
 		return reply != nil && reply.DialError != ""
 	case <-ctx.Done():
