@@ -41,7 +41,7 @@ An administrator needs the CA key. Its earlier orders stand, and its later ones 
 
 Each line of FILE starts with an ID, or with a peer's host:port.
 
---absent-for selects every peer that has not answered for that long. Until it is revoked, an absent peer can return
+--absent-for selects every peer that has been listed as absent for that long. Until it is revoked, such a peer can return
 with its documents, and counts in the quorum of 'custody recover-group'.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			selectsAbsent := command.Flags().Changed("absent-for")
@@ -67,6 +67,9 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 		ids, err := options.resolveIDs(app, archive, arguments)
 		if err != nil {
 			return err
+		}
+		if options.absenceDuration > 0 {
+			app.printNotice("--absent-for omits the peers that 'custody peers' shows as unreachable. After a mass failure they become absent only in about two days.")
 		}
 		if options.isDryRun {
 			return previewRevoke(ctx, app, archive, options.absenceDuration, ids)
@@ -120,7 +123,7 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 	if options.absenceDuration == 0 {
 		revocations, err = archive.RevokeIDs(ctx, parameters, ids...)
 	} else if revocations, err = archive.RevokeAbsentPeers(ctx, options.absenceDuration, options.isForced); err == nil && len(revocations) == 0 {
-		app.printNotice("No peer has been absent for %s.", options.absenceDuration)
+		app.printNotice("No peer has been listed as absent for %s.", options.absenceDuration)
 	}
 	if errors.Is(err, admin.ErrPeerInUse) {
 		return newExitError(exitRefused, errorPeerInUse, "%w", err)
