@@ -70,6 +70,8 @@ func TestHolderCountsOverdueCopiesThatCouldMove(t *testing.T) {
 		holder := c.getHolder(c.objects[0])
 		c.assertTrue(holder.node.Holder.GetStatus().OverdueCount == 0, "the copy is overdue within its grace period")
 		c.waitForCondition(2*c.epoch, "the copy is overdue", func() bool { return holder.node.Holder.GetStatus().OverdueCount == 1 })
+		holder.restartPeer()
+		c.waitForCondition(10*time.Second, "the copy is overdue after a restart", func() bool { return holder.node.Holder.GetStatus().OverdueCount == 1 })
 		c.isolateHosts(holder)
 		c.waitForCondition(time.Minute, "a copy without a majority does not count", func() bool { return holder.node.Holder.GetStatus().OverdueCount == 0 })
 	})

@@ -15,7 +15,7 @@ type Status struct {
 	ActiveHandoffCount int
 	BlockedGroupCount  int           // Groups with copies here whose witness majority is unreachable.
 	Damaged            []DamagedCopy // Copies that can be neither sent nor wiped.
-	OverdueCount       int           // Copies that have been free to move for longer than the epoch and the grace period.
+	OverdueCount       int           // Copies that are free to move, and have been held for longer than the epoch and the grace period.
 	DamagedLabelCount  int           // Labels that are set aside. Their copies are unknown, or count as missing.
 	LacksReceiver      bool          // The last search found no peer that accepts a transfer.
 	UploadRate         int64         // Measured bytes per second, or 0 if unknown.
@@ -80,7 +80,7 @@ func (h *Holder) GetStatus() Status {
 	return status
 }
 
-// isOverdue ignores the time before a restart or the end of a pause, in which no copy could move.
+// isOverdue ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
 func (h *Holder) isOverdue(b *batch) bool {
 	isMovable := !b.group.isBlocked && !h.table.GetSettings().RotationPaused && h.maySend()
 	return isMovable && h.reactor.GetNow()-max(b.acquiredAt, h.scheduler.resumedAt) > h.scheduler.epoch+protocol.GracePeriod

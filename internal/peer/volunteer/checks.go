@@ -160,6 +160,7 @@ func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observ
 }
 
 func checkRotation(status *protocol.PeerStatus) Check {
+	const catchUpPeriod = 10 * time.Minute
 	holder := &status.Holder
 	if holder.OverdueCount == 0 {
 		return newCheck("rotation", health.LevelOK, "no document that can move is overdue")
@@ -170,6 +171,8 @@ func checkRotation(status *protocol.PeerStatus) Check {
 		return check.withNextStep("forward this peer's port, or tell the administrator that no peer that it can reach accepts them")
 	case holder.LacksReceiver:
 		return check.withNextStep("tell the administrator that no peer accepts them")
+	case holder.SentCount > 0 && time.Since(status.StartedAt.GetTime()) < catchUpPeriod:
+		return check.withNextStep("keep the peer running, and check again later: it has just started, and is handing them off")
 	case holder.UplinkLimit > 0:
 		return check.withNextStep("free the uplink or raise 'max_upload', because this peer sends at most %s", units.Rate(holder.UplinkLimit))
 	default:
