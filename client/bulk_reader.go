@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ type BulkReader struct {
 	waitingSlots   *semaphore.Weighted
 	waiters        sync.WaitGroup
 	load           ownLoad
+	checker        *CopyChecker // Remembers which holders are revoked.
 
 	mutex       sync.Mutex
 	open        map[readDestination]*readBatch // The batches that are not full.
@@ -67,6 +69,7 @@ type bulkRead struct {
 	consume func(*Reader, error)
 	version Version // Zero unless a batch has supplied prefix.
 	prefix  []byte  // The first sealed bytes of version.
+	refusal error   // Nil unless a batch has confirmed that the document is on an absent holder.
 }
 
 // NewBulkReader returns a BulkReader whose reads are bound to ctx. The caller must call Close after the last Get.
@@ -74,7 +77,7 @@ func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 	b := &BulkReader{
 		client: c, ctx: ctx, ready: make(chan *bulkRead, protocol.MaxReadBatchCount), open: map[readDestination]*readBatch{},
 		checkSlots: semaphore.NewWeighted(maxActiveCheckCount), waitingSlots: semaphore.NewWeighted(maxQueuedReadCount),
-		load: ownLoad{holders: map[PeerID]*holderLoad{}},
+		load: ownLoad{holders: map[PeerID]*holderLoad{}}, checker: c.NewCopyChecker(ctx),
 	}
 	b.fetches.SetLimit(maxActiveReadBatchCount)
 	for range bulkReadWorkerCount {
@@ -87,7 +90,7 @@ func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 // is only a hint: the version is one that is current at some moment between this call and the call of consume.
 //
 // consume runs exactly once, on another goroutine and concurrently with others, with the result that Client.Get
-// would return. It must not call the BulkReader. The Reader is closed when consume returns.
+// would return, or that of FindLoss for a lost document. It must not call the BulkReader. The Reader is closed when consume returns.
 func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
 	if record.Holder == 0 || checkName(record.Name) != nil {
 		b.ready <- &bulkRead{object: target{name: record.Name}, holder: record.Holder, consume: consume}
@@ -183,6 +186,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	if c.session.RunEvent(func() {
 		finish, requestedAt = c.operations.AttemptExchange(holder, handle, c.options.Timeout), core.GetNow()
 	}); finish == nil {
+		b.refuseStrandedReads(holder, reads)
 		return
 	}
 	locations, bodies := make([]protocol.Location, len(reads)), make([][]byte, len(reads))
@@ -210,6 +214,33 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	})
 }
 
+// refuseStrandedReads confirms in one majority round which documents are on a holder that answers no ping, and are not known to be lost.
+func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
+	c, first := b.client, reads[0].object
+	cause := c.checkPresence(b.ctx, holder, first.id)
+	if GetCode(cause) != CodeUnreachable || b.checker.findHolderDamage(&Record{Holder: holder, Group: first.group}) != CodeOK {
+		return
+	}
+	_, _, router := c.session.GetCore()
+	stranded := make(chan *bulkRead, len(reads)) // Has nil for each other read.
+	c.session.RunEvent(func() {
+		for _, read := range reads {
+			router.ConfirmLocation(read.object.id, c.options.Timeout, func(location protocol.Location, err error) {
+				if err == nil && location.Holder == holder && location.Damage == CodeOK {
+					stranded <- read
+				} else {
+					stranded <- nil
+				}
+			})
+		}
+	})
+	for range reads {
+		if read, _ := awaitValue(b.ctx, c, stranded); read != nil { // A read that is repeated alone reports the error.
+			read.refusal = wrapError("get", read.object.name, classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", holder))
+		}
+	}
+}
+
 func (b *BulkReader) consumeReads() {
 	for read := range b.ready {
 		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) { return b.openRead(read) }, read.consume)
@@ -222,7 +253,14 @@ func (b *BulkReader) openRead(read *bulkRead) (*Reader, error) {
 			return reader, nil
 		}
 	}
-	return b.client.Get(b.ctx, read.object.name, GetOptions{})
+	if read.refusal != nil {
+		return nil, read.refusal
+	}
+	reader, err := b.client.Get(b.ctx, read.object.name, GetOptions{})
+	if GetCode(err) == CodeHolderUnreachable {
+		err = cmp.Or(b.client.FindLoss(b.ctx, read.object.name), err)
+	}
+	return reader, err
 }
 
 func (b *BulkReader) openPrefix(read *bulkRead) (*Reader, error) {

@@ -81,14 +81,21 @@ func (k *CopyChecker) CheckRecords(records []*Record) {
 // and returns nil if it cannot tell. Use it to find out whether a read that failed with CodeHolderUnreachable can ever succeed.
 func (c *Client) FindLoss(ctx context.Context, name string) (loss error) {
 	if record, err := c.StatRecord(ctx, name); err == nil {
-		checker := c.newRecordChecker(ctx, &record)
-		checker.addHolders([]*Record{&record})
-		if holder := checker.holders[record.Holder]; holder != nil {
-			record.Damage = cmp.Or(record.Damage, holder.damage)
-		}
+		record.Damage = cmp.Or(record.Damage, c.newRecordChecker(ctx, &record).findHolderDamage(&record))
 		loss = record.CheckDamage()
 	}
 	return loss
+}
+
+// findHolderDamage returns CodeHolderRevoked, or CodeOK also if it cannot tell. It must not run concurrently with CheckRecords.
+func (k *CopyChecker) findHolderDamage(record *Record) Code {
+	k.addHolders([]*Record{record})
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if holder := k.holders[record.Holder]; holder != nil {
+		return holder.damage
+	}
+	return CodeOK
 }
 
 // addHolders finds out which holders are revoked. A revoked peer may be in hostile hands, so it gets no request.

@@ -97,7 +97,7 @@ cut -d / -f 1 away/stranded.txt | sort | uniq -c | sed 's/^ */stranded: /'
 
 for ((round = 0; round < ${ROUND_COUNT:-3}; round++)); do
   for input in "${inputs[@]}"; do
-    for archive in up away; do CUSTODY_PROFILE=$archive/admin.toml measure_input; done
+    for archive in up away; do CUSTODY_PROFILE=$archive/client.toml measure_input; done
   done
   archive=up measure_command audit 0 ./custody audit --profile up/admin.toml
   archive=away measure_command audit 4 ./custody audit --profile away/admin.toml

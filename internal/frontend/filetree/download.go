@@ -1,7 +1,6 @@
 package filetree
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,16 +106,8 @@ func readListedDocument(
 			}
 		}
 		info.Name = name
-		done(info, explainReadError(ctx, archive, name, err))
+		done(info, err)
 	})
-}
-
-// explainReadError tells a revoked holder from one that may return.
-func explainReadError(ctx context.Context, archive *client.Client, name string, err error) error {
-	if client.GetCode(err) != client.CodeHolderUnreachable {
-		return err
-	}
-	return cmp.Or(archive.FindLoss(ctx, name), err)
 }
 
 type progressWriter struct {
