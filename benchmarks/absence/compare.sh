@@ -63,7 +63,7 @@ expect_stranded_names() { sort | diff - expected.txt >&2; }
 # check_output compares every copied byte with the input.
 check_output() {
   { diff --recursive --brief "input/$input" output || true; } | sed "s|^Only in input/$input: |$input/|" | expect_stranded_names
-  rm -r output
+  mv output "$(mktemp -d -p .)" # On ext4, deleting the files would slow down the next command that creates some.
 }
 
 measure_input() {
