@@ -68,3 +68,24 @@ func TestListedHolderCostsFewRoundTripsAndIsReadAtItsReturn(t *testing.T) {
 		c.assertTrue(code == protocol.CodeOK, "the read at the holder's return had code %s, expected success", code)
 	})
 }
+
+func TestReadWaitsForASlowHolderOnceAnotherPeerHasReturned(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		holder, reader := c.getHolder(c.objects[0]), c.startClient(protocol.RoleReader)
+		other := c.listWitnesses()[0]
+		pingOther := func() {
+			reader.process.Post(0, func() { reader.operations.CheckPresence(other.process.Caller.ID, protocol.ObjectID{}, func(error) {}) })
+		}
+		holder.process.Pause()
+		other.process.Pause()
+		pingOther()
+		code, _ := c.measureRead(reader, false)
+		c.assertTrue(code == protocol.CodeHolderUnreachable, "the read of the paused holder had code %s, expected a refusal", code)
+		other.process.Resume()
+		pingOther()
+		reader.process.Post(2*time.Second, holder.process.Resume)
+		code, duration := c.measureRead(reader, false)
+		c.assertTrue(code == protocol.CodeOK, "the read of a holder that answers after 2 s had code %s after %s, expected success", code, duration)
+	})
+}

@@ -25,6 +25,9 @@ const (
 	recentAbsenceAge = 3 * time.Second
 	// maxListingDelay is the time in which the return of a peer reaches the directories of the witnesses.
 	maxListingDelay = time.Minute
+	// healPeriod follows the return of a peer that no witness had listed. A split may have healed, after which
+	// the other absent peers are up but slow, so no evidence shortens a wait.
+	healPeriod = 15 * time.Second
 )
 
 var errPeerAbsent = errors.New("it answers no ping")
@@ -67,6 +70,16 @@ func (c *Client) recordLocation(location *protocol.Location) {
 	}
 }
 
+func (c *Client) recordAnswer(peer protocol.PeerID) {
+	if !c.isAbsent(peer) {
+		return
+	}
+	if c.absences[peer].listedUntil == 0 {
+		c.healingUntil = c.reactor.GetNow() + healPeriod
+	}
+	c.absences[peer] = absence{returnedUntil: c.reactor.GetNow() + maxListingDelay}
+}
+
 func (c *Client) isAbsent(peer protocol.PeerID) bool {
 	evidence := c.absences[peer]
 	recentUntil := max(evidence.listedUntil, evidence.failedUntil)
@@ -76,6 +89,8 @@ func (c *Client) isAbsent(peer protocol.PeerID) bool {
 // getPresenceWait returns how long callers wait for a ping that was sent at requestedAt.
 func (c *Client) getPresenceWait(peer protocol.PeerID, requestedAt reactor.Instant) time.Duration {
 	switch evidence, longest := c.absences[peer], c.reactor.ScaleTimeout(maxAbsenceWait); {
+	case c.reactor.GetNow() < c.healingUntil:
+		return c.healingUntil - requestedAt
 	case evidence.listedUntil > requestedAt && evidence.returnedUntil <= requestedAt:
 		return min(max(listedWaitFactor*c.reactor.GetLatency(), minAbsenceWait), longest)
 	case max(evidence.listedUntil, evidence.failedUntil) > requestedAt:
@@ -89,7 +104,7 @@ func (c *Client) getPresenceWait(peer protocol.PeerID, requestedAt reactor.Insta
 // heldObject, unless it is zero, is an object of peer, whose witnesses are asked whether they list its holder as absent.
 func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectID, done func(error)) {
 	if check := c.presenceChecks[peer]; check != nil {
-		if check.err != nil {
+		if check.err != nil && c.reactor.GetNow() >= c.healingUntil {
 			done(check.err)
 		} else {
 			check.callbacks = append(check.callbacks, done)
@@ -124,9 +139,7 @@ func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, de
 		switch code := protocol.GetCode(err); {
 		case err == nil || code == protocol.CodeOverloaded || code == protocol.CodeDenied: // A refusal is an answer.
 			err = nil
-			if c.isAbsent(peer) {
-				c.absences[peer] = absence{returnedUntil: c.reactor.GetNow() + maxListingDelay}
-			}
+			c.recordAnswer(peer)
 		case mayRepeat && c.reactor.GetNow() < deadline:
 			c.sendPresencePing(peer, check, deadline, false)
 			return

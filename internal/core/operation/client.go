@@ -45,6 +45,7 @@ type Client struct {
 
 	absences       map[protocol.PeerID]absence
 	presenceChecks map[protocol.PeerID]*presenceCheck
+	healingUntil   reactor.Instant // The end of the healPeriod.
 }
 
 // NewClient returns a Client without running operations.
