@@ -7,8 +7,8 @@ import (
 	"custody/internal/base/tokenbucket"
 )
 
-// A disk that reads minReadBackRate has every batch read back. Beyond that allowance a store spends at most
-// 1/readBackTimeRatio of the time, after a burst of readBackBurst. That covers a sample on a saturated disk,
+// A disk that reads minReadBackRate, and at least half its own peak rate, has every batch read back. Beyond that allowance
+// a store spends at most 1/readBackTimeRatio of the time, after a burst of readBackBurst. That covers a sample on a saturated disk,
 // where reads would halve the rate of writes. journal/fewer-mechanisms.md has the measurements.
 const (
 	minReadBackRate   = 20e6 // Bytes per second.
@@ -22,6 +22,7 @@ type readBackBudget struct {
 	mutex       sync.Mutex
 	createdAt   time.Time
 	nanoseconds tokenbucket.Bucket
+	peakRate    float64 // Bytes per second.
 }
 
 func newReadBackBudget() *readBackBudget {
@@ -30,7 +31,7 @@ func newReadBackBudget() *readBackBudget {
 
 // runCheck returns nil without running readBack if the budget is exhausted.
 func (b *readBackBudget) runCheck(byteCount int64, readBack func() error) error {
-	if !b.chargeDuration(0) {
+	if !b.chargeRead(0, 0) {
 		return nil
 	}
 	startedAt := time.Now()
@@ -38,16 +39,19 @@ func (b *readBackBudget) runCheck(byteCount int64, readBack func() error) error 
 		// One wrong read does not show that the stored bytes are wrong. A failure is free, so the next batch is checked too.
 		return readBack()
 	}
-	allowance := time.Duration(float64(byteCount) / minReadBackRate * float64(time.Second))
-	b.chargeDuration(max(time.Since(startedAt)-allowance, 0))
+	b.chargeRead(byteCount, time.Since(startedAt))
 	return nil
 }
 
-// chargeDuration reports whether any budget remains. It caps the debt, so that one stall suspends the checks only briefly.
-func (b *readBackBudget) chargeDuration(duration time.Duration) bool {
+// chargeRead reports whether any budget remains. It caps the debt, so that one stall suspends the checks only briefly.
+func (b *readBackBudget) chargeRead(byteCount int64, duration time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := time.Since(b.createdAt)
-	b.nanoseconds.ChargeTokens(now, int(min(duration, maxReadBackDebt-time.Duration(b.nanoseconds.CountUsedTokens(now)))))
+	if duration > 0 {
+		b.peakRate = max(b.peakRate, float64(byteCount)/duration.Seconds())
+	}
+	allowance := time.Duration(float64(byteCount) / max(minReadBackRate, b.peakRate/2) * float64(time.Second))
+	now, excess := time.Since(b.createdAt), max(duration-allowance, 0)
+	b.nanoseconds.ChargeTokens(now, int(min(excess, maxReadBackDebt-time.Duration(b.nanoseconds.CountUsedTokens(now)))))
 	return b.nanoseconds.GetDelay(now) == 0
 }

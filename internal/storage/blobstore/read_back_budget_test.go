@@ -34,3 +34,13 @@ func TestReadBackBudgetSamplesOnlyASaturatedDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestReadBackBudgetSamplesADiskFarBelowItsPeakRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newReadBackBudget()
+		budget.chargeRead(12e6, 10*time.Millisecond)
+		if budget.chargeRead(12e6, 500*time.Millisecond) {
+			t.Error("budget remains after 500 ms at 2% of the peak rate, expected none")
+		}
+	})
+}
