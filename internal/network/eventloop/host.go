@@ -54,7 +54,11 @@ func NewHost(config HostConfig) *Host {
 		Deliver:          h.deliverEnvelopes,
 		ReportDisconnect: h.reportDisconnect,
 	})
-	h.Loop = New(config.Identity.ID, h.Endpoint, logger)
+	newTimer := newRuntimeTimer
+	if config.Identity.Role == protocol.RolePeer {
+		newTimer = newKernelTimer
+	}
+	h.Loop = newLoop(config.Identity.ID, h.Endpoint, logger, newTimer)
 	config.Table.Observe(h.handleChange)
 	return h
 }

@@ -34,7 +34,7 @@ type Loop struct {
 	network Network
 
 	mutex     sync.Mutex
-	timer     *time.Timer
+	timer     wakeTimer
 	wakeAt    reactor.Instant // The deadline of timer.
 	isStopped bool
 	stopped   chan struct{}
@@ -42,6 +42,10 @@ type Loop struct {
 
 // New returns a running Loop with a new Reactor.
 func New(self protocol.PeerID, network Network, logger *slog.Logger) *Loop {
+	return newLoop(self, network, logger, newRuntimeTimer)
+}
+
+func newLoop(self protocol.PeerID, network Network, logger *slog.Logger, newTimer func(callback func()) wakeTimer) *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	l := &Loop{network: network, wakeAt: noDeadline, stopped: make(chan struct{})}
@@ -52,6 +56,7 @@ func New(self protocol.PeerID, network Network, logger *slog.Logger) *Loop {
 		Random:  rand.New(rand.NewChaCha8(seed)),
 		Logger:  logger,
 	})
+	l.timer = newTimer(func() { l.Run(func() { l.wakeAt = noDeadline }) })
 	return l
 }
 
@@ -75,20 +80,11 @@ func (l *Loop) runExclusively(event func()) bool {
 		l.OnEvent()
 	}
 	event()
-	// A later deadline keeps the runtime timer: one early wake-up costs less than a reset for each call.
-	if deadline, exists := l.Reactor.Flush(); exists && deadline < l.wakeAt {
-		l.armTimer(deadline)
+	if deadline, exists := l.Reactor.Flush(); exists && deadline != l.wakeAt {
+		l.wakeAt = deadline
+		l.timer.Reset(deadline - l.Reactor.GetNow())
 	}
 	return true
-}
-
-func (l *Loop) armTimer(deadline reactor.Instant) {
-	l.wakeAt = deadline
-	if delay := deadline - l.Reactor.GetNow(); l.timer == nil {
-		l.timer = time.AfterFunc(delay, func() { l.Run(func() { l.wakeAt = noDeadline }) })
-	} else {
-		l.timer.Reset(delay)
-	}
 }
 
 // Stop waits for the running event and prevents further ones. Pending callbacks never run.
@@ -100,9 +96,7 @@ func (l *Loop) Stop() {
 	}
 	l.isStopped = true
 	close(l.stopped)
-	if l.timer != nil {
-		l.timer.Stop()
-	}
+	l.timer.Stop()
 }
 
 // GetStopSignal returns a channel that Stop closes.

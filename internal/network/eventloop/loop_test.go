@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -69,3 +70,23 @@ func TestEventsAreSerializedAndFlushed(t *testing.T) {
 func (*recordingNetwork) IsConnected(protocol.PeerID) bool { return true }
 
 func (*recordingNetwork) RetainConnection(protocol.PeerID) {}
+
+func TestKernelTimerRunsTheRemainingTimersInOrder(t *testing.T) {
+	loop := newLoop(1, &recordingNetwork{}, slog.Default(), newKernelTimer)
+	defer loop.Stop()
+	fired := make(chan time.Duration, 4)
+	startTimer := func(delay time.Duration) *reactor.Timer {
+		return loop.Reactor.RunAfter(delay, func() { fired <- delay })
+	}
+	loop.Run(func() { startTimer(time.Hour) })
+	loop.Run(func() {
+		startTimer(20 * time.Millisecond)
+		startTimer(time.Millisecond).Stop()
+		startTimer(time.Microsecond)
+	})
+	for _, expected := range []time.Duration{time.Microsecond, 20 * time.Millisecond} {
+		if actual := <-fired; actual != expected {
+			t.Errorf("the timer of %s fired, expected that of %s", actual, expected)
+		}
+	}
+}

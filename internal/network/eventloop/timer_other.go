@@ -1,0 +1,5 @@
+//go:build !linux
+
+package eventloop
+
+func newKernelTimer(callback func()) wakeTimer { return newRuntimeTimer(callback) }
