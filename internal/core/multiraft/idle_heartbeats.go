@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -119,6 +120,11 @@ func (h *Host) handleIdleRound(peer protocol.PeerID, batch *protocol.RaftBatch) 
 		r.recordLeaderMessage(r.leader)
 	}
 	h.reactor.Notify(peer, &protocol.RaftBatch{AcceptedDigest: batch.IdleDigest})
+	if len(followers) == len(h.ordered) {
+		// The next tick runs now, so that it needs no wakeup. The following ones keep a random phase, and so does an election.
+		h.tickReplicas()
+		h.tickTimer.Reset(timing.TickInterval + time.Duration(h.reactor.Random.Int64N(int64(timing.TickInterval))))
+	}
 }
 
 // finishIdleRound gives Raft the responses to an accepted round, or sends the heartbeats of a refused one.
