@@ -119,7 +119,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "checks for clients have no budget", file: "core/standing/confirmation.go", tests: "ShareABudget",
-		original: ") + confirmationInterval", replacement: ")",
+		original: "ChargeTokens(m.reactor.GetNow(), 1)", replacement: "ChargeTokens(m.reactor.GetNow(), 0)",
 	},
 	{
 		name: "started peer answers before its check", file: "core/standing/requests.go", tests: "RestartedWitnessRefuses",
