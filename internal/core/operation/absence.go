@@ -1,8 +1,10 @@
 package operation
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -28,6 +30,10 @@ const (
 	// healPeriod follows the return of a peer that no witness had listed. A split may have healed, after which
 	// the other absent peers are up but slow, so no evidence shortens a wait.
 	healPeriod = 15 * time.Second
+	// suspicionPeriod is how long a peer whose data connection failed stays suspect.
+	suspicionPeriod = 30 * time.Second
+	// maxAvoidCount bounds the list of receivers that a store asks the leader to avoid.
+	maxAvoidCount = 32
 )
 
 var errPeerAbsent = errors.New("it answers no ping")
@@ -39,34 +45,42 @@ type presenceCheck struct {
 	err       error          // Not nil once the timer has expired.
 }
 
-// absence has the times until which the evidence that a peer is away is recent.
-// Evidence only shortens the wait for the peer: no read is refused without an unanswered ping.
+// absence has the times until which each kind of evidence about a peer is recent.
+// Evidence only orders choices and shortens waits: no read is refused without an unanswered request.
 type absence struct {
-	listedUntil reactor.Instant // A witness lists the peer as absent.
-	failedUntil reactor.Instant // The peer has not answered this client.
-	// The peer has answered after an absence, so a listing may be outdated.
-	returnedUntil reactor.Instant
+	suspectUntil  reactor.Instant // An exchange has failed. An answered ping does not end this, because the peer's disk may hang.
+	failedUntil   reactor.Instant // A ping has failed, or all attempts of a read.
+	listedUntil   reactor.Instant // A witness lists the peer as absent.
+	returnedUntil reactor.Instant // The peer has answered after an absence, so a listing may be outdated.
 }
 
-func (c *Client) updateAbsence(peer protocol.PeerID, update func(evidence *absence, recentUntil reactor.Instant)) {
+// updateAbsence discards the expired records before it adds one.
+func (c *Client) updateAbsence(peer protocol.PeerID, update func(evidence *absence, now reactor.Instant)) {
 	now := c.reactor.GetNow()
 	evidence, isRecorded := c.absences[peer]
 	if !isRecorded {
 		maps.DeleteFunc(c.absences, func(other protocol.PeerID, recorded absence) bool {
-			return !c.isAbsent(other) && recorded.returnedUntil <= now
+			return !c.isAbsent(other) && max(recorded.suspectUntil, recorded.returnedUntil) <= now
 		})
 	}
-	update(&evidence, now+recentAbsenceAge)
+	update(&evidence, now)
 	c.absences[peer] = evidence
 }
 
+// recordExchangeError makes peer suspect if err has CodeUnreachable, so that a paused peer delays one operation and not each of them.
+func (c *Client) recordExchangeError(peer protocol.PeerID, err error) {
+	if protocol.GetCode(err) == protocol.CodeUnreachable {
+		c.updateAbsence(peer, func(evidence *absence, now reactor.Instant) { evidence.suspectUntil = now + suspicionPeriod })
+	}
+}
+
 func (c *Client) markAbsent(peer protocol.PeerID) {
-	c.updateAbsence(peer, func(evidence *absence, recentUntil reactor.Instant) { evidence.failedUntil = recentUntil })
+	c.updateAbsence(peer, func(evidence *absence, now reactor.Instant) { evidence.failedUntil = now + recentAbsenceAge })
 }
 
 func (c *Client) recordLocation(location *protocol.Location) {
 	if location.IsHolderAbsent {
-		c.updateAbsence(location.Holder, func(evidence *absence, recentUntil reactor.Instant) { evidence.listedUntil = recentUntil })
+		c.updateAbsence(location.Holder, func(evidence *absence, now reactor.Instant) { evidence.listedUntil = now + recentAbsenceAge })
 	}
 }
 
@@ -74,10 +88,35 @@ func (c *Client) recordAnswer(peer protocol.PeerID) {
 	if !c.isAbsent(peer) {
 		return
 	}
-	if c.absences[peer].listedUntil == 0 {
-		c.healingUntil = c.reactor.GetNow() + healPeriod
+	evidence, now := c.absences[peer], c.reactor.GetNow()
+	if evidence.listedUntil == 0 {
+		c.healingUntil = now + healPeriod
 	}
-	c.absences[peer] = absence{returnedUntil: c.reactor.GetNow() + maxListingDelay}
+	c.absences[peer] = absence{suspectUntil: evidence.suspectUntil, returnedUntil: now + maxListingDelay}
+}
+
+// isSuspect reports whether stores avoid peer, and reads ask the witnesses before they ask it.
+func (c *Client) isSuspect(peer protocol.PeerID) bool {
+	return c.reactor.GetNow() < c.absences[peer].suspectUntil
+}
+
+// listSuspects returns the latest suspects, the oldest first.
+func (c *Client) listSuspects() (peers []protocol.PeerID) {
+	now := c.reactor.GetNow()
+	for peer, evidence := range c.absences {
+		if now < evidence.suspectUntil {
+			peers = append(peers, peer)
+		}
+	}
+	slices.SortFunc(peers, func(left, right protocol.PeerID) int {
+		return cmp.Or(cmp.Compare(c.absences[left].suspectUntil, c.absences[right].suspectUntil), cmp.Compare(left, right))
+	})
+	return limitAvoidedPeers(peers)
+}
+
+// limitAvoidedPeers returns the last maxAvoidCount peers. An append to the result copies it.
+func limitAvoidedPeers(peers []protocol.PeerID) []protocol.PeerID {
+	return slices.Clip(peers[max(0, len(peers)-maxAvoidCount):])
 }
 
 func (c *Client) isAbsent(peer protocol.PeerID) bool {

@@ -38,7 +38,6 @@ type Client struct {
 	writeTimeout time.Duration
 
 	holders     holderCache
-	suspects    suspectList
 	readSlots   readLimiter
 	writeQueues map[protocol.GroupID]*writeQueue // Only those of the groups that are preparing a store.
 	pings       map[pingKey][]func(error)
@@ -54,7 +53,6 @@ func NewClient(config Config) *Client {
 		reactor: config.Reactor, table: config.Table, router: config.Router,
 		uploader: config.Uploader, role: config.Role, writeTimeout: config.WriteTimeout,
 		holders:     holderCache{reactor: config.Reactor, entries: make([]holderEntry, config.HolderCacheSize)},
-		suspects:    suspectList{reactor: config.Reactor},
 		readSlots:   readLimiter{reactor: config.Reactor, queues: map[readDestination]*readQueue{}},
 		writeQueues: map[protocol.GroupID]*writeQueue{},
 		pings:       map[pingKey][]func(error){},

@@ -122,9 +122,9 @@ func (c *Client) sharePing(key pingKey, done func(error)) {
 // AttemptExchange monitors an exchange that has no retry, such as a batched read. It returns nil if peer is suspect or absent.
 // Otherwise the caller runs the exchange, and passes its result to finish in a later event.
 func (c *Client) AttemptExchange(peer protocol.PeerID, exchange Exchange, stallTimeout time.Duration) (finish func(error)) {
-	if c.suspects.hasPeer(peer) || c.isAbsent(peer) {
+	if c.isSuspect(peer) || c.isAbsent(peer) {
 		return nil
 	}
 	m := c.startMonitor(peer, exchange, 0, stallTimeout)
-	return func(err error) { c.suspects.recordError(peer, cmp.Or(m.stopChecks(), err)) }
+	return func(err error) { c.recordExchangeError(peer, cmp.Or(m.stopChecks(), err)) }
 }

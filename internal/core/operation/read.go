@@ -137,7 +137,7 @@ func (r *Read) abortOpen(err error, finish func(error)) {
 func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
-	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.suspects.hasPeer(r.location.Holder) {
+	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.isSuspect(r.location.Holder) {
 		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
 		r.askHolder(r.location.Holder)
 	} else {
@@ -332,7 +332,7 @@ func (r *Read) handleFailure(cause error) {
 		r.lastError = ClassifyError(protocol.CodeHolderUnreachable, cause, "holder %s is unreachable", r.peer)
 	}
 	r.confirmHolder(func(holder protocol.PeerID) {
-		r.client.suspects.recordError(r.peer, cause)
+		r.client.recordExchangeError(r.peer, cause)
 		switch {
 		case holder != r.peer:
 			r.followRedirect(holder)

@@ -44,7 +44,7 @@ func (r *Read) checkCachedHolder() {
 // refuseIfAway ends a read with NoWait if the party that it depends on is known to be away or overloaded.
 func (r *Read) refuseIfAway() {
 	switch holder := r.location.Holder; {
-	case r.location.IsHolderAbsent || holder != 0 && r.client.suspects.hasPeer(holder):
+	case r.location.IsHolderAbsent || holder != 0 && r.client.isSuspect(holder):
 		r.abortOpen(protocol.NewError(protocol.CodeHolderUnreachable, "holder %s is known to be unreachable", holder), r.failOpen)
 	case r.location.LacksLeader || r.client.router.IsMajorityUnreachable(r.group):
 		r.abortOpen(protocol.NewError(protocol.CodeNoMajority, "group %d is known to have no reachable witness majority", r.group), r.failOpen)

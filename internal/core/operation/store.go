@@ -99,7 +99,7 @@ func (s *store) beginRequest() {
 	}
 	s.command = protocol.PrepareStore{
 		Token: protocol.WriteToken{Request: s.client.drawRequestID()},
-		Items: make([]protocol.StoreItem, len(s.writes)), Avoid: s.client.suspects.listPeers(),
+		Items: make([]protocol.StoreItem, len(s.writes)), Avoid: s.client.listSuspects(),
 	}
 	for index, w := range s.writes {
 		s.command.Items[index] = w.item
@@ -248,8 +248,8 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	if s.failureCount++; s.failureCount <= maxExtensionCount {
 		s.retrier.deadline += progressDuration
 	}
-	s.upload, s.command.Avoid = nil, appendBounded(s.command.Avoid, receiver)
-	s.client.suspects.recordError(receiver, cause)
+	s.upload, s.command.Avoid = nil, limitAvoidedPeers(append(s.command.Avoid, receiver))
+	s.client.recordExchangeError(receiver, cause)
 	if protocol.GetCode(cause) == protocol.CodeIneligible && s.failureCount > 1 {
 		s.maxWriteCount = (len(s.writes) + 1) / 2
 	}
