@@ -3746,8 +3746,8 @@ func (z GroupID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -3762,6 +3762,7 @@ func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Timeout)
 	o = msgp.AppendUint64(o, uint64(z.KnownRoute))
 	o = msgp.AppendBool(o, z.MayProxy)
+	o = msgp.AppendBool(o, z.AwaitsLeader)
 	return
 }
 
@@ -3830,6 +3831,14 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsLeader, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsLeader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3844,7 +3853,7 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -18,6 +18,8 @@ type GroupRequest struct {
 	KnownRoute Position
 	// MayProxy lets a peer that is no witness pass a Locate on to the group.
 	MayProxy bool
+	// AwaitsLeader asks a witness without a leader to delay its refusal until it knows one, so that the caller need not poll.
+	AwaitsLeader bool
 }
 
 // GroupResponse is the reply to GroupRequest. Body may be an Error.

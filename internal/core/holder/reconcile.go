@@ -38,28 +38,11 @@ func (h *Holder) requestCheck(b *batch, delay time.Duration) {
 
 // checkCopies asks one group about the batches that need it. One check per group runs at a time.
 func (h *Holder) checkCopies(g *group) {
-	if g.isChecking || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
+	if g.isChecking || g.isBlocked || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
 		return
 	}
 	g.isChecking = true
-	send := h.sendCheck
-	if g.isBlocked {
-		send = h.probeGroup
-	}
-	h.enqueueGroupCall(g, func(done func()) { send(g, done) })
-}
-
-// probeGroup precedes the check of a group that did not answer, so that a split does not repeat the list of copies.
-func (h *Holder) probeGroup(g *group, done func()) {
-	routing.Call(h.router, g.id, &protocol.CheckCopies{}, h.router.ScaleTimeout(g.id, queryTimeout), func(_ *protocol.CopyStatuses, err error) {
-		g.isChecking = false
-		done()
-		if h.recordGroupResult(g, err); err == nil {
-			g.checkTimer.RunWithin(0)
-		} else {
-			g.checkTimer.RunWithin(h.getProbeDelay())
-		}
-	})
+	h.enqueueGroupCall(g, func(done func()) { h.sendCheck(g, done) })
 }
 
 func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
@@ -108,7 +91,7 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 			return
 		}
 		for _, b := range getBatches(copies) {
-			h.requestCheck(b, h.getProbeDelay())
+			h.requestCheck(b, recheckInterval)
 		}
 		done(nil)
 	})

@@ -8,15 +8,26 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
 // hedgeDelay is the wait for one witness before the request also goes to the next.
 const hedgeDelay = 1500 * time.Millisecond
 
-// suspectDialInterval limits a process's dials to suspect witnesses of groups that report no leader. The reporting
-// witness may be the isolated one, but in a split unlimited dials would all complete at the moment of the heal.
-const suspectDialInterval = 2 * time.Second
+// A process dials the suspect witnesses of unavailable groups at most once in suspectDialInterval, until one answers. In a split
+// unlimited dials would all complete at the moment of the heal. While a witness holds the request of AwaitGroup, a dial only
+// covers the case that this witness is the isolated one, and heldDialInterval applies.
+const (
+	suspectDialInterval = 2 * time.Second
+	heldDialInterval    = 10 * time.Second
+)
+
+// AwaitGroup gives up after about awaitTimeout, and waits awaitAttemptTimeout for a request that is not held.
+const (
+	awaitTimeout        = 2 * time.Minute
+	awaitAttemptTimeout = 3 * time.Second
+)
 
 // roundBackoff is the pause after every witness has failed once, or the leader is overloaded.
 var roundBackoff = reactor.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
@@ -29,7 +40,7 @@ type Router struct {
 	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
 	proxies []protocol.PeerID
 
-	nextSuspectDialAt reactor.Instant
+	suspectDialledAt reactor.Instant // Zero once such a dial has succeeded.
 
 	readQueues     map[protocol.GroupID]*quorumReadQueue
 	delays         map[protocol.PeerID]*witnessDelay
@@ -85,9 +96,21 @@ func Call[Reply protocol.Message](
 
 // SendRequest is Call for a request that may have an Origin.
 func (r *Router) SendRequest(request protocol.GroupRequest, callback func(protocol.Message, error)) {
+	r.newCall(request, callback).sendNext()
+}
+
+// AwaitGroup passes nil to done once an unavailable group answers. It costs a few messages a minute, and eventually fails with a timeout.
+func (r *Router) AwaitGroup(group protocol.GroupID, done func(error)) {
+	request := protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: &protocol.CheckCopies{}}, Timeout: r.reactor.AddJitter(awaitTimeout)}
+	call := r.newCall(request, func(_ protocol.Message, err error) { done(err) })
+	call.isBackground = true
+	call.sendNext()
+}
+
+func (r *Router) newCall(request protocol.GroupRequest, callback func(protocol.Message, error)) *groupCall {
 	call := &groupCall{router: r, request: request, deadline: r.reactor.GetNow() + request.Timeout, callback: callback}
 	call.timer = r.reactor.NewTimer(call.sendNext)
-	call.sendNext()
+	return call
 }
 
 type groupCall struct {
@@ -103,6 +126,8 @@ type groupCall struct {
 	lastError  error
 	// isLeaderless is set once a witness has answered that it has no leader.
 	isLeaderless bool
+	heldBy       protocol.PeerID // The witness that may hold the request until it knows a leader.
+	isBackground bool            // The call is that of AwaitGroup.
 	// hasUsedProxy and isAwaitingRoute are only for a client.
 	hasUsedProxy, isAwaitingRoute bool
 }
@@ -129,7 +154,7 @@ func (c *groupCall) sendNext() {
 	}
 	if target == 0 {
 		c.tried = c.tried[:0]
-		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))), remaining))
+		c.timer.Reset(min(r.AddJitter(c.getRoundDelay()), remaining))
 		c.roundCount++
 		return
 	}
@@ -166,19 +191,44 @@ func (c *groupCall) measureAnotherWitness() {
 	}
 }
 
-// needsSuspectDial reports whether suspectDialInterval applies to a request to peer.
+// getRoundDelay returns the pause after every witness has been asked.
+func (c *groupCall) getRoundDelay() time.Duration {
+	if c.heldBy != 0 {
+		return c.getSuspectDialInterval()
+	}
+	return c.router.reactor.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))
+}
+
+func (c *groupCall) getSuspectDialInterval() time.Duration {
+	if c.isBackground && c.isLeaderless && (c.heldBy != 0 || c.roundCount == 0) {
+		return heldDialInterval
+	}
+	return suspectDialInterval
+}
+
+// needsSuspectDial reports whether getSuspectDialInterval applies to a request to peer.
 func (c *groupCall) needsSuspectDial(peer protocol.PeerID) bool {
-	return c.isLeaderless && c.router.reactor.IsSuspect(peer) && !c.router.reactor.IsConnected(peer)
+	r := c.router.reactor
+	return (c.isLeaderless && c.isBackground || (c.isLeaderless || c.isBackground) && r.IsSuspect(peer)) && !r.IsConnected(peer)
 }
 
 func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
-	if c.needsSuspectDial(target) {
-		c.router.nextSuspectDialAt = c.router.reactor.GetNow() + suspectDialInterval
+	r, isSuspectDial := c.router.reactor, c.needsSuspectDial(target)
+	if isSuspectDial {
+		c.router.suspectDialledAt = r.GetNow()
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
-	request.MayProxy, request.Timeout = isProxy, max(c.deadline-c.router.reactor.GetNow(), hedgeDelay)
+	request.MayProxy, request.Timeout = isProxy, max(c.deadline-r.GetNow(), hedgeDelay)
+	if c.isLeaderless && c.roundCount > 0 && c.heldBy == 0 && r.IsConnected(target) && !r.IsSuspect(target) {
+		c.heldBy, request.AwaitsLeader, request.Timeout = target, true, min(request.Timeout, timing.LeaderWaitTimeout)
+	} else if c.isBackground {
+		request.Timeout = r.ScalePeerTimeout(target, awaitAttemptTimeout)
+	}
 	c.router.callWitness(target, request, c.deadline-c.request.Timeout, func(response *protocol.GroupResponse, err error) {
+		if isSuspectDial && err == nil {
+			c.router.suspectDialledAt = 0
+		}
 		c.handleResponse(target, response, err)
 	})
 }
@@ -276,7 +326,7 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 		}
 		rank := 2
 		switch {
-		case c.needsSuspectDial(peer) && r.reactor.GetNow() < r.nextSuspectDialAt:
+		case c.needsSuspectDial(peer) && r.suspectDialledAt != 0 && r.reactor.GetNow()-r.suspectDialledAt < c.getSuspectDialInterval():
 			continue
 		case r.reactor.IsSuspect(peer):
 			rank = 1
@@ -296,6 +346,11 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(peer protocol.PeerID) bool { return peer == target })
 	if c.callback == nil {
 		return
+	}
+	if target == c.heldBy {
+		if c.heldBy = 0; err == nil && response.Leader != 0 {
+			c.tried = c.tried[:0]
+		}
 	}
 	if err == nil {
 		err = c.router.recordResponse(&c.request, response)

@@ -14,6 +14,8 @@ const (
 	ElectionTimeout = 5 * TickInterval
 	// GroupRequestTimeout is the longest that a leader works on one request, and a follower waits for a leader that is not slow.
 	GroupRequestTimeout = 5 * time.Second
+	// LeaderWaitTimeout is the longest timeout of a request that a witness holds until it knows a leader.
+	LeaderWaitTimeout = 30 * time.Second
 	// PartInterval separates the events of a job that reads a whole ledger, so that heartbeats and requests run between them.
 	PartInterval = time.Millisecond
 	// MaxViewAge is the time after a comparison of views from which a client accepts no answer until it has made another.

@@ -3,6 +3,7 @@ package witness
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
@@ -23,13 +24,12 @@ func newForwarder(r *reactor.Reactor) *forwarder {
 	return &forwarder{reactor: r, waiting: map[*multiraft.Replica]map[uint64]replyFunc{}}
 }
 
-// forwardRequest relays the leader's response to request, or else passes an error to fail.
-func (f *forwarder) forwardRequest(
-	follower *multiraft.Replica, leader protocol.PeerID, forwarded *protocol.GroupRequest, request reactor.Request, fail replyFunc,
-) {
+// addRequest makes failRequests call fail. The returned function ends that, and reports whether fail has not been called.
+// It is nil if the request was refused.
+func (f *forwarder) addRequest(follower *multiraft.Replica, fail replyFunc) (removeRequest func() (isWaiting bool)) {
 	if f.callCount == maxForwardCount {
 		fail(protocol.NewError(protocol.CodeOverloaded, "witness %s is forwarding %d requests", f.reactor.Self, f.callCount))
-		return
+		return nil
 	}
 	f.callCount++
 	f.lastID++
@@ -38,15 +38,27 @@ func (f *forwarder) forwardRequest(
 		f.waiting[follower] = map[uint64]replyFunc{}
 	}
 	f.waiting[follower][id] = fail
-	reactor.Call(f.reactor, leader, forwarded, forwarded.Timeout, func(response *protocol.GroupResponse, err error) {
+	return func() bool {
 		f.callCount--
 		_, isWaiting := f.waiting[follower][id]
-		delete(f.waiting[follower], id)
-		if len(f.waiting[follower]) == 0 {
+		if delete(f.waiting[follower], id); len(f.waiting[follower]) == 0 {
 			delete(f.waiting, follower)
 		}
+		return isWaiting
+	}
+}
+
+// forwardRequest relays the leader's response to request, or else passes an error to fail.
+func (f *forwarder) forwardRequest(
+	follower *multiraft.Replica, leader protocol.PeerID, forwarded *protocol.GroupRequest, request reactor.Request, fail replyFunc,
+) {
+	removeRequest := f.addRequest(follower, fail)
+	if removeRequest == nil {
+		return
+	}
+	reactor.Call(f.reactor, leader, forwarded, forwarded.Timeout, func(response *protocol.GroupResponse, err error) {
 		switch {
-		case !isWaiting:
+		case !removeRequest():
 		case err != nil || response.Body.Message == nil:
 			fail(protocol.NewError(protocol.CodeNoMajority, "witness %s cannot reach leader %s", f.reactor.Self, leader))
 		default:
@@ -55,11 +67,25 @@ func (f *forwarder) forwardRequest(
 	})
 }
 
-// failRequests releases the callers that wait for the former leader of follower, which may never answer.
+// delayRefusal passes an error to fail when follower learns of a leader, or else refusal after maxDelay.
+func (f *forwarder) delayRefusal(follower *multiraft.Replica, maxDelay time.Duration, refusal *protocol.Error, fail replyFunc) {
+	if f.callCount >= maxForwardCount/2 {
+		fail(refusal)
+		return
+	}
+	removeRequest := f.addRequest(follower, fail)
+	f.reactor.RunAfter(maxDelay, func() {
+		if removeRequest() {
+			fail(refusal)
+		}
+	})
+}
+
+// failRequests releases the callers that wait for a leader of follower, or for its former one, which may never answer.
 func (f *forwarder) failRequests(follower *multiraft.Replica) {
 	waiting := f.waiting[follower]
 	delete(f.waiting, follower)
 	for _, id := range slices.Sorted(maps.Keys(waiting)) {
-		waiting[id](protocol.NewError(protocol.CodeNoMajority, "witness %s has lost its leader", f.reactor.Self))
+		waiting[id](protocol.NewError(protocol.CodeNoMajority, "the leader of witness %s has changed", f.reactor.Self))
 	}
 }

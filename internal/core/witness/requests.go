@@ -44,13 +44,19 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	switch leader := replica.GetLeaderPeer(); {
 	case s.leaderships[message.Group] != nil:
 		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
+	case leader == 0 && message.AwaitsLeader && !isForwarded:
+		s.forwarder.delayRefusal(replica, limitTimeout(message, timing.LeaderWaitTimeout)*3/4, s.newLeaderlessError(), reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:
-		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s knows no leader", s.reactor.Self))
+		reply(s.newLeaderlessError())
 	default:
 		forwarded := *message
 		forwarded.Origin, forwarded.Timeout = caller, limitTimeout(message, s.reactor.ScalePeerTimeout(leader, timing.GroupRequestTimeout))
 		s.forwarder.forwardRequest(replica, leader, &forwarded, request, reply)
 	}
+}
+
+func (s *Service) newLeaderlessError() *protocol.Error {
+	return protocol.NewError(protocol.CodeNoMajority, "witness %s knows no leader", s.reactor.Self)
 }
 
 // limitTimeout returns the time for which the caller of request still waits, but at most limit.
