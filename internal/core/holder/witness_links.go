@@ -10,8 +10,6 @@ const (
 	linkSweepInterval = 20 * time.Second
 	// maxLinkedGroupCount keeps the retained connections well below the limit of a peer without a replica.
 	maxLinkedGroupCount = 32
-	// maxDialledGroupCount bounds the groups to which one sweep connects, so that an evacuation causes no burst of handshakes.
-	maxDialledGroupCount = 6
 	// minReadPeriod is the time in which a holder serves two reads at the design load. A group that gets
 	// a smaller share of its remaining hold duration is not worth a handshake in advance.
 	minReadPeriod = 8 * time.Second
@@ -25,9 +23,10 @@ func (h *Holder) keepWitnessesConnected() {
 	})
 }
 
+// sweepWitnessLinks connects to at most one group. That is twice the rate of rotation, and spreads the handshakes after a storm or a heal.
 func (h *Holder) sweepWitnessLinks() {
 	var linked []*group
-	dialBudget, isPaused := maxDialledGroupCount, h.table.GetSettings().RotationPaused
+	hasDialled, isPaused := false, h.table.GetSettings().RotationPaused
 	minDeadline := h.reactor.GetNow() + minReadPeriod*time.Duration(len(h.inventory.groups))
 	for _, b := range slices.Backward(h.inventory.batches) {
 		if len(linked) == maxLinkedGroupCount || h.isEvacuating() {
@@ -38,8 +37,8 @@ func (h *Holder) sweepWitnessLinks() {
 		}
 		linked = append(linked, b.group)
 		h.router.RetainConnections(b.group.id)
-		if dialBudget > 0 && (isPaused || b.deadline >= minDeadline) && h.router.ConnectMajority(b.group.id) {
-			dialBudget--
+		if !hasDialled && (isPaused || b.deadline >= minDeadline) {
+			hasDialled = h.router.ConnectMajority(b.group.id)
 		}
 	}
 }
