@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 	comparisonInterval = 10 * time.Second
 	// minComparisonInterval limits the rate of the comparisons that failures cause.
 	minComparisonInterval = time.Second
+	tableOffsetLifetime   = 2 * time.Minute
 
 	// MaxContactCount is the number of learned contacts that a client keeps, beside those of its profile.
 	MaxContactCount = 24
@@ -57,6 +59,9 @@ type viewer struct {
 	retired     map[protocol.PeerID]bool
 	responsive  []Contact // The last peers that sent a view, connected ones first.
 	dialCounts  map[protocol.PeerID]int
+	// tableOffset selects the candidates from the table. It changes at its expiry, and after a failed comparison.
+	tableOffset          int
+	tableOffsetExpiresAt reactor.Instant
 
 	timer                       *reactor.Timer
 	comparison                  *viewPoll // The running or last one.
@@ -369,9 +374,12 @@ func (v *viewer) listCandidates() []Contact {
 		}
 	}
 	peerCount := v.table.GetUnexpiredCount()
-	start := random.IntN(peerCount + 1)
+	// An isolated client compares all the time. Other peers in each comparison would each cost a handshake.
+	if now := v.reactor.GetNow(); now >= v.tableOffsetExpiresAt || v.comparedAt != v.finishedAt {
+		v.tableOffset, v.tableOffsetExpiresAt = random.IntN(math.MaxInt32), now+tableOffsetLifetime
+	}
 	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
-		addRecord(v.table.GetPeerAt((start + offset) % peerCount))
+		addRecord(v.table.GetPeerAt((v.tableOffset%peerCount + offset) % peerCount))
 	}
 	candidates := slices.Concat(preferred, suspect, outdated)
 	return candidates[:min(len(candidates), protocol.MaxViewPeerCount)]
