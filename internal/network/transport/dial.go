@@ -14,8 +14,9 @@ import (
 
 const (
 	// parallelDialInterval is the delay before another TCP connect joins those still pending.
-	// The kernel's own SYN retransmissions back off exponentially, and would delay recovery from a partition.
-	parallelDialInterval = 2 * time.Second
+	// The kernel's own SYN retransmissions follow after at most 1 and 3 s. Later ones would delay recovery from a partition.
+	parallelDialInterval = 5 * time.Second
+	fallbackDelay        = 2 * time.Second
 	// secondAddressDelay is the Connection Attempt Delay of RFC 8305.
 	secondAddressDelay = 250 * time.Millisecond
 )
@@ -87,11 +88,20 @@ func (e *Endpoint) checkRevocation(remote protocol.Caller) error {
 }
 
 // connectInParallel returns the first result of its attempts. Each attempt lists the addresses again.
-// fallback, if not nil, runs once when an attempt has failed or has taken parallelDialInterval. It returns nil for a failure.
+// fallback, if not nil, runs once when an attempt has failed or has taken fallbackDelay. It returns nil for a failure.
 func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAddresses func() []string, fallback func(context.Context) net.Conn) (net.Conn, error) {
 	closeConn := func(conn net.Conn) { conn.Close() }
 	pending := newRace(ctx, closeConn)
 	defer pending.endRace()
+	var fallbackTimer *time.Timer
+	if fallback != nil {
+		fallbackTimer = time.AfterFunc(fallbackDelay, func() {
+			if conn := fallback(pending.ctx); conn != nil {
+				pending.reportResult(conn, nil)
+			}
+		})
+		defer fallbackTimer.Stop()
+	}
 	for {
 		var attempts []attempt[net.Conn]
 		for _, address := range listAddresses() {
@@ -107,7 +117,7 @@ func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAdd
 		})
 		select {
 		case result := <-pending.results:
-			if result.err != nil && fallback != nil {
+			if result.err != nil && fallback != nil && fallbackTimer.Stop() {
 				if conn := fallback(ctx); conn != nil {
 					return conn, nil
 				}
@@ -115,14 +125,7 @@ func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAdd
 			return result.connection, result.err
 		case <-time.After(parallelDialInterval):
 		}
-		if connect := fallback; connect != nil {
-			fallback = nil
-			go func() {
-				if conn := connect(pending.ctx); conn != nil {
-					pending.reportResult(conn, nil)
-				}
-			}()
-		}
+
 	}
 }
 

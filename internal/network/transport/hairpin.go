@@ -62,8 +62,10 @@ func (e *Endpoint) findPeerOutsideNAT() protocol.PeerID {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
-		local, _ := c.socket.LocalAddr().(*net.TCPAddr)
-		if remote := c.remote.Address.Addr(); !c.isRelayed() && remote.Is4() && !remote.IsPrivate() && local.IP.IsPrivate() {
+		if remote := c.remote.Address.Addr(); !remote.Is4() || remote.IsPrivate() || c.isRelayed() {
+			continue
+		}
+		if local, _ := c.socket.LocalAddr().(*net.TCPAddr); local.IP.IsPrivate() {
 			return c.remote.ID
 		}
 	}
