@@ -198,6 +198,12 @@ func (r *Reactor) ForgetSuspects() {
 	maps.DeleteFunc(r.lastFailure, func(peer protocol.PeerID, _ Instant) bool { return !r.IsSuspect(peer) })
 }
 
+// CountSuspects returns the number of peers for which IsSuspect is true.
+func (r *Reactor) CountSuspects() int {
+	r.ForgetSuspects()
+	return len(r.lastFailure)
+}
+
 // MarkSuspect records that a peer failed to respond.
 func (r *Reactor) MarkSuspect(peer protocol.PeerID) { r.lastFailure[peer] = r.GetNow() }
 

@@ -26,6 +26,10 @@ const (
 	balanceInterval = 20 * time.Second
 	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
 	maxFailedRecruitmentCount = 3
+	// A leader that suspects massFailureSuspectCount peers sees a split or a mass failure, in which nearly every group lacks a witness.
+	// The groups then begin their repairs massRepairInterval apart, so that a split that heals has cost few snapshots.
+	massFailureSuspectCount = 8
+	massRepairInterval      = 300 * time.Millisecond
 )
 
 // repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only, faulty or overloaded.
@@ -39,6 +43,8 @@ type repairer struct {
 	nextBalanceTime        reactor.Instant
 	nextUpgradeTime        reactor.Instant
 	isRecruiting           bool
+	isMassFailure          bool
+	unreachableSince       reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
 	failedRecruitmentCount int
 	// endangered is the first voter in danger, as it has been since endangeredSince.
 	endangered      protocol.Member
@@ -124,11 +130,13 @@ func (r *repairer) repairGroup() {
 		return
 	}
 	worst, reason := r.findWorstVoter()
+	r.detectMassFailure(worst, reason)
 	switch voterCount := route.CountVoters(); {
 	case voterCount > targetCount:
 		r.removeVoter(worst)
 	case reason == removalReasonEvacuating && voterCount > protocol.MinVoterCount && r.failedRecruitmentCount >= maxFailedRecruitmentCount:
 		r.removeVoter(worst)
+	case reason == removalReasonUnreachable && r.awaitsRepairSlot():
 	case reason > removalReasonOverloaded:
 		r.recruitWitness(worst, reason)
 	case voterCount < targetCount:
@@ -138,6 +146,20 @@ func (r *repairer) repairGroup() {
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()
 	}
+}
+
+// detectMassFailure keeps its result until every voter answers, because suspicions expire.
+func (r *repairer) detectMassFailure(worst protocol.Member, reason removalReason) {
+	r.isMassFailure = !r.leader.IsResponsive(worst) && (r.isMassFailure || r.reactor.CountSuspects() >= massFailureSuspectCount)
+	if reason < removalReasonUnreachable {
+		r.unreachableSince = r.reactor.GetNow()
+	}
+}
+
+// awaitsRepairSlot is false while a voter is evacuating, because its replacement follows that of the unreachable ones.
+func (r *repairer) awaitsRepairSlot() bool {
+	return r.isMassFailure && r.reactor.GetNow()-r.unreachableSince < time.Duration(r.group)*massRepairInterval &&
+		!slices.ContainsFunc(r.leader.GetRoute().Members, func(member protocol.Member) bool { return r.table.IsEvacuating(member.Peer) })
 }
 
 // findSpareVoterInDanger returns a follower that need not keep its log until a successor has the snapshot. Without it the
