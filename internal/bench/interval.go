@@ -36,7 +36,7 @@ type Flows struct {
 	DiskByteCount      uint64             `json:"disk_byte_count,omitzero"`    // Written by peers.
 	HoldDuration       protocol.Histogram `json:"tenure,omitzero"`
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
-	Reads              Operations         `json:"reads,omitzero"`
+	Reads              Operations         `json:"reads,omitzero"` // Those that began in the Interval.
 	Writes             Operations         `json:"writes,omitzero"`
 	Usage              usage.Counts       `json:"usage,omitempty"`
 
@@ -177,6 +177,8 @@ func (v Verdict) isRefusal() bool {
 // Operations counts reads or writes.
 type Operations struct {
 	Counts map[Verdict]uint64 `json:"counts,omitempty"`
+	// DeadHolderCount is the part of VerdictHolderUnreachable whose holder was certainly not running.
+	DeadHolderCount uint64 `json:"dead_holder_count,omitzero"`
 	// Latency covers the answered operations, from their scheduled time.
 	Latency protocol.Histogram `json:"latency,omitzero"`
 }
@@ -192,6 +194,7 @@ func (o *Operations) addTotals(other *Operations) {
 	for verdict, count := range other.Counts {
 		o.addCount(verdict, count)
 	}
+	o.DeadHolderCount += other.DeadHolderCount
 	o.Latency.Add(other.Latency)
 }
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sort"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"custody/client"
@@ -123,11 +126,48 @@ func (c *operationCounter) takeOperations() *Operations {
 	return &taken
 }
 
+// intervalCounters counts each operation in the Interval in which it began.
+type intervalCounters struct {
+	mutex    sync.Mutex
+	counters map[int64]*operationCounter // By the start of the Interval, in nanoseconds since 1970.
+}
+
+func (c *intervalCounters) getCounter(intervalStart time.Time) *operationCounter {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := intervalStart.UnixNano()
+	if c.counters[key] == nil {
+		c.counters[key] = new(operationCounter)
+	}
+	return c.counters[key]
+}
+
+// moveOperations adds the operations that have returned. If isFinal is set, those that began after the last Interval count in that one.
+func (c *intervalCounters) moveOperations(intervals []Interval, isFinal bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for start, counter := range c.counters {
+		index := sort.Search(len(intervals), func(index int) bool { return intervals[index].getEnd().UnixNano() > start })
+		if isFinal {
+			index = min(index, len(intervals)-1)
+		}
+		if index >= 0 && index < len(intervals) {
+			intervals[index].Flows.Reads.addTotals(counter.takeOperations())
+		}
+	}
+}
+
 // operationResult is the result of one read or write.
 type operationResult struct {
 	verdict Verdict
 	err     error
 	latency time.Duration
+}
+
+// hasDeadHolder reports whether the machine of the confirmed holder refused the connection. Neither overload nor a partition does that.
+// A read that ends at its timeout may name a former holder.
+func (r operationResult) hasDeadHolder() bool {
+	return r.verdict == VerdictHolderUnreachable && r.latency < operationTimeout && strings.Contains(r.err.Error(), syscall.ECONNREFUSED.Error())
 }
 
 // runOperation measures the latency since scheduledAt.
@@ -144,6 +184,11 @@ func (b *benchmark) measureOperation(scheduledAt time.Time, operation func() (Ve
 func (b *benchmark) recordResult(finished operationResult, counters ...*operationCounter) {
 	for _, counter := range counters {
 		counter.recordOperation(finished.verdict, finished.latency)
+		if finished.hasDeadHolder() {
+			counter.mutex.Lock()
+			counter.operations.DeadHolderCount++
+			counter.mutex.Unlock()
+		}
 	}
 	if finished.err != nil {
 		b.updateResult(func(result *Result) { result.addExample(finished.verdict, finished.err.Error()) })

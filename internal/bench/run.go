@@ -76,32 +76,36 @@ func (b *benchmark) sampleWorkload(ctx context.Context, workload *traffic) error
 			workload.links.moveFlows(&interval.Flows)
 		}
 		counters.fillInterval(ctx, &interval)
-		err = b.recordInterval(interval, measuredFrom)
+		err = workload.recordInterval(interval, measuredFrom)
 	}
 	endSchedule()
 	tasks.Wait()
 	// The operations that were still in flight are the slowest, so they must count.
+	workload.reads.moveOperations(b.result.Intervals, true)
 	if count := len(b.result.Intervals); count > 0 {
 		workload.moveOperations(&b.result.Intervals[count-1].Flows)
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-func (b *benchmark) recordInterval(interval Interval, measuredFrom time.Time) error {
-	b.updateResult(func(result *Result) { result.Intervals = append(result.Intervals, interval) })
-	summary := summarizeIntervals("", []Interval{interval}, &b.result)
-	b.ReportProgress("%+5.0f s: %.0f handoffs/s, longest hold duration %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
+func (t *traffic) recordInterval(interval Interval, measuredFrom time.Time) error {
+	t.updateResult(func(result *Result) {
+		result.Intervals = append(result.Intervals, interval)
+		t.reads.moveOperations(result.Intervals, false)
+		interval = result.Intervals[len(result.Intervals)-1]
+	})
+	summary := summarizeIntervals("", []Interval{interval}, &t.result)
+	t.ReportProgress("%+5.0f s: %.0f handoffs/s, longest hold duration %.1f s, %.0f reads/s with p99 %.1f ms, %d groups without a majority",
 		interval.getEnd().Sub(measuredFrom).Seconds(), summary.RawHandoffRate, summary.LongestHoldDuration,
 		summary.Reads.AnsweredRate, summary.Reads.P99, summary.MaxGroupsWithoutMajority)
-	if b.local != nil && b.local.CheckNetwork() != nil {
-		return fmt.Errorf("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter: %w", b.local.CheckNetwork())
+	if t.local != nil && t.local.CheckNetwork() != nil {
+		return fmt.Errorf("the simulated network failed: raise 'ulimit -n', or use fewer peers or the packet filter: %w", t.local.CheckNetwork())
 	}
-	return b.saveResult()
+	return t.saveResult()
 }
 
-// moveOperations adds the reads and writes that have returned since the previous call.
+// moveOperations adds the writes and the series that have returned since the previous call.
 func (t *traffic) moveOperations(flows *Flows) {
-	flows.Reads.addTotals(t.reads.takeOperations())
 	flows.Writes.addTotals(t.writes.takeOperations())
 	for name, counter := range t.series {
 		flows.addSeries(name, counter.takeOperations())

@@ -62,6 +62,8 @@ type OperationSummary struct {
 	Counts          map[Verdict]uint64 `json:"counts"`
 	AnsweredRate    float64            `json:"answered_per_second"`
 	AnsweredPercent float64            `json:"answered_percent"`
+	// AnsweredWithoutDeadHoldersPercent disregards only Operations.DeadHolderCount.
+	AnsweredWithoutDeadHoldersPercent float64 `json:"answered_without_dead_holders_percent"`
 	// AnsweredWhereUpPercent disregards refusals for an unreachable holder or a missing majority,
 	// but only in a run that expects faults: overload causes the same refusals.
 	AnsweredWhereUpPercent float64 `json:"answered_where_up_percent"`
@@ -98,8 +100,10 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 	summary.LongestHoldDuration = max(levelSum.OldestHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.LongestRunningHoldDuration = max(levelSum.OldestRunningHoldDuration, flows.HoldDuration.GetQuantile(1)).Seconds()
 	summary.PeerCount = computeRatio(levelSum.ReachablePeerCount, len(intervals))
-	summary.PeerUsage = summarizeUsage(flows.Usage, summary.PeerCount)
-	summary.PeerCorePercent = 100 * computeRatio(flows.CPUTime.Seconds(), summary.PeerCount*summary.Seconds)
+	// A peer that a split hid reports what it did meanwhile once it answers again.
+	reportingCount := max(summary.PeerCount, float64(intervals[len(intervals)-1].Levels.ReachablePeerCount))
+	summary.PeerUsage = summarizeUsage(flows.Usage, reportingCount)
+	summary.PeerCorePercent = 100 * computeRatio(flows.CPUTime.Seconds(), reportingCount*summary.Seconds)
 	summary.PeerResidentMegabytes = computeRatio(levelSum.ResidentByteCount, levelSum.ReachablePeerCount) / 1e6
 	summary.MaxResidentMegabytes = computeRatio(levelSum.MaxResidentByteCount, 1e6)
 	summary.PeerConnectionCount = computeRatio(levelSum.ConnectionCount, levelSum.ReachablePeerCount)
@@ -142,14 +146,15 @@ func summarizeOperations(operations *Operations, seconds float64, expectsFaults 
 		answerable -= counts[VerdictHolderUnreachable] + counts[VerdictNoMajority]
 	}
 	return OperationSummary{
-		Counts:                 counts,
-		AnsweredRate:           computeRatio(answered, seconds),
-		AnsweredPercent:        100 * computeRatio(answered, total),
-		AnsweredWhereUpPercent: 100 * computeRatio(answered, answerable),
-		P50:                    getMilliseconds(&operations.Latency, 0.5),
-		P99:                    getMilliseconds(&operations.Latency, 0.99),
-		P999:                   getMilliseconds(&operations.Latency, 0.999),
-		Max:                    getMilliseconds(&operations.Latency, 1),
+		Counts:                            counts,
+		AnsweredRate:                      computeRatio(answered, seconds),
+		AnsweredPercent:                   100 * computeRatio(answered, total),
+		AnsweredWhereUpPercent:            100 * computeRatio(answered, answerable),
+		AnsweredWithoutDeadHoldersPercent: 100 * computeRatio(answered, total-operations.DeadHolderCount),
+		P50:                               getMilliseconds(&operations.Latency, 0.5),
+		P99:                               getMilliseconds(&operations.Latency, 0.99),
+		P999:                              getMilliseconds(&operations.Latency, 0.999),
+		Max:                               getMilliseconds(&operations.Latency, 1),
 	}
 }
 

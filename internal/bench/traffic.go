@@ -25,7 +25,8 @@ const (
 // traffic is the open-loop workload of the run phase.
 type traffic struct {
 	*benchmark
-	reads, writes operationCounter
+	reads  intervalCounters
+	writes operationCounter
 	// windowReads counts the same reads as reads, and is taken by a Scenario instead of the sampler.
 	windowReads operationCounter
 	series      map[SeriesName]*operationCounter
@@ -42,6 +43,7 @@ type traffic struct {
 func newTraffic(b *benchmark) *traffic {
 	random := rand.New(rand.NewPCG(b.Dataset.Seed, uint64(b.Shard.Index)))
 	t := &traffic{benchmark: b, zipf: rand.NewZipf(random, zipfExponent, 1, uint64(b.objectCount-1)), series: map[SeriesName]*operationCounter{}}
+	t.reads.counters = map[int64]*operationCounter{}
 	for _, name := range allSeries {
 		t.series[name] = new(operationCounter)
 	}
@@ -52,9 +54,13 @@ func newTraffic(b *benchmark) *traffic {
 func (t *traffic) generateOperations(ctx, schedule context.Context) {
 	var generators sync.WaitGroup
 	startGenerator := func(totalRate float64, operation func(scheduledAt time.Time), counters ...*operationCounter) {
-		generators.Go(func() { t.runOpenLoop(schedule, totalRate, operation, counters...) })
+		generators.Go(func() {
+			t.runOpenLoop(schedule, totalRate, operation, func(time.Time) []*operationCounter { return counters })
+		})
 	}
-	startGenerator(t.ReadRate, func(scheduledAt time.Time) { t.measureRead(ctx, scheduledAt) }, &t.reads, &t.windowReads)
+	generators.Go(func() {
+		t.runOpenLoop(schedule, t.ReadRate, func(scheduledAt time.Time) { t.measureRead(ctx, scheduledAt) }, t.listReadCounters)
+	})
 	startGenerator(t.WriteRate, func(scheduledAt time.Time) {
 		t.measureOperation(scheduledAt, func() (Verdict, error) { return t.overwriteObject(ctx) }, &t.writes)
 	}, &t.writes)
@@ -67,8 +73,8 @@ func (t *traffic) generateOperations(ctx, schedule context.Context) {
 }
 
 // runOpenLoop starts operation at a fixed rate, however long earlier ones take. totalRate is shared by all shards.
-// counters count the operations that it omits because too many are in flight.
-func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, operation func(scheduledAt time.Time), counters ...*operationCounter) {
+// The result of listCounters counts the operations that it omits because too many are in flight.
+func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, operation func(scheduledAt time.Time), listCounters func(scheduledAt time.Time) []*operationCounter) {
 	if totalRate == 0 {
 		return
 	}
@@ -89,14 +95,18 @@ func (t *traffic) runOpenLoop(schedule context.Context, totalRate float64, opera
 				<-inFlight
 			})
 		default:
-			t.recordResult(operationResult{verdict: VerdictNotSent}, counters...)
+			t.recordResult(operationResult{verdict: VerdictNotSent}, listCounters(scheduledAt)...)
 		}
 	}
 }
 
+func (t *traffic) listReadCounters(scheduledAt time.Time) []*operationCounter {
+	return []*operationCounter{t.reads.getCounter(scheduledAt.Truncate(t.SamplingPeriod)), &t.windowReads}
+}
+
 // measureRead runs one read of the workload, and on the home network its reference too.
 func (t *traffic) measureRead(ctx context.Context, scheduledAt time.Time) {
-	index, counters := t.drawIndex(), []*operationCounter{&t.reads, &t.windowReads}
+	index, counters := t.drawIndex(), t.listReadCounters(scheduledAt)
 	if t.links != nil {
 		var reference sync.WaitGroup
 		defer reference.Wait()
