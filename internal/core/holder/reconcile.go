@@ -14,18 +14,27 @@ const (
 	// recheckInterval is the pause between checks of a copy whose outcome is undecided.
 	recheckInterval = time.Second
 	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost.
-	sweepInterval  = 3 * time.Minute
-	wipeRetryDelay = time.Second
+	sweepInterval = 3 * time.Minute
+	// A handoff checks its copies too, so a sweep omits those that are due within maxUncheckedDuration.
+	maxUncheckedDuration = 10 * time.Minute
+	wipeRetryDelay       = time.Second
 )
 
 func (h *Holder) scheduleSweep() {
 	h.reactor.RunAfter(h.reactor.AddJitter(sweepInterval), func() {
 		for _, b := range h.inventory.batches {
-			h.requestCheck(b, 0)
+			if !h.isMovingSoon(b) {
+				h.requestCheck(b, 0)
+			}
 		}
 		h.verifyDamagedCopies()
 		h.scheduleSweep()
 	})
+}
+
+func (h *Holder) isMovingSoon(b *batch) bool {
+	remaining := b.deadline - h.reactor.GetNow()
+	return remaining > 0 && remaining <= maxUncheckedDuration && b.currentCount == len(b.copies) && h.maySend() && !h.table.GetSettings().RotationPaused
 }
 
 // requestCheck makes the holder ask for the statuses of a batch's copies within delay.
