@@ -59,19 +59,19 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 	}
 	read.askLeader()
 	r.reactor.RunAfter(min(r.reactor.ScaleTimeout(maxReadHedgeDelay), timeout/2), func() {
-		if read.done != nil {
+		if read.done != nil && !r.groups[group].lacksLeader {
 			r.enqueueRead(queue, read)
 		}
 	})
-	if queue.unconnectedCount++; queue.unconnectedCount%leaderReadCount == 0 {
+	if queue.unconnectedCount++; queue.unconnectedCount%leaderReadCount == 0 && !r.groups[group].lacksLeader {
 		r.ConnectMajority(group)
 	}
 }
 
-// isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas the leader's two round trips would not.
+// isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas a request for the leader would not.
 func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
-	leader := r.GetLeader(group)
-	return r.table.GetRoute(group).HasPeer(leader) && r.hasWorkingConnection(leader) && !r.isMajorityConnected(group)
+	isConnected := func(member protocol.Member) bool { return !member.IsLearner && r.hasWorkingConnection(member.Peer) }
+	return slices.ContainsFunc(r.table.GetRoute(group).Members, isConnected) && !r.isMajorityConnected(group)
 }
 
 func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {
@@ -149,9 +149,11 @@ func (d *readRound) askMajority() {
 	})
 }
 
+// askRemainingVoters leaves the dials in a group without a leader to the request for the leader, which limits them.
 func (d *readRound) askRemainingVoters() {
+	mayDial := !d.router.groups[d.group].lacksLeader
 	for _, peer := range d.router.rankVoters(d.group) {
-		if !slices.Contains(d.asked, peer) {
+		if !slices.Contains(d.asked, peer) && (mayDial || d.router.reactor.IsConnected(peer)) {
 			d.askVoter(peer)
 		}
 	}

@@ -48,9 +48,9 @@ type Router struct {
 }
 
 type groupHint struct {
-	leader     protocol.PeerID
-	applied    protocol.Position
-	isIsolated bool // Of the last response.
+	leader                  protocol.PeerID
+	applied                 protocol.Position
+	isIsolated, lacksLeader bool // Of the last response.
 }
 
 // New returns a Router that reads routes from table and adds newer ones to it.
@@ -318,6 +318,7 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 		return 0
 	}
 	var best protocol.PeerID
+	_, isRead := c.request.Body.Message.(*protocol.ConfirmRead)
 	bestRank, start := 0, r.reactor.Random.IntN(len(members))
 	for offset := range members {
 		peer := members[(start+offset)%len(members)].Peer
@@ -330,10 +331,12 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 			continue
 		case r.reactor.IsSuspect(peer):
 			rank = 1
+		case peer == r.groups[group].leader && isRead && !r.reactor.IsConnected(peer):
+			rank = 3 // A follower forwards a read sooner than a handshake ends.
 		case peer == r.groups[group].leader:
-			rank = 4
+			rank = 5
 		case r.reactor.IsConnected(peer):
-			rank = 3
+			rank = 4
 		}
 		if rank > bestRank {
 			best, bestRank = peer, rank
@@ -347,13 +350,17 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	if c.callback == nil {
 		return
 	}
-	if target == c.heldBy {
-		if c.heldBy = 0; err == nil && response.Leader != 0 {
-			c.tried = c.tried[:0]
-		}
+	wasHeld := target == c.heldBy
+	if wasHeld {
+		c.heldBy = 0
 	}
 	if err == nil {
 		err = c.router.recordResponse(&c.request, response)
+		if wasHeld && response.Leader != 0 && protocol.GetCode(err) == protocol.CodeNoMajority {
+			if c.tried = c.tried[:0]; c.isBackground {
+				err = nil // Asking the leader could cost a handshake.
+			}
+		}
 		c.isLeaderless = c.isLeaderless || protocol.GetCode(err) == protocol.CodeNoMajority
 	} else if protocol.GetCode(err) == protocol.CodeDenied {
 		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
@@ -392,7 +399,9 @@ func (r *Router) recordResponse(request *protocol.GroupRequest, response *protoc
 	if !isAnsweredLocally(request) || hint.leader == 0 || response.Leader != 0 && response.Applied >= hint.applied {
 		hint.leader = response.Leader
 	}
-	r.groups[group] = groupHint{leader: hint.leader, applied: max(hint.applied, response.Applied), isIsolated: response.IsIsolated}
+	r.groups[group] = groupHint{
+		leader: hint.leader, applied: max(hint.applied, response.Applied), isIsolated: response.IsIsolated, lacksLeader: response.Leader == 0 && response.Applied != 0,
+	}
 	// A refusal such as "not found" is an answer too, so it must not come from a superseded generation either.
 	if err := r.checkGeneration(group, response.Applied.GetGeneration()); err != nil {
 		return err
