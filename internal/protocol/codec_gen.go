@@ -3555,8 +3555,8 @@ func (z GetSalvageReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
@@ -3566,6 +3566,7 @@ func (z *GetView) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Peers[za0002]))
 	}
 	o = msgp.AppendBool(o, z.ConfirmsLease)
+	o = msgp.AppendBool(o, z.OmitsContacts)
 	return
 }
 
@@ -3636,6 +3637,14 @@ func (z *GetView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmitsContacts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsContacts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3650,7 +3659,7 @@ func (z *GetView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetView) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -24,6 +24,8 @@ type GetView struct {
 	Peers  []PeerID  // Those of which the caller needs to know whether they are retired.
 	// ConfirmsLease delays the reply to a client until a check that began after the request has decided View.IsConnected.
 	ConfirmsLease bool
+	// OmitsContacts asks for a View without Contacts.
+	OmitsContacts bool
 }
 
 // View is the part of a peer's directory that any member of the archive may learn.

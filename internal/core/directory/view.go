@@ -88,7 +88,7 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 			len(request.Groups), len(request.Peers), protocol.MaxViewGroupCount, protocol.MaxViewPeerCount)
 	}
 	view := &protocol.View{Epoch: t.GetSettings().Epoch, RotationPaused: t.GetSettings().RotationPaused}
-	if caller.Role != protocol.RolePeer {
+	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
 		view.Contacts = t.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.IsAbsent)...)
 	}
 	for index := range t.routes {

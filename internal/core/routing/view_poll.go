@@ -112,7 +112,9 @@ func (p *viewPoll) askAllCandidates() {
 }
 
 func (p *viewPoll) sendRequest(candidate Contact) {
-	reactor.Call(p.viewer.reactor, candidate.ID, p.request, viewTimeout, func(view *protocol.View, err error) {
+	request := *p.request
+	request.OmitsContacts = len(p.views) >= comparedPeerCount
+	reactor.Call(p.viewer.reactor, candidate.ID, &request, viewTimeout, func(view *protocol.View, err error) {
 		if p.done != nil && slices.Contains(p.asking, candidate) {
 			p.handleReply(peerView{candidate, view}, err)
 		} else if err == nil {
@@ -134,7 +136,10 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	}
 	p.viewer.mergeView(view)
 	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
-	p.unconfirmed = append(p.unconfirmed, view.contact)
+	// In a split, a check by each peer without a lease would mostly fail, and leave it probing its sample.
+	if view.IsConnected || len(p.views) <= 2*comparedPeerCount {
+		p.unconfirmed = append(p.unconfirmed, view.contact)
+	}
 	if p.advancePoll(); p.done != nil && (p.isExhaustive || len(p.untried) == 0 || len(p.views) == 0) {
 		p.askCandidates(2)
 	}
@@ -161,7 +166,7 @@ func (p *viewPoll) requestConfirmation(contact Contact) {
 	askedAt, askedAtWallTime := v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
 	p.confirmingCount++
 	v.confirmingCount++
-	reactor.CallInBackground(v.reactor, contact.ID, &protocol.GetView{ConfirmsLease: true}, confirmationTimeout, func(view *protocol.View, err error) {
+	reactor.CallInBackground(v.reactor, contact.ID, &protocol.GetView{ConfirmsLease: true, OmitsContacts: p.isExhaustive}, confirmationTimeout, func(view *protocol.View, err error) {
 		p.confirmingCount--
 		v.confirmingCount--
 		if err == nil {
