@@ -29,6 +29,9 @@ type followerState struct {
 	appendedCommit uint64 // The commit index in Raft's last append for the member.
 	// mayLackAppend is set from a heartbeat response until the next append, which may be Raft's test for a lost one.
 	mayLackAppend bool
+	// The last probe with entries followed probedIndex, and left at probedAt.
+	probedIndex uint64
+	probedAt    reactor.Instant
 
 	heartbeatCommit uint64 // The commit index in Raft's last heartbeat for the member.
 	watermarkDigest uint64 // Of the member's last packet.
@@ -59,7 +62,7 @@ func (l *Leader) recordWatermarks(id protocol.ReplicaID, marks []protocol.Waterm
 	}
 }
 
-// skipAppend reports whether an append would only announce a commit index, which the next append or heartbeat
+// skipAppend reports whether an append is a repeated probe, or would only announce a commit index, which the next append or heartbeat
 // also carries. Only the leader answers requests, so only a configuration change is worth the two messages.
 func (l *Leader) skipAppend(message *raftpb.Message) bool {
 	id := protocol.ReplicaID(message.GetTo())
@@ -67,10 +70,26 @@ func (l *Leader) skipAppend(message *raftpb.Message) bool {
 	if target == nil {
 		return false
 	}
+	if len(message.GetEntries()) > 0 && l.isRepeatedProbe(target, message) {
+		return true
+	}
 	isRedundant := len(message.GetEntries()) == 0 && !target.mayLackAppend && target.appendedCommit >= l.lastChangeIndex &&
 		l.getProgress(id).State == tracker.StateReplicate
 	target.appendedCommit, target.mayLackAppend = message.GetCommit(), false
 	return isRedundant
+}
+
+// isRepeatedProbe limits Raft's repetitions of an append to one for each tick. Raft repeats it for every
+// heartbeat response, and after an outage the responses to all queued heartbeats arrive together.
+func (l *Leader) isRepeatedProbe(target *followerState, message *raftpb.Message) bool {
+	now := l.reactor.GetNow()
+	if message.GetIndex() == target.probedIndex && now-target.probedAt < timing.TickInterval*3/4 {
+		return true
+	}
+	if l.getProgress(protocol.ReplicaID(message.GetTo())).State == tracker.StateProbe {
+		target.probedIndex, target.probedAt = message.GetIndex(), now
+	}
+	return false
 }
 
 func (l *Leader) recordPoll(id protocol.ReplicaID) {
