@@ -123,6 +123,7 @@ type groupCall struct {
 	tried      []protocol.PeerID             // Witnesses asked in this round.
 	inFlight   []protocol.PeerID
 	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
+	leaderless []protocol.PeerID // Witnesses whose last response named no leader.
 	lastError  error
 	// isLeaderless is set once a witness has answered that it has no leader.
 	isLeaderless bool
@@ -220,7 +221,7 @@ func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
 	request.MayProxy, request.Timeout = isProxy, max(c.deadline-r.GetNow(), hedgeDelay)
-	if c.isLeaderless && c.roundCount > 0 && c.heldBy == 0 && r.IsConnected(target) && !r.IsSuspect(target) {
+	if slices.Contains(c.leaderless, target) && c.heldBy == 0 {
 		c.heldBy, request.AwaitsLeader, request.Timeout = target, true, min(request.Timeout, timing.LeaderWaitTimeout)
 	} else if c.isBackground {
 		request.Timeout = r.ScalePeerTimeout(target, awaitAttemptTimeout)
@@ -354,14 +355,19 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	if wasHeld {
 		c.heldBy = 0
 	}
+	c.leaderless = slices.DeleteFunc(c.leaderless, func(peer protocol.PeerID) bool { return peer == target })
 	if err == nil {
 		err = c.router.recordResponse(&c.request, response)
-		if wasHeld && response.Leader != 0 && protocol.GetCode(err) == protocol.CodeNoMajority {
-			if c.tried = c.tried[:0]; c.isBackground {
-				err = nil // Asking the leader could cost a handshake.
+		if protocol.GetCode(err) == protocol.CodeNoMajority {
+			switch c.isLeaderless = true; {
+			case response.Leader == 0:
+				c.leaderless = append(c.leaderless, target)
+			case wasHeld && c.isBackground:
+				err = nil // Asking the new leader could cost a handshake.
+			case wasHeld:
+				c.tried = c.tried[:0]
 			}
 		}
-		c.isLeaderless = c.isLeaderless || protocol.GetCode(err) == protocol.CodeNoMajority
 	} else if protocol.GetCode(err) == protocol.CodeDenied {
 		// A refused connection may be the fault of that witness's certificate, so only a majority of refusals is final.
 		if !slices.Contains(c.denied, target) {
