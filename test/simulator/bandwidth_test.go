@@ -244,3 +244,24 @@ func TestReceiverInDangerEndsItsStreamAtOnce(t *testing.T) {
 		})
 	})
 }
+
+func TestRestartAfterAnImportFormsNoWaveOfDeadlines(t *testing.T) {
+	t.Parallel()
+	const loadShare, partCount = 0.1, 4
+	size := createHomeShape(loadShare)
+	size.epoch, size.objectCount = partCount*size.epoch, partCount*size.objectCount
+	runScript(t, size, func(c *cluster) {
+		c.links.isUnlimited = true
+		c.importDocuments()
+		c.links.isUnlimited = false
+		for _, h := range c.hosts {
+			h.downlink.rate = h.uplink.rate
+			h.restartPeer()
+		}
+		for part := range partCount {
+			share := c.assertTimelyRotation(t, c.epoch/partCount).uplinkShare
+			c.assertTrue(share > loadShare/2 && share < 1.5*loadShare,
+				"handoffs use %.2f of the uplinks in part %d of the epoch, expected about %.2f", share, part, loadShare)
+		}
+	})
+}
