@@ -34,6 +34,11 @@ The first version only counted three hosts among ordinary dials. It failed its t
 The first such handshake now triggers the dial-back, at most once a minute, whose three dials confirm or refute the suspicion.
 The read that meets the black hole first still fails. A later one succeeds.
 
+## The second address
+
+Only the first address was probed every 20 s, so a failed second one stayed announced until the full check, up to 10 minutes later. Both are now probed, which costs a dual-stack peer
+one more control connection and one TCP connection every 20 s. `TestSecondAddressIsWithdrawnWhenItFails` takes 28 s with its setup. The only peer of an archive with an address of that family has no observer, and still waits for the full check.
+
 ## A witness's idle traffic
 
 With 12 peers, 1,024 groups of five witnesses and no documents, each peer's interface carried 43.5 to 45.8 GB a month in both directions together,
