@@ -44,6 +44,7 @@ type Identity struct {
 	protocol.Caller
 	authority *x509.Certificate
 	current   atomic.Pointer[tls.Certificate]
+	verified  verifiedSet
 }
 
 // Load parses credentials and checks that their parts belong together. It accepts an expired certificate.

@@ -67,7 +67,7 @@ func (i *Identity) newConfig(checkRemote func(Description) error) *tls.Config {
 		// crypto/tls fails a TLS 1.3 handshake without a certificate before it calls VerifyConnection.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			certificate := state.PeerCertificates[0]
-			subject, err := verifyIssuer(certificate, i.authority)
+			subject, err := i.verifyIssuerOnce(certificate)
 			if err != nil {
 				return err
 			}

@@ -19,7 +19,7 @@ import (
 var testSizes = []int{0, 1, maxRecordSize, bulkSize - 64, bulkSize, 3<<20 + 1}
 
 // exchangeEcho runs one exchange with echoStream, and checks the returned bytes.
-func (e *testEndpoint) exchangeEcho(t *testing.T, peer protocol.PeerID, size int) error {
+func (e *testEndpoint) exchangeEcho(t testing.TB, peer protocol.PeerID, size int) error {
 	t.Helper()
 	stream, err := e.OpenStream(t.Context(), peer)
 	if err != nil {
@@ -173,4 +173,19 @@ func BenchmarkUpload(b *testing.B) {
 		testassert.RequireValue(stream.ReadMessage())
 		stream.Release()
 	}
+}
+
+// BenchmarkConnection covers both ends of a data connection with one exchange, from the dial to the eviction.
+func BenchmarkConnection(b *testing.B) {
+	archive := newTestArchive(b)
+	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{IdleTimeout: time.Hour})
+	client.config.MinIdlePeriod = 0
+	for b.Loop() {
+		testassert.RequireNoError(b, client.exchangeEcho(b, 1, 100))
+		client.mutex.Lock()
+		client.listIdleConnectionsLocked()[0].evict()
+		client.mutex.Unlock()
+	}
+	statistics := peer.GetStatistics()
+	b.ReportMetric(float64(statistics.SentByteCount+statistics.ReceivedByteCount)/float64(b.N), "wire-B/op")
 }
