@@ -19,6 +19,7 @@ import (
 func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target identity.Target, address string) (*connection, error) {
 	s := newSocket(conn, &e.traffic)
 	s.setRetransmissionTimeout(retransmissionTimeout)
+	s.defersLastFlight = target.Channel == identity.ChannelControl || target.Channel == identity.ChannelData
 	target.Announcement = getAnnouncement(ctx, target.Peer)
 	acceptsRevoked := target.AcceptsRestricted
 	target.AcceptsRestricted = acceptsRevoked || e.config.IgnoresExpiry

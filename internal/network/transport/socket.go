@@ -38,9 +38,11 @@ type socket struct {
 	// crypto/tls closes the socket when a handshake times out, so Close sets hasLostFirstSegment unless isEstablished.
 	isEstablished, hasLostFirstSegment atomic.Bool
 
-	isBuffered  bool       // False during the handshake, whose writes go straight to TCP.
-	outputMutex sync.Mutex // crypto/tls also writes from its Read method.
-	output      *buffer
+	// defersLastFlight sets isBuffered when the server has answered, so that the client's last flight shares a packet with its first request.
+	defersLastFlight bool
+	isBuffered       bool       // False during the handshake, whose writes go straight to TCP.
+	outputMutex      sync.Mutex // crypto/tls also writes from its Read method.
+	output           *buffer
 }
 
 // newSocket uses system calls directly if conn is a *net.TCPConn, and otherwise only the methods of net.Conn.
@@ -80,6 +82,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 		}
 		s.traffic.receivedByteCount.Add(uint64(len(input.bytes)))
 		s.input, s.unread = input, input.bytes
+		if s.defersLastFlight {
+			s.defersLastFlight, s.isBuffered = false, true
+		}
 	}
 	count := copy(destination, s.unread)
 	if s.unread = s.unread[count:]; len(s.unread) == 0 {
@@ -133,6 +138,13 @@ func (s *socket) writeAll(bytes []byte) error {
 func (s *socket) enableKeepAlive(idleDuration time.Duration) {
 	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleDuration}) // The option only tunes timing.
+	}
+}
+
+// skipShutdown makes Close send one reset, instead of the three packets of an orderly shutdown. It discards unsent bytes.
+func (s *socket) skipShutdown() {
+	if tcp, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = tcp.SetLinger(0) // The option only saves packets.
 	}
 }
 

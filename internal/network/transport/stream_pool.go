@@ -64,6 +64,11 @@ func (e *Endpoint) addIdleConnection(c *connection) {
 	}
 	c.lastUsed, c.evict = time.Now(), func() { c.closeLocked(errClosed) }
 	if c.isOutbound() {
+		// The dialler has read the last reply, so no byte is in flight.
+		c.evict = func() {
+			c.socket.skipShutdown()
+			c.closeLocked(errClosed)
+		}
 		e.idlePools[c.remote.ID] = append(e.idlePools[c.remote.ID], c)
 		e.enforceOutboundLimitLocked()
 	}
