@@ -77,6 +77,22 @@ func TestHandshakeVerifiesBothSides(t *testing.T) {
 	}
 }
 
+func TestRepeatedHandshakeChecksEverythingButTheIssuerAgain(t *testing.T) {
+	authority := testassert.RequireValue(CreateAuthority())
+	peer, reader := issueIdentity(authority, peerSubject, time.Hour), issueIdentity(authority, readerSubject, time.Hour)
+	expired, foreign := issueIdentity(authority, peerSubject, -time.Hour), issueIdentity(testassert.RequireValue(CreateAuthority()), readerSubject, time.Hour)
+	foreign.authority = authority.certificate
+	for range 2 {
+		testassert.RequireCode(t, runHandshake(t, reader, peer, peer.ID), protocol.CodeOK)
+		testassert.RequireCode(t, runHandshake(t, reader, expired, peer.ID), protocol.CodeUnreachable)
+		testassert.RequireCode(t, runHandshake(t, foreign, peer, peer.ID), protocol.CodeDenied)
+	}
+	foreign.current.Load().Certificate = reader.current.Load().Certificate
+	if runHandshake(t, foreign, peer, peer.ID) == nil {
+		t.Error("a verified certificate was accepted without its private key")
+	}
+}
+
 func TestRenewalRestoresExpiredIdentity(t *testing.T) {
 	authority := testassert.RequireValue(ParseAuthority(testassert.RequireValue(CreateAuthority()).Encode()))
 	peer, reader := issueIdentity(authority, peerSubject, -time.Hour), issueIdentity(authority, readerSubject, time.Hour)
