@@ -92,6 +92,8 @@ type Endpoint struct {
 	handler               StreamHandler // Nil before Serve.
 	announcementObserver  func(protocol.ReadAnnouncement)
 	pending               pendingSockets
+	lastCaller            netip.AddrPort // The source of the last handshake on the listener's port.
+	lastCallerAt          time.Time
 	connections           map[*connection]struct{}
 	links                 map[protocol.PeerID]*link
 	idlePools             map[protocol.PeerID][]*connection // Dialled data connections, most recently used last.

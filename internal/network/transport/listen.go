@@ -98,6 +98,9 @@ func (e *Endpoint) serveSocket(s *socket) error {
 	if e.handshakeCount--; err != nil {
 		return err
 	}
+	if s.raw != nil && s.LocalAddr().(*net.TCPAddr).Port == e.listener.Addr().(*net.TCPAddr).Port {
+		e.lastCaller, e.lastCallerAt = c.remote.Address, time.Now()
+	}
 	e.serveChannelLocked(c, hello.Channel)
 	return nil
 }

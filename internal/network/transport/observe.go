@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/protocol"
@@ -50,4 +51,11 @@ func (e *Endpoint) ProbePort(ctx context.Context, address string) error {
 		conn.Close()
 	}
 	return err
+}
+
+// GetLastCaller returns the source of the last handshake on the listener's port, and its age.
+func (e *Endpoint) GetLastCaller() (netip.AddrPort, time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lastCaller, time.Since(e.lastCallerAt)
 }

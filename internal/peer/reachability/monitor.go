@@ -68,6 +68,7 @@ type Monitor struct {
 	mapping       *portmap.Mapping
 	nextMappingAt time.Time
 	failureCount  int
+	observedIPv4  netip.AddrPort // In the last conclusive check.
 	portObservers map[transport.Family]protocol.PeerID
 }
 
@@ -118,7 +119,7 @@ func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
 			m.renewMapping(ctx)
 		}
 		self := m.getSelf()
-		if !self.Reachability.IsOutboundOnly && m.isPortClosed(ctx, self.Address, transport.FamilyAny) {
+		if !self.Reachability.IsOutboundOnly && !m.hasRecentCaller(self.Address) && m.isPortClosed(ctx, self.Address, transport.FamilyAny) {
 			m.failureCount++
 			return
 		}
@@ -168,6 +169,7 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 	if found.ipv4.isObserved() && !found.ipv4.isReached && (m.failureCount > 0 || self.Reachability.IsOutboundOnly) {
 		m.removeMapping(ctx)
 	}
+	m.observedIPv4 = found.ipv4.address
 	address, next := found.decideReachability()
 	if !next.IsOutboundOnly {
 		m.failureCount = 0
