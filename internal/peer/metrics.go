@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,7 @@ const (
 // serveMetrics serves /metrics, and on loopback also /debug/pprof/.
 func (p *Peer) serveMetrics() error {
 	if p.config.Settings.Metrics == "" {
+		runtime.MemProfileRate = 0 // Nothing can read the profile.
 		return nil
 	}
 	listener, err := net.Listen("tcp", p.config.Settings.Metrics)

@@ -26,11 +26,12 @@ func TestChooseAddress(t *testing.T) {
 
 func TestHeapTunerBridgesPeriodsWithoutATransfer(t *testing.T) {
 	const liveBytes, transferBytes, idleBytes = 6 << 20, 3 << 20, 100 << 10
+	const minGCPercent = 100 * minGrowthBytes / liveBytes
 	var tuner heapTuner
 	for period := range 20 {
 		tuner.chooseGCPercent(transferBytes, liveBytes)
-		if percent := tuner.chooseGCPercent(idleBytes, liveBytes); period > 2 && percent < 2*minGCPercent {
-			t.Errorf("percent is %d one period after a transfer, expected at least %d", percent, 2*minGCPercent)
+		if percent := tuner.chooseGCPercent(idleBytes, liveBytes); period > 2 && percent <= minGCPercent {
+			t.Errorf("percent is %d one period after a transfer, expected more than %d", percent, minGCPercent)
 		}
 	}
 	if percent := tuner.chooseGCPercent(100*liveBytes, liveBytes); percent != maxGCPercent {

@@ -9,10 +9,9 @@ import (
 // journal/peer-runtime.md has the measurements behind these values. GOGC in the environment overrides them.
 const (
 	gcPercentStep = 10
-	minGCPercent  = 25
 	maxGCPercent  = 300
-	// A live heap above largeHeapBytes is mostly ledgers, which have no pointers to scan, so its minimum is gcPercentStep.
-	largeHeapBytes = 8 << 20
+	// A quiet peer allocates minGrowthBytes in about 30 s.
+	minGrowthBytes = 3 << 20
 	// The heap may also grow by the mean allocation of averagedPeriodCount periods, up to maxAveragedBytes.
 	averagedPeriodCount = 4
 	maxAveragedBytes    = 8 << 20
@@ -45,9 +44,6 @@ func (t *heapTuner) adjustGCPercent() {
 // chooseGCPercent rounds to steps, because each change stops the world.
 func (t *heapTuner) chooseGCPercent(recentBytes, liveBytes uint64) int {
 	t.averagedBytes = min(t.averagedBytes-t.averagedBytes/averagedPeriodCount+recentBytes, maxAveragedBytes)
-	percent := min(100*max(recentBytes, t.averagedBytes)/max(liveBytes, 1), maxGCPercent)
-	if liveBytes > largeHeapBytes {
-		return max(int(percent)/gcPercentStep, 1) * gcPercentStep
-	}
-	return max(int(percent)/gcPercentStep*gcPercentStep, minGCPercent)
+	percent := min(100*max(recentBytes, t.averagedBytes, minGrowthBytes)/max(liveBytes, 1), maxGCPercent)
+	return max(int(percent)/gcPercentStep, 1) * gcPercentStep
 }
