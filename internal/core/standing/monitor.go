@@ -140,7 +140,7 @@ func (m *Monitor) needsLease() bool {
 	return m.table.GetReplicaCount(self) > 0 || m.table.GetWitnessCount() < directory.SampleSize && !m.table.IsOutboundOnly(self)
 }
 
-// isIdle reports whether no check is running or scheduled. Only a request or a new replica then starts one.
+// isIdle reports whether no check is running or scheduled. Only a client, a pause or a new replica then starts one.
 func (m *Monitor) isIdle() bool {
 	return m.current.hasEnded && !m.current.awaitsLateReplies && !m.checkTimer.IsRunning()
 }

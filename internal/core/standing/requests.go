@@ -74,9 +74,6 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
 	case !m.isConnected():
-		if m.isIdle() {
-			m.startCheck()
-		}
 		next(request.MapReply(markIsolated), message)
 	default:
 		next(request, message)
