@@ -44,3 +44,13 @@ func TestHeapTunerBridgesPeriodsWithoutATransfer(t *testing.T) {
 		t.Errorf("percent is %d after the load has ended, expected %d", percent, minGCPercent)
 	}
 }
+
+func TestHeapTunerReleasesMemoryOnceAfterABurst(t *testing.T) {
+	var tuner heapTuner
+	for period, megabyteCount := range []uint64{0, 3, 0, 0, 20, 20, 0, 0, 0, 0, 3, 0} {
+		tuner.chooseGCPercent(megabyteCount<<20, 6<<20)
+		if hasEnded, expected := tuner.takeBurstEnd(), period == 8; hasEnded != expected {
+			t.Errorf("takeBurstEnd is %t in period %d, expected %t", hasEnded, period, expected)
+		}
+	}
+}

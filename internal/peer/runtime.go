@@ -24,6 +24,7 @@ type heapTuner struct {
 	allocatedBytes uint64 // Cumulative, at the last call.
 	averagedBytes  uint64 // averagedPeriodCount times the moving average of a period's allocation.
 	gcPercent      int
+	hasHadBurst    bool // Since the last release of memory.
 }
 
 // adjustGCPercent must be called periodically.
@@ -39,6 +40,16 @@ func (t *heapTuner) adjustGCPercent() {
 		debug.SetGCPercent(percent)
 	}
 	t.allocatedBytes = allocatedBytes
+	if t.takeBurstEnd() {
+		debug.FreeOSMemory() // The runtime would need several collections, which take a quiet peer minutes.
+	}
+}
+
+// takeBurstEnd returns true once after each burst of allocation.
+func (t *heapTuner) takeBurstEnd() (hasEnded bool) {
+	hasEnded = t.hasHadBurst && t.averagedBytes < maxAveragedBytes/2
+	t.hasHadBurst = t.averagedBytes == maxAveragedBytes || t.hasHadBurst && !hasEnded
+	return hasEnded
 }
 
 // chooseGCPercent rounds to steps, because each change stops the world.
