@@ -336,3 +336,21 @@ func TestBlockedGroupCountsAsOpenOnlyAfterAPutWithinTheGracePeriod(t *testing.T)
 func newDiscard(version client.Version) discard {
 	return discard{ID: fmt.Sprintf("%s.%d", newCall(kindPut, outcomeOK, "", 0).Object, version), interval: interval{End: 1000}}
 }
+
+func TestInjectedReadErrorExplainsOnlyRefusalsOfItsFileAndInterval(t *testing.T) {
+	history := &record{Damages: []diskDamage{{interval: interval{10, 20}, damageSpec: damageSpec{damageReadError, objectsFile}, Path: "/1/objects"}}}
+	for _, testCase := range []struct {
+		call     operation
+		expected bool
+	}{
+		{operation{interval: interval{11, 12}, Error: "read /1/objects: input/output error"}, true},
+		{operation{interval: interval{21, 22}, Error: "read /1/objects: input/output error"}, false},
+		{operation{interval: interval{1, 2}, Error: "read /1/objects: input/output error"}, false},
+		{operation{interval: interval{11, 12}, Error: "read /2/objects: input/output error"}, false},
+		{operation{interval: interval{11, 12}, Error: "read /1/objects: bad file descriptor"}, false},
+	} {
+		if actual := isExplainedByDamage(history, testCase.call); actual != testCase.expected {
+			t.Errorf("isExplainedByDamage(%s) = %t, expected %t", testCase.call.describeCall(), actual, testCase.expected)
+		}
+	}
+}

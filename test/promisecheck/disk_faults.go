@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"custody/internal/bench/testbed"
@@ -149,7 +150,7 @@ func subtractCopies(copies, removed []diskCopy) []diskCopy {
 func (f *fault) startOnDamagedDisk(ctx context.Context, spec damageSpec) (entry diskDamage, intact []diskCopy, undo func() error, err error) {
 	peer := f.peers[0]
 	f.killTargets()
-	entry = diskDamage{damageSpec: spec, Peer: peer.ID, interval: interval{Start: f.history.getNow()}}
+	entry = diskDamage{damageSpec: spec, Peer: peer.ID, Path: filepath.Join(peer.DataDirectory, spec.File), interval: interval{Start: f.history.getNow()}}
 	if intact, err = f.listCopies(ctx, peer); err != nil {
 		return entry, nil, nil, err
 	}
@@ -225,6 +226,7 @@ func isExplainedByDamage(history *record, call operation) bool {
 	hasObject := func(found diskCopy) bool { return found.Object == call.Object }
 	hasHeldObject := func(entry diskDamage) bool {
 		return slices.ContainsFunc(entry.InitialCopies, hasObject) || strings.Contains(call.Error, entry.Peer.String()) ||
+			strings.Contains(call.Error, "read "+entry.Path+": "+syscall.EIO.Error()) ||
 			slices.ContainsFunc(history.Events, func(event epochEvent) bool { return event.Object == call.Object && event.Holder == entry.Peer })
 	}
 	return slices.ContainsFunc(history.Damages, func(entry diskDamage) bool {

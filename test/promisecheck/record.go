@@ -176,6 +176,7 @@ type diskDamage struct {
 	interval
 	damageSpec
 	Peer             client.PeerID
+	Path             string     // Of the damaged file.
 	StartError       string     `json:",omitempty"`
 	InitialCopies    []diskCopy // Those that the disk had before the damage.
 	UnreadableCopies []diskCopy // Those that "custody inspect" listed before the damage, and not after it.
