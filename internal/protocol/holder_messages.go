@@ -42,7 +42,7 @@ type LoadReport struct {
 	ByteCount   int64
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
 	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
-	IsBehind    bool  // Its own handoffs are late.
+	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.
