@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -67,5 +68,56 @@ func TestLearnerWithASlowSnapshotIsPromoted(t *testing.T) {
 		})
 		c.assertTrue(c.GetNow()-addedAt > time.Minute, "the snapshot took %s, expected more than a minute", c.GetNow()-addedAt)
 		c.assertReplaced(followers[0], leader)
+	})
+}
+
+// sendPrepares sends a PrepareHandoff for each attempt number while no entry can commit, and returns the number of new entries.
+func (c *cluster) sendPrepares(leader *host, attemptNumbers ...uint64) (entryCount uint64) {
+	intercept, sender := c.Intercept, c.getHolder(c.objects[0])
+	c.dropMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message, raftpb.MsgApp) })
+	initialIndex := leader.node.Witness.GetReplicaState(0).LastIndex
+	sender.process.Run(func() {
+		for _, number := range attemptNumbers {
+			command := &protocol.PrepareHandoff{
+				Attempt: protocol.Attempt{Number: number}, Receiver: leader.record.ID, Copies: []protocol.CopyRef{{Object: c.objects[0], Transfer: 1, Version: 1}},
+			}
+			reactor.Call(sender.process.Reactor, leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: command}},
+				5*time.Second, func(*protocol.GroupResponse, error) {})
+		}
+	})
+	c.RunFor(500 * time.Millisecond)
+	entryCount = leader.node.Witness.GetReplicaState(0).LastIndex - initialIndex
+	c.Intercept = intercept
+	c.RunFor(2 * time.Second)
+	return entryCount
+}
+
+func TestRepeatedCommandSharesOneLogEntry(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		c.passMessages()
+		entryCount := c.sendPrepares(leader, 1, 1, 2, 1, 2)
+		c.assertTrue(entryCount == 2, "two distinct commands have %d entries, expected 2", entryCount)
+	})
+}
+
+func TestLeaderAdmitsFewTransfersWhileALearnerCatchesUp(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		attemptNumbers := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
+		leader, followers := c.getRoles()
+		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			return !slices.Contains(followers, from) && hasRaftMessage(message, raftpb.MsgAppResp)
+		})
+		followers[0].destroyHost()
+		c.waitForLearner()
+		c.RunFor(2 * time.Second)
+		entryCount := c.sendPrepares(leader, attemptNumbers...)
+		c.assertTrue(entryCount == 4, "%d transfers were admitted beside a slow learner, expected 4", entryCount)
+		c.passMessages()
+		c.assertReplaced(followers[0], leader)
+		entryCount = c.sendPrepares(leader, attemptNumbers...)
+		c.assertTrue(entryCount == 8, "%d transfers were admitted after the repair, expected 8", entryCount)
 	})
 }

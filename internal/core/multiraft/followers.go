@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,12 +17,13 @@ const (
 	// unreachableTimeout is how long a member may be unresponsive before it is replaced.
 	unreachableTimeout = 30 * time.Second
 	// maxLearnerLag is how many entries behind the commit index a learner may be when it is promoted.
-	maxLearnerLag = 32
+	maxLearnerLag    = 32
+	slowLearnerDelay = time.Second
 )
 
 // followerState is what the leader knows about the liveness of one member.
 type followerState struct {
-	lastMessageTime reactor.Instant
+	createdAt, lastMessageTime reactor.Instant
 	// lastPollTime shows that a member is alive while its restart check keeps it out of Raft.
 	lastPollTime reactor.Instant
 	isGone       bool
@@ -42,7 +44,7 @@ type followerState struct {
 // getFollower treats a member as alive when the leader first considers it.
 func (l *Leader) getFollower(id protocol.ReplicaID) *followerState {
 	if l.followers[id] == nil {
-		l.followers[id] = &followerState{lastMessageTime: l.reactor.GetNow()}
+		l.followers[id] = &followerState{createdAt: l.reactor.GetNow(), lastMessageTime: l.reactor.GetNow()}
 	}
 	return l.followers[id]
 }
@@ -132,6 +134,13 @@ func (l *Leader) GetLag(member protocol.Member) uint64 {
 // GetMaxSnapshotOffset returns how many bytes of its furthest unfinished snapshot a member has acknowledged.
 func (l *Leader) GetMaxSnapshotOffset(member protocol.Member) int {
 	return l.getFollower(member.Replica).maxSnapshotOffset
+}
+
+// HasSlowLearner reports whether a responsive learner has been catching up for longer than slowLearnerDelay.
+func (l *Leader) HasSlowLearner() bool {
+	return slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
+		return member.IsLearner && l.IsResponsive(member) && l.reactor.GetNow()-l.getFollower(member.Replica).createdAt > slowLearnerDelay
+	})
 }
 
 // IsCaughtUp reports whether a member has the applied configuration and lags by at most maxLearnerLag entries.

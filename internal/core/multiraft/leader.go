@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
 
@@ -29,9 +30,10 @@ type Leader struct {
 	term     uint64
 	observer LeaderObserver
 
-	proposals    map[uint64]func(protocol.Message)
-	lastProposal uint64
-	reads        readQueue
+	proposals      map[uint64]*proposal
+	proposalsByKey map[proposalKey]*proposal
+	lastProposal   uint64
+	reads          readQueue
 
 	followers          map[protocol.ReplicaID]*followerState
 	lastChangeIndex    uint64 // No later entry is a configuration change.
@@ -39,10 +41,22 @@ type Leader struct {
 	reportedWatermarks []protocol.Watermark
 }
 
+// proposalKey identifies a command and its repetitions.
+type proposalKey struct {
+	caller protocol.Caller
+	digest [sha256.Size]byte
+}
+
+// proposal is an unapplied command, and the requests that wait for it.
+type proposal struct {
+	key     proposalKey
+	replies []func(protocol.Message)
+}
+
 func newLeader(r *Replica, term uint64) *Leader {
 	l := &Leader{
 		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().index,
-		proposals: map[uint64]func(protocol.Message){}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
+		proposals: map[uint64]*proposal{}, proposalsByKey: map[proposalKey]*proposal{}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
 		followers: map[protocol.ReplicaID]*followerState{},
 	}
 	return l
@@ -72,13 +86,14 @@ func (l *Leader) tickLeadership() {
 func (l *Leader) failRequests() {
 	err := protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
 	for _, id := range slices.Sorted(maps.Keys(l.proposals)) {
-		l.proposals[id](err)
+		l.finishProposal(id, err)
 	}
 	l.reads.failReads(err)
 	l.observer.HandleStepDown(err)
 }
 
 // ProposeCommand appends a command to the log, unless limit proposals are waiting, and replies once it is applied.
+// A repetition shares the entry of an unapplied command, or a slow commit would cause further entries and slow down the rest.
 func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) {
 	if err := l.appendCommand(caller, command, limit, reply); err != nil {
 		reply(err)
@@ -89,7 +104,11 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	if !l.IsCurrent() {
 		return protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
 	}
-	if len(l.proposals) >= limit {
+	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
+	if pending := l.proposalsByKey[key]; pending != nil && len(pending.replies) < limit {
+		pending.replies = append(pending.replies, reply)
+		return nil
+	} else if pending != nil || len(l.proposals) >= limit {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals))
 	}
 	l.lastProposal++
@@ -102,9 +121,20 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	if err := l.replica.node.Propose(encoded); err != nil {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
-	l.proposals[l.lastProposal] = reply
+	added := &proposal{key: key, replies: []func(protocol.Message){reply}}
+	l.proposals[l.lastProposal], l.proposalsByKey[key] = added, added
 	l.replica.host.markDirty(l.replica)
 	return nil
+}
+
+func (l *Leader) finishProposal(id uint64, outcome protocol.Message) {
+	if pending := l.proposals[id]; pending != nil {
+		delete(l.proposals, id)
+		delete(l.proposalsByKey, pending.key)
+		for _, reply := range pending.replies {
+			reply(outcome)
+		}
+	}
 }
 
 func (l *Leader) recordEntries(appended []*raftpb.Entry) {
@@ -116,10 +146,7 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 }
 
 func (l *Leader) handleApplied(applied appliedEntry, previous protocol.Route) {
-	if reply := l.proposals[applied.proposal]; reply != nil {
-		delete(l.proposals, applied.proposal)
-		reply(applied.reply)
-	}
+	l.finishProposal(applied.proposal, applied.reply)
 	if applied.change != nil {
 		l.releaseRemovedMembers(previous)
 	}

@@ -15,6 +15,8 @@ const (
 	// New transfers are refused earlier than the commands that finish them, so a backlog drains.
 	maxProposalCount        = 1024
 	maxPrepareProposalCount = 256
+	// A log that fills the leader's uplink leaves a learner no rate with which to catch up.
+	maxRepairProposalCount = 4
 )
 
 // leaderContext holds the dependencies that the components of a leadership share. It has no state of its own.
@@ -23,6 +25,14 @@ type leaderContext struct {
 	table   *directory.Table
 	leader  *multiraft.Leader
 	group   protocol.GroupID
+}
+
+// getPrepareLimit returns the number of uncommitted commands from which a new transfer is refused.
+func (c leaderContext) getPrepareLimit() int {
+	if c.leader.HasSlowLearner() {
+		return maxRepairProposalCount
+	}
+	return maxPrepareProposalCount
 }
 
 // leadership dispatches the requests and events of one term as leader to its components.
@@ -37,8 +47,6 @@ type leadership struct {
 	supervisor *supervisor
 	notifier   *notifier
 	repairer   *repairer
-
-	pendingAdoptions map[adoptionKey][]replyFunc
 }
 
 func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
@@ -53,8 +61,6 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
-
-		pendingAdoptions: map[adoptionKey][]replyFunc{},
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -118,13 +124,10 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	limit := maxProposalCount
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
-		limit = maxPrepareProposalCount
+		limit = l.getPrepareLimit()
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)
-		return
-	case *protocol.Adopt:
-		l.proposeAdoption(caller, request, reply)
 		return
 	case *protocol.Commit:
 		if l.reader.deferCommit(caller, request, reply) {

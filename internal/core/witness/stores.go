@@ -63,7 +63,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		}
 		placed := *request
 		placed.Receiver = receiver
-		p.leader.ProposeCommand(caller, &placed, maxPrepareProposalCount, reply)
+		p.leader.ProposeCommand(caller, &placed, p.getPrepareLimit(), reply)
 	})
 }
 
