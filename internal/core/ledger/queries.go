@@ -10,7 +10,8 @@ import (
 
 const (
 	// A page ends at whichever limit it reaches first, which bounds both its size and the time to build it.
-	maxPageSize      = 512 << 10
+	// A caller repeats its request if the page is late, so a busy home link must send one within seconds.
+	maxPageSize      = 256 << 10
 	maxPageScanCount = 65536
 )
 

@@ -11,6 +11,8 @@ import (
 const (
 	maxEventCount     = 32768
 	eventsIdleTimeout = 30 * time.Second
+	// A page ends with the entry of its pageEventCount-th event. An unbounded one could outlast every timeout on a slow uplink.
+	pageEventCount = 1024
 )
 
 // eventBuffer retains recent custody epochs while a client follows them.
@@ -38,7 +40,12 @@ func (f *eventFeed) getEvents(after protocol.Position) *protocol.EventPage {
 		after = applied
 	}
 	first, _ := slices.BinarySearch(f.buffer.positions, after+1)
-	return &protocol.EventPage{Events: slices.Clone(f.buffer.events[first:]), Next: max(applied, after), HasGap: after < f.buffer.horizon}
+	next := max(applied, after)
+	if first+pageEventCount < len(f.buffer.positions) {
+		next = f.buffer.positions[first+pageEventCount-1]
+	}
+	end, _ := slices.BinarySearch(f.buffer.positions, next+1)
+	return &protocol.EventPage{Events: slices.Clone(f.buffer.events[first:end]), Next: next, HasGap: after < f.buffer.horizon}
 }
 
 func (f *eventFeed) recordEvent(event protocol.Event) {
