@@ -91,3 +91,24 @@ func TestReceiverSendsItsCommitStraightToTheLeader(t *testing.T) {
 		c.RunFor(3 * spareShape.epoch)
 	})
 }
+
+func TestReadOutlastsASlowPingThroughARelay(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		const delay = 2500 * time.Millisecond
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		_, relays := c.getRoles()
+		holder := c.getHolder(c.objects[0])
+		holder.attachToRelays(relays[0], relays[1])
+		c.RunFor(time.Minute)
+		holder.process.Pause()
+		c.Schedule(delay, holder.process.Resume)
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			isConfirmation := isGroupRequest[*protocol.ReadReplica](from, to, message) || isGroupRequest[*protocol.ConfirmRead](from, to, message)
+			c.assertTrue(from != nil || !isConfirmation, "the client cancelled a read whose reply took %s", delay)
+			return false
+		})
+		c.assertFirstObjectIs(1)
+	})
+}
