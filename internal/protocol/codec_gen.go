@@ -2135,8 +2135,8 @@ func (z *DirectoryDigests) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectoryEntries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
 	for za0001 := range z.Peers {
 		o, err = z.Peers[za0001].MarshalMsg(o)
@@ -2160,6 +2160,10 @@ func (z *DirectoryEntries) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Orders[za0003].Body)
 		o = msgp.AppendBytes(o, z.Orders[za0003].Signature)
 		o = msgp.AppendBytes(o, z.Orders[za0003].Certificate)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OfferedDigests)))
+	for za0004 := range z.OfferedDigests {
+		o = msgp.AppendUint64(o, z.OfferedDigests[za0004])
 	}
 	return
 }
@@ -2270,6 +2274,27 @@ func (z *DirectoryEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OfferedDigests")
+			return
+		}
+		if cap(z.OfferedDigests) >= int(zb0006) {
+			z.OfferedDigests = (z.OfferedDigests)[:zb0006]
+		} else {
+			z.OfferedDigests = make([]uint64, zb0006)
+		}
+		for za0004 := range z.OfferedDigests {
+			z.OfferedDigests[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OfferedDigests", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2296,6 +2321,7 @@ func (z *DirectoryEntries) Msgsize() (s int) {
 	for za0003 := range z.Orders {
 		s += 1 + msgp.BytesPrefixSize + len(z.Orders[za0003].Body) + msgp.BytesPrefixSize + len(z.Orders[za0003].Signature) + msgp.BytesPrefixSize + len(z.Orders[za0003].Certificate)
 	}
+	s += msgp.ArrayHeaderSize + (len(z.OfferedDigests) * (msgp.Uint64Size))
 	return
 }
 

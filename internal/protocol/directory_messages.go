@@ -130,6 +130,9 @@ type DirectoryEntries struct {
 	Peers  []PeerRecord
 	Routes []Route
 	Orders []SignedOrder
+	// OfferedDigests stands for entries that the sender would push. The reply is DirectoryDigests with those that
+	// the receiver needs. Any other reply asks for all.
+	OfferedDigests []uint64
 }
 
 // DirectorySnapshot is the body of a directory file.

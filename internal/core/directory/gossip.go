@@ -84,13 +84,16 @@ func (g *Gossip) handleCompare(request reactor.Request, compare *protocol.Compar
 	request.Reply(g.table.answerCompare(compare))
 }
 
-// AnswerPush merges the entries that caller pushed, and returns the reply: Done or an Error.
+// AnswerPush merges the entries that caller pushed, and returns the reply.
 func (g *Gossip) AnswerPush(caller protocol.Caller, entries *protocol.DirectoryEntries) protocol.Message {
 	if caller.Role != protocol.RolePeer && len(entries.Peers)+len(entries.Routes) > 0 {
 		return protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit pushing peer records or routes", caller.Role, caller.ID)
 	}
 	if err := g.pusher.mergeFrom(caller.ID, entries); err != nil {
 		return protocol.NewError(protocol.CodeInvalid, "rejected order: %v", err)
+	}
+	if len(entries.OfferedDigests) > 0 && caller.Role == protocol.RolePeer {
+		return g.pusher.answerOffer(entries.OfferedDigests)
 	}
 	return &protocol.Done{}
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/base/tokenbucket"
@@ -14,7 +15,12 @@ const (
 	// urgentDelay replaces batchDelay for orders, and for urgent records while at most maxUrgentTokenCount tokens are in use.
 	urgentDelay         = 50 * time.Millisecond
 	maxUrgentTokenCount = 16
-	// maxKnownCount bounds pusher.known.
+	// A peer gets a pushed entry from about five links. A push above maxEagerSize is therefore first offered as digests.
+	maxEagerSize = 1 << 10
+	offerTimeout = 3 * time.Second
+	// recentPeriod is the longest time for which a peer declines offers of a changed entry.
+	recentPeriod = 2 * time.Minute
+	// maxKnownCount bounds pusher.known and pusher.recent.
 	maxKnownCount = 4096
 )
 
@@ -40,6 +46,9 @@ type pusher struct {
 	queue    []entryKey
 	isQueued map[entryKey]bool
 	known    map[knownEntry]bool // Entries that links have sent since the last flush.
+
+	recent      map[digest]bool
+	recentTimer *reactor.Timer
 }
 
 type knownEntry struct {
@@ -50,6 +59,7 @@ type knownEntry struct {
 func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
 	p := &pusher{reactor: r, table: t, overlay: links, recordBudget: recordBudget, routeBudget: routeBudget}
 	p.timer = r.NewTimer(p.flushQueue)
+	p.recentTimer = r.NewTimer(func() { p.recent = nil })
 	p.resetQueue()
 	t.entryObserver = p.enqueueChange
 	return p
@@ -60,13 +70,19 @@ func (p *pusher) resetQueue() {
 }
 
 func (p *pusher) enqueueChange(key entryKey, class pushClass) {
+	if class == pushNever {
+		return
+	}
+	if p.recent == nil || len(p.recent) == maxKnownCount {
+		p.recent = map[digest]bool{}
+		p.recentTimer.Reset(recentPeriod)
+	}
+	p.recent[p.table.getEntryDigest(key)] = true
 	now, budget := p.reactor.GetNow(), &p.recordBudget
 	if key.kind == ChangeRoute {
 		budget = &p.routeBudget
 	}
 	switch {
-	case class == pushNever:
-		return
 	case p.isQueued[key]:
 	case class == pushAlways || budget.TakeToken(now):
 		p.queue, p.isQueued[key] = append(p.queue, key), true
@@ -106,15 +122,52 @@ func (p *pusher) flushQueue() {
 	}
 	for _, peer := range p.overlay.listLinks() {
 		var keys []entryKey
+		var offered []digest
 		for index, key := range p.queue {
 			if !p.known[knownEntry{peer, digests[index]}] {
-				keys = append(keys, key)
+				keys, offered = append(keys, key), append(offered, digests[index])
 			}
 		}
-		for len(keys) > 0 {
-			var entries *protocol.DirectoryEntries
-			entries, keys = p.table.collectPage(keys)
-			p.reactor.Notify(peer, entries)
+		if p.exceedsEagerSize(keys) {
+			p.offerEntries(peer, keys, offered)
+		} else {
+			p.pushEntries(peer, keys)
 		}
+	}
+}
+
+func (p *pusher) exceedsEagerSize(keys []entryKey) bool {
+	size := 0
+	return slices.ContainsFunc(keys, func(key entryKey) bool {
+		size += p.table.appendEntry(&protocol.DirectoryEntries{}, key)
+		return size > maxEagerSize
+	})
+}
+
+// offerEntries pushes the entries that peer does not decline in time.
+func (p *pusher) offerEntries(peer protocol.PeerID, keys []entryKey, digests []digest) {
+	offer := &protocol.DirectoryEntries{OfferedDigests: digests}
+	reactor.CallInBackground(p.reactor, peer, offer, p.reactor.ScaleTimeout(offerTimeout), func(needed *protocol.DirectoryDigests, err error) {
+		var pushed []entryKey
+		for index, key := range keys {
+			if err != nil || slices.Contains(needed.Buckets, digests[index]) {
+				pushed = append(pushed, key)
+			}
+		}
+		if slices.Contains(p.overlay.listLinks(), peer) {
+			p.pushEntries(peer, pushed)
+		}
+	})
+}
+
+func (p *pusher) answerOffer(digests []digest) *protocol.DirectoryDigests {
+	return &protocol.DirectoryDigests{Buckets: slices.DeleteFunc(digests, func(offered digest) bool { return p.recent[offered] })}
+}
+
+func (p *pusher) pushEntries(peer protocol.PeerID, keys []entryKey) {
+	for len(keys) > 0 {
+		var entries *protocol.DirectoryEntries
+		entries, keys = p.table.collectPage(keys)
+		p.reactor.Notify(peer, entries)
 	}
 }
