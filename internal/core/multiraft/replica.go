@@ -126,6 +126,7 @@ func (r *Replica) tickReplica() {
 	}
 	if r.IsActive() {
 		if r.leadership != nil {
+			r.leadership.excuseSlowFollowers()
 			r.node.Tick()
 			r.host.markDirty(r)
 		} else if !r.isAwaitingSlowLeader() {

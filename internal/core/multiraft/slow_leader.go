@@ -3,6 +3,8 @@ package multiraft
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -37,4 +39,18 @@ func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
 func (r *Replica) isAwaitingSlowLeader() bool {
 	delay := min(leaderGapFactor*(r.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
 	return r.leader != 0 && r.leadership == nil && r.host.reactor.GetNow()-r.lastLeaderTime < delay
+}
+
+// excuseSlowFollowers keeps an overloaded leader from stepping down because it reads its followers' responses late.
+// For as long as its own slowdown extends the election timeout, Raft gets a response that confirms no read and no entry.
+func (l *Leader) excuseSlowFollowers() {
+	delay := min(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout, maxElectionDelay)
+	for _, member := range l.GetRoute().Members {
+		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && idleDuration < delay {
+			// Raft returns an error only for a member that it does not know yet.
+			_ = l.replica.node.Step(&raftpb.Message{
+				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(member.Replica)), To: new(uint64(l.replica.id)), Term: new(l.replica.term),
+			})
+		}
+	}
 }
