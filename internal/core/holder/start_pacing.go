@@ -1,6 +1,10 @@
 package holder
 
-import "time"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
 
 // In a saturated archive more handoffs at a time finish no sooner, and delay reads and heartbeats. Even one for each
 // peer can be too many. A holder therefore spreads its load over latencyGain times the latency of replies beyond
@@ -8,6 +12,10 @@ import "time"
 const (
 	toleratedLatency = 50 * time.Millisecond
 	latencyGain      = 150
+
+	// Rotation has the higher rotationGain for as long as a whole overdue load would still leave within the grace period.
+	rotationGain = 400
+	timelyPeriod = protocol.GracePeriod * 5 / 6
 
 	maxRotationPeriod   = 2 * time.Minute
 	maxEvacuationPeriod = 10 * time.Second
@@ -22,14 +30,15 @@ const (
 
 // getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
 func (h *Holder) getPacingPeriod() time.Duration {
-	period := latencyGain * max(h.reactor.GetLatency()-toleratedLatency, 0)
+	excess := max(h.reactor.GetLatency()-toleratedLatency, 0)
+	period := latencyGain * excess
 	switch {
 	case h.table.IsAlerted(h.reactor.Self):
 		return min(max(period, minEvacuationPeriod), maxAlertPeriod)
 	case h.isEvacuating():
 		return min(max(period, minEvacuationPeriod), maxEvacuationPeriod)
 	default:
-		return min(period, maxRotationPeriod)
+		return max(min(rotationGain*excess, timelyPeriod), min(period, maxRotationPeriod))
 	}
 }
 

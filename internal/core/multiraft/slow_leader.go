@@ -44,7 +44,7 @@ func (r *Replica) isAwaitingSlowLeader() bool {
 // excuseSlowFollowers keeps an overloaded leader from stepping down because it reads its followers' responses late.
 // For as long as its own slowdown extends the election timeout, Raft gets a response that confirms no read and no entry.
 func (l *Leader) excuseSlowFollowers() {
-	delay := min(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout, maxElectionDelay)
+	delay := min(2*(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout), maxElectionDelay)
 	for _, member := range l.GetRoute().Members {
 		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && idleDuration < delay {
 			// Raft returns an error only for a member that it does not know yet.
