@@ -116,7 +116,7 @@ case $step in
     ;;
   churn) run_churn "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;
-  verify) run_bench verify --phases verify --verify "$1" --concurrency 8 ;;
+  verify) run_bench verify --phases verify --verify "$1" --concurrency 1 ;;
   audit) run_bench audit --phases audit ;;
   *)
     echo "unknown step '$step'" >&2
