@@ -109,6 +109,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Baseline for speed work](baseline.md)
 - [Load generator](load-generator.md)
 - [Go runtime settings of a peer](peer-runtime.md)
+- [What a wakeup and a connection cost](wakeups.md)
 - [Release 0.1.0 on one machine](first-release-figures.md)
 - [Against release 0.1.0](release-comparison.md)
 - [Two runs on 100 machines](hundred-machines.md)

@@ -1,5 +1,7 @@
 # Connections and the cost of a transfer at 12,000 peers
 
+**Partly superseded** by [wakeups.md](wakeups.md#one-connection): verified certificates are now cached.
+
 ## 927 connections on a peer without a seat
 
 The target is 200. The per-shard series of the [run on 1,000 machines](thousand-machines.md) show three populations:

@@ -23,7 +23,7 @@ After the storm, holders also dialled all five witnesses of their groups, becaus
 ## Reading back by time
 
 The read-back had a budget of 30 Mbit/s, which 100 peers on one disk turned into enough reads to halve its writes. It now has a budget of time.
-A disk that reads 20 MB/s checks every batch, and one that reads 11 MB/s every batch of a mean load. A slower disk, or a saturated one, checks a sample.
+A disk that reads 20 MB/s checks every batch, and one that reads 11 MB/s every batch of a mean load. A slower disk, or a saturated one, checks a sample. [wakeups.md](wakeups.md#the-run-at-250000-handoffs-a-second) later corrected the test for saturation.
 [performance.md](../docs/performance.md#one-machine) has the result.
 
 ## Considered and left

@@ -1,5 +1,7 @@
 # Go runtime settings of a peer
 
+**Partly superseded** by [wakeups.md](wakeups.md): the heap grows by at least 3 MB, and shrinks after a burst.
+
 ## Problem
 
 One binary must suit two loads. A volunteer's peer moves 5.6 objects a second and may use 0.5% of a core and 40 MB.
