@@ -26,10 +26,12 @@ func (c *cluster) assertNotServed(former *host) {
 		"the former holder replied %+v, expected a refusal or a redirect", reply)
 }
 
-func (c *cluster) assertReadTakesAtMost(limit time.Duration) {
+func (c *cluster) assertReadTakesAtMost(limit time.Duration) (duration time.Duration) {
 	startedAt := c.GetNow()
 	c.assertResult(c.readFirstObject(), resultOK)
-	c.assertTrue(c.GetNow()-startedAt <= limit, "the read took %s, expected at most %s", c.GetNow()-startedAt, limit)
+	duration = c.GetNow() - startedAt
+	c.assertTrue(duration <= limit, "the read took %s, expected at most %s", duration, limit)
+	return duration
 }
 
 func TestReadsDoNotWaitForAFrozenLeader(t *testing.T) {
@@ -39,10 +41,12 @@ func TestReadsDoNotWaitForAFrozenLeader(t *testing.T) {
 		c.readFirstObject()
 		leader, followers := c.getRoles()
 		leader.process.Pause()
+		var longest time.Duration
 		for pausedAt := c.GetNow(); !slices.ContainsFunc(followers, isLeader); {
-			c.assertReadTakesAtMost(time.Second)
+			longest = max(longest, c.assertReadTakesAtMost(time.Second))
 			c.assertTrue(c.GetNow()-pausedAt >= 2*time.Second || !slices.ContainsFunc(followers, isLeader), "the reads caused an early election")
 		}
+		t.Logf("the longest read took %s", longest)
 	})
 }
 
@@ -247,6 +251,7 @@ func TestNoWaitRefusesQuicklyOnlyIfAPartyIsKnownToBeAway(t *testing.T) {
 				c.RunFor(5 * time.Minute)
 				code, duration := c.measureRead(c.startClient(protocol.RoleReader), true)
 				c.assertTrue(code == expected && duration <= time.Second, "the read had code %s after %s, expected %s within 1s", code, duration, expected)
+				t.Logf("the read had code %s after %s", code, duration)
 			})
 		})
 	}
