@@ -18,7 +18,7 @@ Each variant needs its own executable and an equal share of the peers: one that 
 
 | In one archive | Holder, % of a core | Witness | Mean of all | Context switches a second | Resident MB |
 |---|---|---|---|---|---|
-| `84893f1` | 0.252 | 0.532 | 0.425 | 31; 63 | 36.7 |
+| `84893f1`, built with cgo and so without timer slack | 0.252 | 0.532 | 0.425 | 31; 63 | 36.7 |
 | `bbbc6f2` | 0.180 | 0.415 | 0.327 | 11.9; 28.6 | 35.0 |
 | `784d71b` | 0.146 | 0.350 | 0.271 | 8.7; 19.9 | 35.3 |
 
