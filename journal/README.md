@@ -42,6 +42,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Overload at many peers](overload-collapse.md)
 - [Mechanisms that overload turned against the archive](fewer-mechanisms.md)
 - [Pacing the starts of handoffs](start-pacing.md)
+- [What a split costs before it heals](cheap-splits.md)
 
 ## Reads and clients
 

@@ -37,3 +37,20 @@ An evacuation is spread over at least 3 s, because all 13 batches of a peer othe
 On 100 machines with a 50 s epoch, three of them had 136 to 157 runnable threads while the median machine was a third idle. Senders pace by a mean, so they did not protect those three.
 An offer now carries the sender's latency, and a receiver whose own is above 300 ms and three times as high counts as behind. Where all are slow, nobody declines, so the rule
 causes no further handshakes in a general overload. Its gain was not measured by itself; [twelve-thousand-peers.md](twelve-thousand-peers.md) has the runs before and after.
+
+## A steeper gain for rotation
+
+One run on 25 machines, with 455,000 handoffs a second due, switched both constants every 45 s, so all variants had the same machines. The figures omit the first 15 s of each phase.
+
+| Gain | Ratio at which a receiver declines | Handoffs/s | Reads answered | Failed transfers in 10 s | Elections |
+|---|---|---|---|---|---|
+| 150 | 3 | 289,000 | 99.3% | 141 | 2 |
+| 150 | 1.7 | 283,000 | 99.7% | 112 | 0 |
+| 300 | 3 | 320,000 | 100% | 25 | 0 |
+| 300 | 1.7 | 322,000 | 100% | 36 | 0 |
+
+Starting less completed more. The ratio made no difference, and stays. Rotation now has a gain of 400 up to a period of 50 s. Beyond that the old gain applies, or replies
+of 200 ms on a distant path would make a whole overdue load late.
+
+Logs at full scale also showed who began the elections of an overload: mostly the leader, which read its followers' responses late and stepped down by Raft's CheckQuorum.
+Its followers then waited up to 15 s for what they took for a slow leader. A leader now discounts its own slowdown.

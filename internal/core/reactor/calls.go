@@ -198,10 +198,14 @@ func (r *Reactor) ForgetSuspects() {
 	maps.DeleteFunc(r.lastFailure, func(peer protocol.PeerID, _ Instant) bool { return !r.IsSuspect(peer) })
 }
 
-// CountSuspects returns the number of peers for which IsSuspect is true.
-func (r *Reactor) CountSuspects() int {
-	r.ForgetSuspects()
-	return len(r.lastFailure)
+// CountSuspects returns the number of suspect peers that isCounted accepts.
+func (r *Reactor) CountSuspects(isCounted func(protocol.PeerID) bool) (count int) {
+	for peer := range r.lastFailure {
+		if r.IsSuspect(peer) && isCounted(peer) {
+			count++
+		}
+	}
+	return count
 }
 
 // MarkSuspect records that a peer failed to respond.

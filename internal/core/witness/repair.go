@@ -26,9 +26,10 @@ const (
 	balanceInterval = 20 * time.Second
 	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
 	maxFailedRecruitmentCount = 3
-	// A leader that suspects massFailureSuspectCount peers sees a split or a mass failure, in which nearly every group lacks a witness.
+	// A leader that suspects massFailureSuspectCount witnesses sees a split or a mass failure, in which nearly every group lacks a witness.
 	// The groups then begin their repairs massRepairInterval apart, so that a split that heals has cost few snapshots.
-	massFailureSuspectCount = 8
+	massFailureSuspectCount = 6
+	massRepairSlotCount     = 1024
 	massRepairInterval      = 300 * time.Millisecond
 )
 
@@ -150,7 +151,9 @@ func (r *repairer) repairGroup() {
 
 // detectMassFailure keeps its result until every voter answers, because suspicions expire.
 func (r *repairer) detectMassFailure(worst protocol.Member, reason removalReason) {
-	r.isMassFailure = !r.leader.IsResponsive(worst) && (r.isMassFailure || r.reactor.CountSuspects() >= massFailureSuspectCount)
+	// Ordinary churn leaves absent holders suspect for good, whereas absent witnesses are replaced.
+	isWitness := func(peer protocol.PeerID) bool { return r.table.GetReplicaCount(peer) > 0 }
+	r.isMassFailure = !r.leader.IsResponsive(worst) && (r.isMassFailure || r.reactor.CountSuspects(isWitness) >= massFailureSuspectCount)
 	if reason < removalReasonUnreachable {
 		r.unreachableSince = r.reactor.GetNow()
 	}
@@ -158,7 +161,7 @@ func (r *repairer) detectMassFailure(worst protocol.Member, reason removalReason
 
 // awaitsRepairSlot is false while a voter is evacuating, because its replacement follows that of the unreachable ones.
 func (r *repairer) awaitsRepairSlot() bool {
-	return r.isMassFailure && r.reactor.GetNow()-r.unreachableSince < time.Duration(r.group)*massRepairInterval &&
+	return r.isMassFailure && r.reactor.GetNow()-r.unreachableSince < time.Duration(r.group%massRepairSlotCount)*massRepairInterval &&
 		!slices.ContainsFunc(r.leader.GetRoute().Members, func(member protocol.Member) bool { return r.table.IsEvacuating(member.Peer) })
 }
 
