@@ -134,3 +134,58 @@ func TestLeaderThatReadsEveryMessageLateKeepsItsTerm(t *testing.T) {
 		c.assertTrue(!c.RunUntil(15*time.Second, func() bool { return !isLeader(leader) }), "the leader stepped down")
 	})
 }
+
+// The holder regains its path to the majority of group 0, but the witness that holds its request does not. Group 1 stays down.
+func TestUnreachableGroupDoesNotPreventTheDialsOfAnother(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{peerCount: 16, groupCount: 2, witnessCount: 5, objectCount: 100, clientCount: 1, epoch: time.Minute}, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		countObjects := func(h *host, group protocol.GroupID) (count int) {
+			for _, object := range c.objects {
+				if c.getGroup(object) == group && c.getHolder(object) == h {
+					count++
+				}
+			}
+			return count
+		}
+		hasBothGroups := func(h *host) bool { return countObjects(h, 0) > 0 && countObjects(h, 1) > 0 }
+		for len(c.listHosts(hasBothGroups)) == 0 {
+			c.RunFor(time.Second)
+		}
+		c.setRotationPaused(true)
+		c.RunFor(time.Second)
+		holder := c.listHosts(hasBothGroups)[0]
+		witness := c.listHosts(func(h *host) bool { return c.isWitness(h, 0) && !c.isWitness(h, 1) && !isLeader(h) })[0]
+		for _, h := range c.listHosts(func(h *host) bool { return c.isWitness(h, 1) }) {
+			h.crashPeer(true)
+		}
+		removeCut := c.isolateHosts(holder, witness)
+		for _, h := range c.listHosts(func(h *host) bool { return h != holder && h != witness }) {
+			holder.process.CloseConnection(h.process)
+		}
+		holder.setState(protocol.PeerDanger)
+		c.RunFor(20 * time.Second)
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return (from == witness.record.ID || to == witness.record.ID) && from != holder.record.ID && to != holder.record.ID
+		})
+		// In a large archive, gossip and lease checks do not connect a holder to its witnesses.
+		hasDialled := false
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			for _, other := range []*host{from, to} {
+				if (from == holder || to == holder) && other != nil && other != witness && c.isWitness(other, 0) {
+					if hasDialled = hasDialled || from == holder && isGroupRequest[protocol.Message](from, to, message); !hasDialled {
+						holder.process.CloseConnection(other.process)
+					}
+				}
+			}
+			return false
+		})
+		// The replacement of the isolated witness is postponed, as after a mass failure.
+		c.dropMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isCreation := message.(*protocol.CreateReplica)
+			return isCreation
+		})
+		removeCut()
+		c.waitForCondition(30*time.Second, "the objects of group 0 have left", func() bool { return countObjects(holder, 0) == 0 })
+	})
+}

@@ -81,11 +81,11 @@ func (l *Leader) skipAppend(message *raftpb.Message) bool {
 	return isRedundant
 }
 
-// isRepeatedProbe limits Raft's repetitions of an append to one for each tick. Raft repeats it for every
+// isRepeatedProbe limits Raft's repetitions of an append to one for each tick in which the follower answers. Raft repeats it for every
 // heartbeat response, and after an outage the responses to all queued heartbeats arrive together.
 func (l *Leader) isRepeatedProbe(target *followerState, message *raftpb.Message) bool {
 	now := l.reactor.GetNow()
-	if message.GetIndex() == target.probedIndex && now-target.probedAt < timing.TickInterval*3/4 {
+	if message.GetIndex() == target.probedIndex && (now-target.probedAt < timing.TickInterval*3/4 || target.lastMessageTime <= target.probedAt) {
 		return true
 	}
 	if l.getProgress(protocol.ReplicaID(message.GetTo())).State == tracker.StateProbe {

@@ -25,7 +25,7 @@ type Config struct {
 	Records [][]byte
 	// BeginLeadership runs when a replica wins an election, and returns the observer of that term.
 	BeginLeadership func(*Leader) LeaderObserver
-	// HandleLeaderChange runs when a replica loses its leader or learns of another.
+	// HandleLeaderChange runs when a replica stops, loses its leader or learns of another.
 	HandleLeaderChange func(*Replica)
 }
 

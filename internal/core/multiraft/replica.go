@@ -102,6 +102,7 @@ func (r *Replica) startRaft() {
 func (r *Replica) stopRaft() {
 	r.endLeadership()
 	r.node, r.leader = nil, 0
+	r.host.handleLeaderChange(r)
 	r.campaignTimer.Stop()
 }
 

@@ -40,7 +40,7 @@ type Router struct {
 	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
 	proxies []protocol.PeerID
 
-	suspectDialledAt reactor.Instant // Zero once such a dial has succeeded.
+	suspectDialledAt map[time.Duration]reactor.Instant // For each interval. Empty once such a dial has succeeded.
 
 	readQueues     map[protocol.GroupID]*quorumReadQueue
 	delays         map[protocol.PeerID]*witnessDelay
@@ -56,7 +56,7 @@ type groupHint struct {
 // New returns a Router that reads routes from table and adds newer ones to it.
 func New(r *reactor.Reactor, table *directory.Table) *Router {
 	return &Router{
-		reactor: r, table: table, groups: map[protocol.GroupID]groupHint{},
+		reactor: r, table: table, groups: map[protocol.GroupID]groupHint{}, suspectDialledAt: map[time.Duration]reactor.Instant{},
 		readQueues: map[protocol.GroupID]*quorumReadQueue{}, delays: map[protocol.PeerID]*witnessDelay{},
 	}
 }
@@ -216,7 +216,7 @@ func (c *groupCall) needsSuspectDial(peer protocol.PeerID) bool {
 func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 	r, isSuspectDial := c.router.reactor, c.needsSuspectDial(target)
 	if isSuspectDial {
-		c.router.suspectDialledAt = r.GetNow()
+		c.router.suspectDialledAt[c.getSuspectDialInterval()] = r.GetNow()
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
@@ -228,7 +228,7 @@ func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 	}
 	c.router.callWitness(target, request, c.deadline-c.request.Timeout, func(response *protocol.GroupResponse, err error) {
 		if isSuspectDial && err == nil {
-			c.router.suspectDialledAt = 0
+			clear(c.router.suspectDialledAt)
 		}
 		c.handleResponse(target, response, err)
 	})
@@ -326,9 +326,9 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 		if slices.Contains(c.tried, peer) || slices.Contains(c.inFlight, peer) {
 			continue
 		}
-		rank := 2
+		rank, interval := 2, c.getSuspectDialInterval()
 		switch {
-		case c.needsSuspectDial(peer) && r.suspectDialledAt != 0 && r.reactor.GetNow()-r.suspectDialledAt < c.getSuspectDialInterval():
+		case c.needsSuspectDial(peer) && r.suspectDialledAt[interval] != 0 && r.reactor.GetNow()-r.suspectDialledAt[interval] < interval:
 			continue
 		case r.reactor.IsSuspect(peer):
 			rank = 1

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -14,15 +15,16 @@ const (
 	minReadBackRate   = 20e6 // Bytes per second.
 	readBackTimeRatio = 20
 	readBackBurst     = 250 * time.Millisecond
+	peakRateHalfLife  = 10 * time.Minute
 	maxReadBackDebt   = 3 * readBackBurst
 )
 
 // readBackBudget is a token bucket of time. It is safe for concurrent use.
 type readBackBudget struct {
-	mutex       sync.Mutex
-	createdAt   time.Time
-	nanoseconds tokenbucket.Bucket
-	peakRate    float64 // Bytes per second.
+	mutex                 sync.Mutex
+	createdAt, measuredAt time.Time
+	nanoseconds           tokenbucket.Bucket
+	peakRate              float64 // Bytes per second.
 }
 
 func newReadBackBudget() *readBackBudget {
@@ -48,7 +50,8 @@ func (b *readBackBudget) chargeRead(byteCount int64, duration time.Duration) boo
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if duration > 0 {
-		b.peakRate = max(b.peakRate, float64(byteCount)/duration.Seconds())
+		decayedRate := b.peakRate * math.Exp2(-time.Since(b.measuredAt).Seconds()/peakRateHalfLife.Seconds())
+		b.peakRate, b.measuredAt = max(decayedRate, float64(byteCount)/duration.Seconds()), time.Now()
 	}
 	allowance := time.Duration(float64(byteCount) / max(minReadBackRate, b.peakRate/2) * float64(time.Second))
 	now, excess := time.Since(b.createdAt), max(duration-allowance, 0)
