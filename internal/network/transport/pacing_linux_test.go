@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func TestKernelStateTellsWhetherTheNetworkIsTheLimit(t *testing.T) {
@@ -22,4 +25,23 @@ func TestKernelStateTellsWhetherTheNetworkIsTheLimit(t *testing.T) {
 			t.Errorf("%s: isNetworkLimited is %t, expected %t", name, actual, testCase.expected)
 		}
 	}
+}
+
+func TestDrainedStreamHasNoUnsentBytes(t *testing.T) {
+	t.Parallel()
+	const size = 2 << 20
+	archive := newTestArchive(t)
+	archive.startPeer(1, Options{})
+	stream := testassert.RequireValue(archive.createClient(Options{}).OpenStream(t.Context(), 1))
+	defer stream.Close()
+	var pacer Pacer
+	pacer.SetRate(size)
+	stream.SetPacer(&pacer)
+	testassert.RequireNoError(t, stream.WriteMessage(&protocol.ReadRequest{Length: size}))
+	testassert.RequireValue(stream.Write(make([]byte, size)))
+	testassert.RequireNoError(t, stream.DrainShapedOutput())
+	if info, isKnown := stream.connection.socket.getTCPInfo(); !isKnown || info.Notsent_bytes != 0 {
+		t.Errorf("%d bytes are unsent and isKnown is %t, expected 0 and true", info.Notsent_bytes, isKnown)
+	}
+	testassert.RequireValue(protocol.CastReply[*protocol.Done](stream.ReadMessage()))
 }

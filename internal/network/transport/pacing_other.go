@@ -6,3 +6,5 @@ package transport
 func (s *socket) setMaxPacingRate(int64) bool { return false }
 
 func (s *socket) getDelivery() (delivery Delivery, isKnown bool) { return Delivery{}, false }
+
+func (s *socket) waitUntilSent() {}
