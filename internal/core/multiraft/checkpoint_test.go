@@ -68,6 +68,7 @@ func (f *checkpointFixture) storeObjects(replica *Replica, count uint32) {
 func TestLogRestoresEveryWriteThroughoutACheckpoint(t *testing.T) {
 	f := &checkpointFixture{}
 	f.Host = &Host{reactor: reactor.New(reactor.Config{Clock: f, Random: rand.New(rand.NewPCG(1, 2))})}
+	f.handleLeaderChange = func(*Replica) {}
 	f.writer = newLogWriter(f.reactor, f, nil, f.beginCheckpoint)
 	for group := range protocol.GroupID(4) {
 		f.storeObjects(f.createReplica(group), 2500)

@@ -17,10 +17,10 @@ const hedgeDelay = 1500 * time.Millisecond
 
 // A process dials the suspect witnesses of unavailable groups at most once in suspectDialInterval, until one answers. In a split
 // unlimited dials would all complete at the moment of the heal. While a witness holds the request of AwaitGroup, a dial only
-// covers the case that this witness is the isolated one, and heldDialInterval applies.
+// covers the case that this witness is the isolated one, and each call makes one in heldDialInterval.
 const (
 	suspectDialInterval = 2 * time.Second
-	heldDialInterval    = 10 * time.Second
+	heldDialInterval    = 15 * time.Second
 )
 
 // AwaitGroup gives up after about awaitTimeout, and waits awaitAttemptTimeout for a request that is not held.
@@ -40,7 +40,7 @@ type Router struct {
 	viewer  *viewer // Nil in a peer, whose table gossip keeps current.
 	proxies []protocol.PeerID
 
-	suspectDialledAt map[time.Duration]reactor.Instant // For each interval. Empty once such a dial has succeeded.
+	suspectDialledAt reactor.Instant // Zero once such a dial has succeeded.
 
 	readQueues     map[protocol.GroupID]*quorumReadQueue
 	delays         map[protocol.PeerID]*witnessDelay
@@ -56,7 +56,7 @@ type groupHint struct {
 // New returns a Router that reads routes from table and adds newer ones to it.
 func New(r *reactor.Reactor, table *directory.Table) *Router {
 	return &Router{
-		reactor: r, table: table, groups: map[protocol.GroupID]groupHint{}, suspectDialledAt: map[time.Duration]reactor.Instant{},
+		reactor: r, table: table, groups: map[protocol.GroupID]groupHint{},
 		readQueues: map[protocol.GroupID]*quorumReadQueue{}, delays: map[protocol.PeerID]*witnessDelay{},
 	}
 }
@@ -103,7 +103,7 @@ func (r *Router) SendRequest(request protocol.GroupRequest, callback func(protoc
 func (r *Router) AwaitGroup(group protocol.GroupID, done func(error)) {
 	request := protocol.GroupRequest{Group: group, Body: protocol.Operation{Message: &protocol.CheckCopies{}}, Timeout: r.reactor.AddJitter(awaitTimeout)}
 	call := r.newCall(request, func(_ protocol.Message, err error) { done(err) })
-	call.isBackground = true
+	call.isBackground, call.dialledAt = true, r.reactor.GetNow()
 	call.sendNext()
 }
 
@@ -128,6 +128,7 @@ type groupCall struct {
 	// isLeaderless is set once a witness has answered that it has no leader.
 	isLeaderless bool
 	heldBy       protocol.PeerID // The witness that may hold the request until it knows a leader.
+	dialledAt    reactor.Instant // See getDialLimit.
 	isBackground bool            // The call is that of AwaitGroup.
 	// hasUsedProxy and isAwaitingRoute are only for a client.
 	hasUsedProxy, isAwaitingRoute bool
@@ -194,29 +195,31 @@ func (c *groupCall) measureAnotherWitness() {
 
 // getRoundDelay returns the pause after every witness has been asked.
 func (c *groupCall) getRoundDelay() time.Duration {
-	if c.heldBy != 0 {
-		return c.getSuspectDialInterval()
+	if _, interval := c.getDialLimit(); c.heldBy != 0 {
+		return max(interval/4, suspectDialInterval)
 	}
 	return c.router.reactor.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))
 }
 
-func (c *groupCall) getSuspectDialInterval() time.Duration {
+// getDialLimit returns the time of the last limited dial, and the least interval to the next.
+func (c *groupCall) getDialLimit() (dialledAt *reactor.Instant, interval time.Duration) {
 	if c.isBackground && c.isLeaderless && (c.heldBy != 0 || c.roundCount == 0) {
-		return heldDialInterval
+		return &c.dialledAt, heldDialInterval
 	}
-	return suspectDialInterval
+	return &c.router.suspectDialledAt, suspectDialInterval
 }
 
-// needsSuspectDial reports whether getSuspectDialInterval applies to a request to peer.
-func (c *groupCall) needsSuspectDial(peer protocol.PeerID) bool {
+// isDialLimited reports whether getDialLimit applies to a request to peer.
+func (c *groupCall) isDialLimited(peer protocol.PeerID) bool {
 	r := c.router.reactor
 	return (c.isLeaderless && c.isBackground || (c.isLeaderless || c.isBackground) && r.IsSuspect(peer)) && !r.IsConnected(peer)
 }
 
 func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
-	r, isSuspectDial := c.router.reactor, c.needsSuspectDial(target)
-	if isSuspectDial {
-		c.router.suspectDialledAt[c.getSuspectDialInterval()] = r.GetNow()
+	r, isLimited := c.router.reactor, c.isDialLimited(target)
+	if isLimited {
+		dialledAt, _ := c.getDialLimit()
+		*dialledAt = r.GetNow()
 	}
 	c.tried, c.inFlight = append(c.tried, target), append(c.inFlight, target)
 	request := c.request
@@ -227,8 +230,8 @@ func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 		request.Timeout = r.ScalePeerTimeout(target, awaitAttemptTimeout)
 	}
 	c.router.callWitness(target, request, c.deadline-c.request.Timeout, func(response *protocol.GroupResponse, err error) {
-		if isSuspectDial && err == nil {
-			clear(c.router.suspectDialledAt)
+		if isLimited && err == nil {
+			c.router.suspectDialledAt = 0
 		}
 		c.handleResponse(target, response, err)
 	})
@@ -326,9 +329,9 @@ func (c *groupCall) chooseTarget() protocol.PeerID {
 		if slices.Contains(c.tried, peer) || slices.Contains(c.inFlight, peer) {
 			continue
 		}
-		rank, interval := 2, c.getSuspectDialInterval()
-		switch {
-		case c.needsSuspectDial(peer) && r.suspectDialledAt[interval] != 0 && r.reactor.GetNow()-r.suspectDialledAt[interval] < interval:
+		rank := 2
+		switch dialledAt, interval := c.getDialLimit(); {
+		case c.isDialLimited(peer) && *dialledAt != 0 && r.reactor.GetNow()-*dialledAt < interval:
 			continue
 		case r.reactor.IsSuspect(peer):
 			rank = 1
