@@ -40,6 +40,12 @@ func (r *rejoiner) runRound() {
 			candidates, r.cursor = append(candidates, id), id
 		}
 	}
+	// A peer that has lost its directory may know only addresses that are gone, while others still connect to it.
+	for _, id := range r.reactor.ListRecentSenders() {
+		if _, isKnown := r.table.GetPeer(id); !isKnown && r.reactor.IsConnected(id) && !r.table.IsRetired(id) {
+			candidates = append(candidates, id)
+		}
+	}
 	collectResults(candidates, r.pingCandidate, func([]bool) { r.timer.Reset(minRejoinInterval) })
 }
 
