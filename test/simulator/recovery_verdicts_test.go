@@ -265,3 +265,17 @@ func TestRebuiltGroupHasOnlyUpgradedWitnesses(t *testing.T) {
 		}
 	})
 }
+
+func TestReportShowsAGroupThatOpenedByItselfDuringTheRun(t *testing.T) {
+	t.Parallel()
+	runWithEachSurvivorRole(t, func(c *cluster, survivor *host) {
+		holder := c.getHolder(c.objects[0])
+		holder.crashPeer(false)
+		c.destroyWitnesses(survivor)
+		run := c.requirePlan().requireThrough(recovery.StepOpen)
+		holder.startPeer()
+		c.waitUntilOpen()
+		report := run.requireThrough(recovery.StepReport).getResult()
+		c.assertTrue(report.IsOpen && len(report.UnreachablePeers) == 0, "the report is %+v, expected an open group", report)
+	})
+}

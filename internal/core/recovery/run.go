@@ -168,7 +168,7 @@ func (r *Run) RunStep(done func()) {
 		StepDiscover: r.discoverPeers, StepPoll: r.pollPeers, StepPlan: r.planGenerations,
 		StepClaim: r.claimGenerations, StepBootstrap: r.bootstrapGenerations,
 		StepList: r.listCandidates, StepAdopt: r.adoptCandidates, StepRecord: r.recordAskedPeers,
-		StepOpen: r.openGroups, StepDescribe: r.describeRecords, StepFinish: r.finishRecoveries, StepReport: r.reportRecords,
+		StepOpen: r.openGroups, StepDescribe: r.describeRecords, StepFinish: r.finishRecoveries, StepReport: r.completeReports,
 	}[step](finishStep)
 }
 
