@@ -27,6 +27,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A compact ledger](compact-ledger.md)
 - [Idle groups](idle-groups.md)
 - [Replacing a witness on a slow link](witness-replacement.md)
+- [A large group on a slow uplink](slow-leaders.md)
 - [False elections: the leader's snapshot](leader-stalls.md)
 - [A leader on a bad link](leader-link.md)
 

@@ -89,6 +89,27 @@ Both ran 7% more handoffs than were due.
 | Taking any inconclusive measurement for an unlimited link | On 72 machines a 20 Mbit/s peer did so, took 1.8 times its share, and held a document for 742 s. We suspect that with 60 kB packets `TCP_INFO` seldom showed two in flight. Now any packet in flight counts on a path of 10 ms or more, an inconclusive result is none, and streams that wait for the network drop the estimate. |
 | Restarting the backoff of measurements at each change | A 100 Mbit/s peer with 0.1% loss measured about every 15 s. |
 
+## A second attempt at full and shared links
+
+A log of each transfer in `full` showed estimates of 2.25 to 2.6 MB/s against a goodput of 2.39, and late peers with 7 to 14 streams, of which some got under 100 kB/s.
+Beside a household upload, single flows got 40 to 100 kB/s and took 12 to 20 s for a batch. None of these changes met the target, so none was kept.
+Each ran beside its base on an idle machine, with 0.4 to 9% of the packets late.
+
+| Change | Longest hold, s: base | With it | Other effects |
+|---|---|---|---|
+| The margin after a slow handoff fades six times more slowly | `household` 80, 79 | 74, 93 | |
+| That, and a slow stream is cancelled from its deadline on, not 30 s later | `household` 70, 74; `full` 83 | 87, 83; 77 | 3 or 4 failed transfers in `household`, not 0 or 1. The simulator's mixed links at 85% reached 84 s. |
+| Both, and at most 6 batches at 88% of the estimate, with a third of the catch-up gain | `full` 83 | 89 | Read p50 1.09 times a plain GET instead of 1.68, and p99 2.95 instead of 3.83 |
+| The second row, and start times count on at most 75% of the uplink | Simulator only | 71 on mixed links at 85% | |
+
+One change was kept. A paced stream counted as sent while the kernel still held its last bytes. With a wait for them, the two-copy p99 on `home` was 392 and 428 ms in two runs, and 428 to 719 in the three final ones,
+against 509 to 751 before. That only tightens the measured bound; the real window is unchanged.
+
+## Against release 0.1.0
+
+docs/performance.md has three alternating runs. The current benchmark cannot drive `ebe09b5`, which has wire version 1, and that commit's own has no emulated homes.
+`scripts/build-baseline.sh` combines its product with the first benchmark that has them. That benchmark ends about 2.5 minutes after its start, so holds near 128 s are lower bounds.
+
 ## Limits
 
 - The estimate recovers within 15 s from a brief slowdown. After a long one the next measurement can be 2 minutes away, or an hour after about 10 minutes. Late handoffs raise it meanwhile.

@@ -53,3 +53,25 @@ No answer was wrong, and every audit was complete and clean. The restarts expose
    7 minutes, and by then their load could not leave in time. The plan of a wave now uses the rate of a home link. A unit test covers that; the run was not repeated.
 3. **A restart forgets the spread of first hold durations.** It is not on disk, so after an import all deadlines fall together, and that wave recurs. The links carried it at
    1.45 times the mean rate, but not beside an evacuation into downlinks of 20 Mbit/s. This is not fixed. One restarted peer causes no such wave.
+
+## The wave, the 653 s hold and the refused read-backs
+
+**The wave.** A restarting peer now advances each deadline that is later than an even spacing of its batches. That needs nothing on disk, and barely moves deadlines that are spread already.
+Storing the first hold duration would have changed the label format. In the simulator, with 20 Mbit/s each way and a 5-minute epoch, the first fifth of the epoch after the restart used 0% of the uplinks.
+Now each fifth uses 46 to 54% over five seeds, where 47% is due, and the longest hold is 293 s.
+
+**The hold of 653 s** was not a backlog. In the samples of 18 of the 54 load generators the oldest copy aged past 606 s, one second each second, and the figure then fell back at once. So single batches were stuck.
+Every warning named `slow_receiver`, and a sender leaves such a receiver only if the stream would end 30 s late, so two of them use up the grace period.
+By reading, a search that had lifted its limit after 1 s went to the least loaded peer, also if that one had declined for its full downlink. Such a peer now counts as behind.
+One pair of storms on emulated symmetric links, at a 60 s epoch with 9% of the packets late, gave this. **It shows no gain in the hold duration.**
+
+| | Before | After |
+|---|---|---|
+| Longest hold, s | 75 | 77 |
+| Evacuation's excess, s | 15.5 | 8.5 |
+| Read p99 over a plain GET | 3.4 | 2.0 |
+| Two-copy p99, ms | 3,422 | 2,527 |
+
+**The read-backs.** All ten had the verdict `no_majority`, one on each of ten machines, while every group had its majority. Three more had `holder_unreachable`. Their messages were not kept.
+In the run before them, each example of that verdict was a holder that answered a ping but sent no header in time, and two of those five holders were also named as slow receivers.
+The probable cause is therefore a full downlink, which rotation shared with 8 concurrent read-backs. That is not proven.
