@@ -52,7 +52,7 @@ No answer was wrong, and every audit was complete and clean. The restarts expose
 2. **The plan counted on an unlimited link.** Two peers of the second run measured no limit while the limits were being applied. They had nothing due, so no stream corrected that for
    7 minutes, and by then their load could not leave in time. The plan of a wave now uses the rate of a home link. A unit test covers that; the run was not repeated.
 3. **A restart forgets the spread of first hold durations.** It is not on disk, so after an import all deadlines fall together, and that wave recurs. The links carried it at
-   1.45 times the mean rate, but not beside an evacuation into downlinks of 20 Mbit/s. This is not fixed. One restarted peer causes no such wave.
+   1.45 times the mean rate, but not beside an evacuation into downlinks of 20 Mbit/s. The next section has the fix. One restarted peer causes no such wave.
 
 ## The wave, the 653 s hold and the refused read-backs
 
@@ -75,3 +75,19 @@ One pair of storms on emulated symmetric links, at a 60 s epoch with 9% of the p
 **The read-backs.** All ten had the verdict `no_majority`, one on each of ten machines, while every group had its majority. Three more had `holder_unreachable`. Their messages were not kept.
 In the run before them, each example of that verdict was a holder that answered a ping but sent no header in time, and two of those five holders were also named as slow receivers.
 The probable cause is therefore a full downlink, which rotation shared with 8 concurrent read-backs. That is not proven.
+
+## With deadlines spread after a restart
+
+One run at `4e2f374` restarted every peer after the links were limited, and had the same faults.
+
+| | First epoch | Storm |
+|---|---|---|
+| Longest hold at a sample | 585 s | 651 s |
+| Fullest peer over the mean | 1.22 | 1.19 |
+| Failed transfers | 19 | 471 |
+
+No hold broke the deadline of 660 s, no answer was wrong, receivers committed at least 173 partial batches, and the audit was complete and clean.
+The read-back had one read at a time on each machine instead of eight, and still 2 of 1,272 were refused at first.
+
+The load is still not even. Rotation ran at about 600 handoffs a second for five minutes and then at 200, against a mean of 400, and the read p99 followed it from 10 s to 2 s.
+We have not found out why the first handoffs start that early. The second wave met the storm. Counting a full downlink as behind did not shorten the longest hold, which was 653 s before.

@@ -70,11 +70,31 @@ A storm moves 6.7 million objects. At the 55 µs that a handoff costs among 100 
 Here nearly every batch of 250 objects needs one or two handshakes, and the machines peak at 490,000 to 600,000 handoffs a second. So the headroom is in handshakes and in the
 runtime's wakeups, not in the protocol. Larger batches would halve the handshakes, but coarsen the placement.
 
+## With cheap splits
+
+[cheap-splits.md](cheap-splits.md), [wakeups.md](wakeups.md) and the end of [start-pacing.md](start-pacing.md) describe the next changes. Runs 7 to 9 are of one commit, `e1725bc`, and 8 and 9 shared their machines.
+Reads now count in the interval in which they began, and without those whose holder's machine refused the connection. The bytes of earlier splits were divided by too few peers, and so overstated by about a third.
+
+| Run | 6, at `63139b7` | 7 | 8 | 9 |
+|---|---|---|---|---|
+| Storm: median and last empty disk | 14, 29 s | 16, 25 s | 15, 34 s | 16, 27 s |
+| Storm: reads answered; kB for a peer | 99.90%; 549 | 99.88%; 506 | 99.87%; 474 | 99.81%; 485 |
+| Start of the second interval after the heal | 3 s | 4 s | 2 s | 4 s |
+| Reads answered in that interval, and in the next | 98.7, 99.95% | 98.3, 100% | 96.5, 99.95% | 99.0, 100% |
+| Split and heal: kB for a peer | 552 | 536 | 531 | 543 |
+| Overload: handoffs/s, reads answered, elections in 30 s | 907,000; 98.1%; 14 | 998,000; 99.3%; 3 | | |
+| Age of the archive at the audit | No audit | 13 minutes | Under an epoch | Under an epoch |
+| Violations | None in 99 of 100 shards | None | None | None |
+
+The last disk omits peers that churn killed during their evacuation. In runs 7 and 9 churn removed one of them for good, with copies on its disk.
+
+The failed heal on 1,000 machines now has two probable causes, neither of which we could test at that size. Its 2,000 isolated client sessions drew new candidates for every comparison of views,
+and so `GetView` was a quarter of all handshakes. And above 256 machines, the virtual network needs seconds to restore a link that has been idle for 30 s.
+
 ## What remains
 
-- **The heal saturates the processors for 15 s.** In its first 30 s a peer makes 30 handshakes, a third of them for reads. Groups also replace 1,500 witnesses during and after the split, at 1.1 MB of snapshots for each peer.
-  Postponing repair while many groups lack a witness would save that, at the price of less redundancy in a real mass loss.
-- **Answered reads are slow in a split.** Their median was about 50 ms in run 1, and 1 to 2 s later. We suspect the [confirmation of leases](lease-confirmation.md), which changed in between.
-- **Overload still causes elections**, 19 in 30 s among 1,024 groups.
-- **Run 1 was the fastest.** Its storm had the same messages and handshakes for each peer as that of run 3, which points to the machines. A regression is not excluded.
-- **`beb9c8a` has not run at this size.** It sends fewer routes, and in the simulator directories then agree up to 15 s later after a heal.
+- **A heal still saturates the processors for about 8 s.** A peer makes 14 handshakes in 15 s: a quarter each for reads and for leases, and a third for handoffs. On these machines one costs about 3 ms, of which
+  60% is asymmetric cryptography. Most replace connections that the split broke, so the next gain needs connections that outlast it.
+- **A storm is bounded by its slowest machines.** The median disk is empty after 15 s, while the median machine is a sixth idle.
+- **The bytes of a split** are mostly ordinary work, at 2.8 kB/s or 265 kB. Reports of absence and their refutations add about 130 kB.
+- **Overload still causes elections**, 12 in 100 s among 1,024 groups. In an earlier log, the connections of saturated machines broke, or a leader paused for 3 s without a warning gap.
