@@ -26,6 +26,17 @@ Each pair of rows alternated, with a new seed for each pair of runs: 901 to 903,
 - **The two-copy p99 is worse:** three times that of `ebe09b5` at 250,000 handoffs a second, and above 25 ms in two of six runs at 68,000. The read-back is the likely cause; we did not isolate it.
 - Two of the six runs at 68,000 had one failed transfer. The baselines had none.
 
+## Against the bare move, idle, at `abff17f`
+
+Alternating, with seeds 921 to 923, `--reads 0 --writes 0`, and `baremove -duration 3s`. The host was contended in the first two rounds. The comparison with etcd was not repeated.
+
+| | custody | Bare move | Ratio |
+|---|---|---|---|
+| CPU µs for 4 KiB at 250,000/s; batches of 64 | 50.5, 42.2, 42.3 | 44.2, 34.6, 31.0 | 1.14, 1.22, **1.36** |
+| MB/s at a mean of 200 KB; batches of 16 | 1,960, 1,797, 2,000 | 1,242, 1,364, 1,177 | 1.58, **1.32**, 1.70 |
+
+The million objects of the first row loaded at only **66, 72 and 65** thousand a second.
+
 ## S3 and the commands, idle, at `e1725bc`
 
 | Requests/s | custody | MinIO 2025-01-20, from conda-forge |
@@ -87,6 +98,12 @@ The bold rows are slower. Since that release, `export` synchronizes its files, a
 | A peer that cannot dial | 23.2, 17.0, 19.9 |
 
 The repairs of 61 s are not traced. A new leader starts the 30 s of an absent voter again, and this scenario kills a peer every 30 s, which would explain them without the absent peers.
+
+## A one-off read lost four round trips
+
+With 24 homes and seeds 91 to 93, a read from a new holder took 4.1, 4.3 and 4.3 round trips, and with 100 homes 4.3. **A one-off `get` took 11.6 in all four runs.**
+We bisected with one run of 15 s each: `84893f1` and the parent of `a326daf` have 7.5, and `a326daf` and `bbbc6f2` have 11.6. That commit confirms leases in a second call.
+We did not trace why that adds four round trips, and did not change it, because the confirmation keeps a client from believing revoked peers.
 
 ## An outage of 21 s
 
