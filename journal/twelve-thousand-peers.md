@@ -88,6 +88,10 @@ Reads now count in the interval in which they began, and without those whose hol
 
 The last disk omits peers that churn killed during their evacuation. In runs 7 and 9 churn removed one of them for good, with copies on its disk.
 
+Run 10, at `972128e`, repeated run 7 on 250 machines with 3 vCPUs, which was the largest that we could still afford. [performance.md](../docs/performance.md#on-250-machines) has its figures.
+With 16 peers on a vCPU instead of 30, the storm took 15.4 s instead of 25 to 34, and the 20 s epoch caused no election. So those misses follow the processors, not the number of machines.
+Its alert, split and power loss fell within the first epoch plus 60 s, and did not follow it.
+
 The failed heal on 1,000 machines now has two probable causes, neither of which we could test at that size. Its 2,000 isolated client sessions drew new candidates for every comparison of views,
 and so `GetView` was a quarter of all handshakes. And above 256 machines, the virtual network needs seconds to restore a link that has been idle for 30 s.
 
