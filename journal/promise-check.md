@@ -340,3 +340,47 @@ so a client whose next contacts were silent never asked an informed one that it 
 25, 12 and 3 of 40 simulator seeds read the overwritten version. None did before a326daf, or with the fix.
 An older limit of 32 concurrent calls had the same effect with 48 contacts, in 3 of 20 seeds. It is now 64.
 A contact that is asked in the last doubling still has less than the 1.5 s that docs/promises.md states. `spec/standing.pml` assumes that every contact is asked, so it shows none of this.
+
+# Sixth check: slow leaders, held requests and absent holders
+
+A reader who wrote none of the product repeated the check with new random seeds. It changed no limit, timing, workload or check.
+
+| Promise | Coverage |
+|---|---|
+| P1 to P5, the meaning of answers, safe disks and their addresses, SIGTERM, plaintext, orders, failing and full disks, rescue, old and empty disks, returning peers, recovery | The 24 checks. Each of the 23 random and 3 scripted kinds of fault occurred, also within the runs on mixed links alone. |
+| The flight storm, churn and the split | Only in small: an alert of 17% of the peers, kills and `leave` for 60 or 90 s, and a 60/40 split of at most 12 s |
+| Repairs that are spread over minutes after a mass failure; a request that is held throughout a long split | Not this checker: it has at most 25 groups, and its splits are too short. |
+| What the fifth check left to other tests or to none, and the list in docs/testing.md | Unchanged |
+
+## Runs
+
+At most two of these ran at once on the 32 cores. Up to three other runs of the checker shared the machine with the first two.
+The last four commits have the code of abff17f. With 100 peers the full disk was omitted, because the mount was denied.
+
+| Seed | Commit | Links, peers, clients | Load average | Operations | Faults | Longest hold duration, of 64 s | Result |
+|---|---|---|---|---|---|---|---|
+| 923434064 | 5149dea | mixed, 24, 24 | 12 to 85 | 85,298 | 42 | 21.5 s | pass |
+| 770369603 | 5149dea | mixed, 24, 24 | 11 to 85 | 99,267 | 44 | 21.5 s | pass |
+| 795277992 | e1725bc | home, 70% outbound-only, 36, 24 | 2 to 27 | 98,003 | 58 | 18.4 s | pass |
+| 341101781 | e1725bc | mixed, 24, 24 | 2 to 27 | 106,585 | 45 | 21.7 s | pass |
+| 861548309 | 972128e | loopback, 24, 24 | 2 to 22 | 248,167 | 40 | 14.0 s | pass |
+| 567708275 | 02a46ab | loopback, 100, 128 | 9 to 102 | 737,308 | 99 | 5.5 s | pass |
+| 267592511 | 3f0fdaf | mixed, 24, 24 | 2 to 67 | 84,400 | 46 | 22.3 s | pass |
+| 778974525 | 3f0fdaf | mixed, 24, 24 | 1 to 49 | 99,032 | 42 | 20.6 s | pass |
+
+[slow-leaders.md](slow-leaders.md#promise-checks-afterwards) has the runs made with those changes. Two of its three on mixed links at 4c1fe3f failed, so six of eight have passed since that commit.
+
+## Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| `recover-group --all` called an open group closed | The record of seed 92882419 has that group's answers from about 642 s on, and the report at about 705 s. The run had read the progress before it restored the names of the large group. | Fixed in abff17f. By reading, its additional `RecordProgress` changes no progress in the ledger. |
+| `ls --timeout 5s` of the large group fails | With seed 208294964 a page did not arrive in time. That record was not kept, so a slow leader is only the probable cause. | **Open.** It did not recur, but no later change addresses it. |
+| `recover-group` is slow if the bootstrap member has a slow uplink | With seed 770369603 one run took over 200 s. No replica survived, so `planGenerations` drew a random peer, which measured 440 kB/s and stayed the leader. The phase took 270 s, against 86 to 160 s in the other runs with `-links`, and 9 s with 24 peers on loopback. | **Open,** and bounded by no promise. The draw could prefer peers without a known limit of their uplink. |
+
+## Review of 2a5b2f1
+
+The checker now attributes a refusal as `corrupt` or `missing` to an injected read fault if the error names that file and `EIO`. **Accepted, as strict for the product.**
+It passes records that failed before, but only those in which the checker itself caused the error. The path identifies one file of one peer, and the call must overlap the fault.
+Linearizability, the probes of the disks, the count of copies and the final reads are unchanged, so a copy that is really lost still fails. Its test rejects another file, time and error.
+The clause also applies during a bad read, which injects no `EIO`; only a real I/O error of that file could match there.
