@@ -384,3 +384,8 @@ The checker now attributes a refusal as `corrupt` or `missing` to an injected re
 It passes records that failed before, but only those in which the checker itself caused the error. The path identifies one file of one peer, and the call must overlap the fault.
 Linearizability, the probes of the disks, the count of copies and the final reads are unchanged, so a copy that is really lost still fails. Its test rejects another file, time and error.
 The clause also applies during a bad read, which injects no `EIO`; only a real I/O error of that file could match there.
+
+## A later failure in CI
+
+The small run of the test suite then failed once: a `get` through a named peer ended with `denied`, which is no refusal. That peer was revoked and did not know it yet, and passed its witnesses' denial on to the reader.
+It now answers `unreachable`, as it does once it knows. A simulator test reproduces the case. The independent runs above predate this fix.

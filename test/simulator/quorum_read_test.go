@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"custody/internal/core/holder"
 	clientcore "custody/internal/core/operation"
 	"custody/internal/protocol"
 )
@@ -255,4 +256,30 @@ func TestNoWaitRefusesQuicklyOnlyIfAPartyIsKnownToBeAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHolderThatItsGroupDeniesIsUnreachableForAReader(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		revoked := c.getHolder(c.objects[0])
+		c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			_, isDenial := message.(*protocol.Error)
+			return to == revoked && !isDenial
+		})
+		order := c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}})
+		for _, h := range c.listWitnesses() {
+			h.process.Run(func() {
+				_, err := h.table.MergeOrder(order)
+				c.assertNoError(err)
+			})
+		}
+		var answer *holder.ReadAnswer
+		revoked.process.Run(func() {
+			holder.NewReadServer(revoked.node.Holder).ServeRead(&protocol.ReadRequest{Object: c.objects[0]}, func(given holder.ReadAnswer, _ func(holder.ReadDelivery)) { answer = &given })
+		})
+		c.waitForCondition(10*time.Second, "the holder has answered", func() bool { return answer != nil })
+		c.assertTrue(answer.Refusal != nil && answer.Refusal.Code == protocol.CodeUnreachable, "the answer is %+v, expected CodeUnreachable", *answer)
+	})
 }

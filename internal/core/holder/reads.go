@@ -17,7 +17,7 @@ func (h *Holder) confirmRead(object protocol.ObjectID, announced *announcedRead,
 		id := object.GetGroup(h.table.GetArchive().GroupCount)
 		switch held := h.inventory.findCopy(id, location.Copy); {
 		case err != nil:
-			done(protocol.Location{}, protocol.Label{}, err)
+			done(protocol.Location{}, protocol.Label{}, convertGroupError(err))
 		case h.table.IsRevoked(h.reactor.Self): // Witnesses that were revoked with it may have given the answer.
 			done(protocol.Location{}, protocol.Label{}, protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", h.reactor.Self))
 		case location.Holder != h.reactor.Self:
@@ -48,13 +48,21 @@ func (h *Holder) confirmKeptRead(request *protocol.ReadRequest, done func(confir
 	query := &protocol.ConfirmRead{Object: request.Object, KeptVersion: request.KeptVersion}
 	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(location *protocol.Location, err error) {
 		if err != nil {
-			done(confirmation{err: err})
+			done(confirmation{err: convertGroupError(err)})
 		} else if held := h.inventory.findCopy(id, location.Copy); held == nil || held.isAbsent || held.label.Version != request.KeptVersion {
 			done(confirmation{err: protocol.NewError(protocol.CodeMissing, "peer %s has no copy of version %d of object %s", h.reactor.Self, request.KeptVersion, request.Object)})
 		} else {
 			done(confirmation{location: *location, size: held.label.Size})
 		}
 	})
+}
+
+// convertGroupError returns the error for the reader. A denial concerns this peer, which may not yet know that it is revoked.
+func convertGroupError(err error) error {
+	if protocol.GetCode(err) == protocol.CodeDenied {
+		return protocol.NewError(protocol.CodeUnreachable, "the group refuses the holder: %v", err)
+	}
+	return err
 }
 
 func (h *Holder) confirmLocation(object protocol.ObjectID, done locationCallback) {
