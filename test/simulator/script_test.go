@@ -203,10 +203,11 @@ func requestGroup[Reply protocol.Message](c *cluster, cl *client, request protoc
 }
 
 // proposeEntry makes a client ask the leader for a log entry that changes no object, without waiting for the result.
+// Each call names another unused transfer, because identical commands would share an entry.
 func (c *cluster) proposeEntry(leader *host) {
-	cl := c.clients[0]
+	cl, unused := c.clients[0], 1<<32+protocol.TransferID(c.GetNow().Milliseconds())
 	cl.process.Run(func() {
-		cl.process.Reactor.Notify(leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.Abort{Transfer: 1}}})
+		cl.process.Reactor.Notify(leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.Abort{Transfer: unused}}})
 	})
 	c.RunFor(300 * time.Millisecond)
 }
