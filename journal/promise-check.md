@@ -389,3 +389,4 @@ The clause also applies during a bad read, which injects no `EIO`; only a real I
 
 The small run of the test suite then failed once: a `get` through a named peer ended with `denied`, which is no refusal. That peer was revoked and did not know it yet, and passed its witnesses' denial on to the reader.
 It now answers `unreachable`, as it does once it knows. A simulator test reproduces the case. The independent runs above predate this fix.
+Three further ones at b5b92d4 passed all 24 checks: loopback (seed 343530803), 100 peers (852161088) and Mixed (686306819). The last was stopped after it had printed its results, before it exited.
