@@ -48,3 +48,13 @@ func RequireCode(t testing.TB, err error, expected protocol.Code) {
 		t.Fatalf("error is %v with code %s, expected code %s", err, code, expected)
 	}
 }
+
+// ExpectKnownIssue ends a test that is expected to fail. The test has run its case, and violation describes the broken
+// promise that it observed. A nil violation fails the test, because the README then lists an issue that does not exist.
+func ExpectKnownIssue(t testing.TB, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Fatal("the known issue did not occur: assert the promise instead, and delete the issue from README.md")
+	}
+	t.Logf("expected failure: %v", violation)
+}
