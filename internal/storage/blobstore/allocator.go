@@ -28,6 +28,7 @@ type allocator struct {
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
 	damagedLabelCount    atomic.Int64
+	hasUnlabelledBytes   atomic.Bool
 	freeSpace            atomic.Pointer[freeSpaceMeasurement]
 }
 
@@ -56,6 +57,7 @@ func (a *allocator) publishUsage() (usedBytes int64) {
 		releasableBytes := a.labels.setAsideBlockBytes + a.objects.setAsideBlockBytes
 		busyBytes, idleBytes = busyBytes-releasableBytes, idleBytes+releasableBytes
 	}
+	a.hasUnlabelledBytes.Store(len(a.objects.setAside) > 0)
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)
 	return busyBytes + idleBytes
@@ -142,6 +144,9 @@ func (a *allocator) freeExtents(slots, bytes extentSet) {
 		a.objects.freeExtent(freed)
 	}
 	// Pages that cannot be released stay idle and within the quota; the next call tries again.
+	if a.damagedLabelCount.Load() > 0 {
+		_ = a.releaseIdlePages() // The next start would set them aside for as long as the damage lasts.
+	}
 	_ = errors.Join(a.labels.trimIdlePages(), a.objects.trimIdlePages())
 	a.publishUsage()
 }

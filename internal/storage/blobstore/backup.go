@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"bytes"
 	"slices"
 
 	"custody/internal/base/fsutil"
@@ -10,62 +9,66 @@ import (
 // A power failure can destroy the physical sector that it interrupts. Each batch has label pages of its own, so only a wipe
 // of part of a batch rewrites the slots of other copies. It first makes a backup of those slots in free pages of the label file.
 
-// readSharedPages returns the pages that have other slots than wiped ones, with those zeroed.
-func (s *Store) readSharedPages(wiped extentSet) (pages []byte) {
-	var touched extentSet
-	for _, element := range wiped {
-		touched.addExtent(element.getOuterPages())
+// zeroSlots rewrites the pages of slots without them. It requires wipeMutex.
+func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err error) {
+	encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
+	defer clearPages(encoded...)
+	defer clear(exposed)
+	switch {
+	case len(exposed) > 0:
+		err = s.storePagesWithBackup(encoded, exposed, mark)
+	case slices.ContainsFunc(encoded, labelPages.hasSlots):
+		err = s.storePages(mark, encoded...)
+	default:
+		return false, s.writePages(encoded...)
 	}
-	var page [fsutil.PageSize]byte
-	defer clear(page[:])
-	for _, element := range touched {
-		for start := element.start; start < element.end; start += fsutil.PageSize {
-			if wiped.getOverlapLength(extent{start, start + fsutil.PageSize}) == fsutil.PageSize {
-				continue
-			}
-			length, _ := s.labels.ReadAt(page[:], start) // What cannot be read cannot be saved.
-			clear(page[length:])
-			for offset := start; offset < start+fsutil.PageSize; offset += slotSize {
-				if wiped.getOverlapLength(extent{offset, offset + slotSize}) > 0 {
-					clear(page[offset-start:][:slotSize])
-				}
-			}
-			if bytes.Count(page[:], []byte{0}) < len(page) {
-				pages = append(pages, page[:]...)
-			}
-		}
-	}
-	return pages
+	return err == nil, err
 }
 
-// zeroSlots overwrites slots, after a backup of the others in their pages unless the file system is full. It requires wipeMutex.
-// Unless it exceeds the quota, the backup is zeroed without an fsync, and becomes a staleBackup.
-func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err error) {
-	pages := s.readSharedPages(slots)
-	defer clear(pages)
-	if len(pages) == 0 {
-		return false, s.labels.zeroExtents(slots)
+// storePagesWithBackup omits the backup of the exposed slots only if the file system is full. It requires wipeMutex.
+func (s *Store) storePagesWithBackup(encoded []labelPages, exposed []slot, mark writeMark) error {
+	backup, err := s.acquireBackup(fsutil.AlignUp(int64(len(exposed))*slotSize, fsutil.PageSize))
+	if fsutil.IsNoSpace(err) {
+		return s.storePages(mark, encoded...)
+	} else if err != nil {
+		return err
 	}
-	backup, err := s.acquireBackup(int64(len(pages)))
-	if err != nil {
-		return false, s.labels.zeroExtents(slots)
+	saved := encodeSlots(backup, exposed)
+	defer clearPages(saved)
+	backupErr := s.storePages(mark, saved)
+	if err = backupErr; err == nil || fsutil.IsNoSpace(err) {
+		err = s.storePages(mark, encoded...)
 	}
-	if _, err = s.labels.WriteAt(pages, backup.start); err == nil {
-		err = s.labels.syncWrites(mark)
+	if backupErr == nil && err != nil && !fsutil.IsNoSpace(err) {
+		s.keepBackup(backup, exposed)
+	} else {
+		s.releaseBackup(backup, mark)
 	}
-	if err == nil || fsutil.IsNoSpace(err) {
-		err = s.labels.zeroExtents(slots)
+	return err
+}
+
+// keepBackup makes a backup part of its copies, whose first slots a failed write may have destroyed.
+func (s *Store) keepBackup(backup extent, saved []slot) {
+	s.mutex.Lock()
+	for i := range saved {
+		first := saved[i].slotOffset
+		s.duplicateSlots[first] = append(s.duplicateSlots[first], extent{backup.start, backup.start + slotSize})
+		backup.start += slotSize
 	}
-	if err == nil {
-		err = s.labels.syncWrites(mark)
+	s.mutex.Unlock()
+	if backup.getLength() > 0 {
+		s.allocator.freeBackup(backup)
 	}
+}
+
+// releaseBackup zeroes a backup. Unless it exceeds the quota, it gets no fsync and becomes a staleBackup. It requires wipeMutex.
+func (s *Store) releaseBackup(backup extent, mark writeMark) {
 	stale := &staleBackup{extent: backup, isErased: s.eraseBackup(backup) == nil, mark: mark}
 	if s.allocator.exceedsLimit() && stale.isErased && s.labels.syncWrites(mark) == nil {
 		s.allocator.freeBackup(backup)
 	} else {
 		s.staleBackups = append(s.staleBackups, stale)
 	}
-	return err == nil, err
 }
 
 // acquireBackup prefers the pages of a stale backup, so that the retries of a failing wipe allocate none. It requires wipeMutex.
@@ -80,7 +83,7 @@ func (s *Store) acquireBackup(length int64) (extent, error) {
 }
 
 func (s *Store) eraseBackup(backup extent) error {
-	if s.labels.zeroExtents(extentSet{backup}) == nil {
+	if s.writePages(newLabelPages(backup)) == nil {
 		return nil
 	}
 	return fsutil.PunchHole(s.allocator.labels.file, backup.start, backup.getLength())
@@ -149,7 +152,7 @@ func (s *Store) addDuplicate(batch *storedBatch, found *slot) bool {
 	if !found.isOverlapped && found.size > 0 {
 		return false
 	}
-	index := slices.IndexFunc(batch.copies, func(known storedCopy) bool { return known.object == found.object && known.key == found.key })
+	index := slices.IndexFunc(batch.copies, func(known storedCopy) bool { return known.getIdentity(batch.id) == found.getIdentity(batch.id) })
 	if index < 0 {
 		return false
 	}

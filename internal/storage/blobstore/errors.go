@@ -19,7 +19,7 @@ var (
 	ErrReadFailed = fmt.Errorf("%w: the read failed", ErrCorrupt)
 	// errNotAuthentic is the ErrCorrupt of bytes that were read, but do not match their key and GCM tag.
 	errNotAuthentic = fmt.Errorf("%w: authentication failed", ErrCorrupt)
-	// ErrReadBackFailed is returned by SyncBytes if the device does not return the bytes that it has just stored.
+	// ErrReadBackFailed is returned by SyncBytes, WriteKeys and Wipe if the device does not return the bytes that it has just stored.
 	ErrReadBackFailed error = protocol.NewError(protocol.CodeIneligible, "the disk did not store the bytes that were written")
 	// ErrDigestMismatch is returned by WriteObject if the object's SHA-256 differs from its label.
 	ErrDigestMismatch error = protocol.NewError(protocol.CodeCorrupt, "the object does not match its digest")

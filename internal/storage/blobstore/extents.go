@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -90,4 +91,25 @@ func (s extentSet) getLength() (length int64) {
 		length += element.getLength()
 	}
 	return length
+}
+
+// getOuterPages returns the pages that the set touches.
+func (s extentSet) getOuterPages() (pages extentSet) {
+	for _, element := range s {
+		pages.addExtent(element.getOuterPages())
+	}
+	return pages
+}
+
+// iterateParts divides each element into extents of length, which must divide the element's length.
+func (s extentSet) iterateParts(length int64) iter.Seq[extent] {
+	return func(yield func(extent) bool) {
+		for _, element := range s {
+			for start := element.start; start < element.end; start += length {
+				if !yield(extent{start, start + length}) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -57,15 +57,30 @@ type storedCopy struct {
 	size       int32
 	// isOverlapped is set if another label claims some of the same bytes, which a wipe must then not free.
 	isOverlapped bool
-	// isWiping is set before the key is overwritten, so that no byte is read after a scan of the files omits the copy.
+	// isWiping is set before the key is first overwritten. The key is never written again.
 	isWiping      bool
 	hasFailedWipe bool
+	// isLocked is set during a wipe, so that no byte is read after a scan of the files omits the copy.
+	// After a failed wipe the key in memory serves again, because the copy may be the last intact one.
+	isLocked bool
 	// isKeyChecked is set once repairKey has run, so that the reads of a corrupt copy do not repeat its search.
 	isKeyChecked bool
 }
 
 func (c *storedCopy) getLabel(transfer protocol.TransferID) protocol.Label {
 	return protocol.Label{Object: c.object, Transfer: transfer, Version: c.version, Size: int64(c.size), Digest: c.digest}
+}
+
+// copyIdentity is what a slot shares with its backups.
+type copyIdentity struct {
+	batch  batchID
+	object protocol.ObjectID
+	key    copyKey
+	offset int64
+}
+
+func (c *storedCopy) getIdentity(batch batchID) copyIdentity {
+	return copyIdentity{batch, c.object, c.key, c.offset}
 }
 
 func (c *storedCopy) getExtent() extent {

@@ -2,9 +2,7 @@ package blobstore
 
 import (
 	"bytes"
-	"cmp"
 	"io"
-	"maps"
 	"slices"
 
 	"custody/internal/base/fsutil"
@@ -22,38 +20,54 @@ type slotListing struct {
 
 func (l *slotListing) countDamaged() int { return int(l.damaged.getLength() / slotSize) }
 
-// listSlots reads a range of the label file until two consecutive reads agree.
+// readLabels reads a range of the label file until two consecutive reads agree.
 // A slot is valid if any of the reads shows it so, and therefore one wrong read hides no copy.
-func listSlots(labels, objects io.ReaderAt, within extent) (listing slotListing) {
-	valid := map[int64]slot{}
+func readLabels(labels io.ReaderAt, within extent) (merged []byte, unreadableOffsets []int64) {
+	merged = make([]byte, within.getLength())
 	var contents []byte
-	var unreadableOffsets []int64
 	for range maxLabelReadCount {
 		previous := contents
-		if contents, unreadableOffsets = fsutil.ReadPages(labels, within.start, within.getLength()); bytes.Equal(contents, previous) {
+		contents, unreadableOffsets = fsutil.ReadPages(labels, within.start, within.getLength())
+		isConfirmed := bytes.Equal(contents, previous)
+		if clear(previous); isConfirmed {
 			break
 		}
-		for offset := within.start; offset < within.end; offset += slotSize {
-			if decoded, isValid := decodeSlot((*[slotSize]byte)(contents[offset-within.start:]), offset); isValid {
-				valid[offset] = decoded
+		for offset := 0; offset < len(merged); offset += slotSize {
+			if isValidSlot(contents[offset:]) || !isValidSlot(merged[offset:]) {
+				copy(merged[offset:][:slotSize], contents[offset:])
 			}
 		}
 	}
+	clear(contents)
+	return merged, unreadableOffsets
+}
+
+func isValidSlot(encoded []byte) bool {
+	_, isValid := decodeSlot((*[slotSize]byte)(encoded), 0)
+	return isValid
+}
+
+// listSlots decodes a range of the label file, and repairs the slots that it can.
+func listSlots(labels, objects io.ReaderAt, within extent) (listing slotListing) {
+	contents, unreadableOffsets := readLabels(labels, within)
+	defer clear(contents)
 	for offset := within.start; offset < within.end; offset += slotSize {
 		encoded := [slotSize]byte(contents[offset-within.start:])
 		_, isUnreadable := slices.BinarySearch(unreadableOffsets, fsutil.AlignDown(offset, fsutil.PageSize))
-		if _, isValid := valid[offset]; isValid || !isUnreadable && isFreeSlot(&encoded) {
+		if !isUnreadable && isFreeSlot(&encoded) {
 			continue
 		}
-		if repaired, isRepaired := repairSlot(encoded, offset, objects); isRepaired {
-			valid[offset] = repaired
+		decoded, isValid := decodeSlot(&encoded, offset)
+		if !isValid {
+			decoded, isValid = repairSlot(encoded, offset, objects)
+		}
+		if isValid {
+			listing.valid = append(listing.valid, decoded)
 		} else {
 			listing.damaged.addExtent(extent{offset, offset + slotSize})
 		}
 	}
-	clear(contents)
 	listing.hasReadError = len(unreadableOffsets) > 0
-	listing.valid = slices.SortedFunc(maps.Values(valid), func(a, b slot) int { return cmp.Compare(a.slotOffset, b.slotOffset) })
 	return listing
 }
 

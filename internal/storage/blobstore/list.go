@@ -36,7 +36,7 @@ func (s *Store) ListCopies(after protocol.CopyRef, limit int) ([]ListedCopy, err
 		}
 		for i := range handles {
 			handle := &handles[i]
-			err := checkPresence(&s.objects, &handle.storedCopy)
+			err := checkPresence(s.getObjectReaders(), &handle.storedCopy)
 			// A failed wipe may have destroyed the key on the disk, so a recovery must not adopt the copy.
 			if isFileMissing && handle.size > 0 || handle.hasFailedWipe {
 				err = ErrMissing

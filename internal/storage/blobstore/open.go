@@ -24,7 +24,7 @@ func Open(directory string, options Options) (*Store, []Batch, error) {
 }
 
 func openStore(directory string, options Options, wrapFile func(systemFile) diskFile) (*Store, []Batch, error) {
-	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}, readBackBudget: newReadBackBudget()}
+	store := &Store{batches: map[batchID]*storedBatch{}, duplicateSlots: map[int64][]extent{}}
 	var batches []Batch
 	err := store.openFiles(directory, options, wrapFile)
 	if err == nil {
@@ -49,11 +49,10 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 			return err
 		}
 		s.isReadOnly = s.isReadOnly || isReadOnly
-		device, err := fsutil.OpenDeviceReader(file.Name())
+		opened, err := newSystemFile(file)
 		if err != nil {
-			return errors.Join(err, file.Close())
+			return err
 		}
-		opened := systemFile{file, device}
 		s.files = append(s.files, opened)
 		if err := errors.Join(fsutil.IgnoreUnwritable(wrapFile(opened).SyncData()), fsutil.DropCache(file)); err != nil {
 			return err
@@ -119,7 +118,7 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 	for i := range slots {
 		id := slots[i].batch
 		if s.batches[id] == nil {
-			s.batches[id] = &storedBatch{id: id}
+			s.batches[id] = &storedBatch{id: id, storedAt: slots[i].storedAt}
 		}
 		if s.addDuplicate(s.batches[id], &slots[i]) {
 			continue

@@ -24,7 +24,7 @@ type Reader struct {
 func (s *Store) NewReader(group protocol.GroupID, refs []protocol.CopyRef) *Reader {
 	reader := &Reader{
 		store: s, refs: refs, handles: s.findCopies(group, refs),
-		runEnds: make([]int64, len(refs)), decoder: copyDecoder{file: &s.objects},
+		runEnds: make([]int64, len(refs)), decoder: copyDecoder{objects: s.getObjectReaders()},
 	}
 	for i := len(refs) - 1; i >= 0; i-- {
 		reader.runEnds[i] = reader.handles[i].getExtent().end
@@ -98,9 +98,12 @@ func describeReadError(ref protocol.CopyRef, err error) error {
 	return fmt.Errorf("read object %s of transfer %d: %w", ref.Object, ref.Transfer, err)
 }
 
+// objectReaders reads the object file. Only a read from the device shows damage, because the page cache keeps a wrong read.
+type objectReaders struct{ cached, device io.ReaderAt }
+
 // copyDecoder reads and decrypts chunks through a read-ahead buffer.
 type copyDecoder struct {
-	file         io.ReaderAt
+	objects      objectReaders
 	cipher       chunkCipher
 	buffer       *[]byte
 	unread       []byte // The buffered bytes that have not been decrypted in place.
@@ -111,10 +114,14 @@ type copyDecoder struct {
 // It may repair the key of stored.
 func (d *copyDecoder) readChunk(stored *storedCopy, index, readAheadEnd int64) ([]byte, error) {
 	chunk, err := d.decodeChunk(stored, index, readAheadEnd)
+	if isDamage(err) {
+		d.objects.cached, d.unread = d.objects.device, nil
+		chunk, err = d.decodeChunk(stored, index, readAheadEnd)
+	}
 	if !errors.Is(err, errNotAuthentic) || stored.isKeyChecked {
 		return chunk, err
 	}
-	if stored.isKeyChecked = true; !repairKey(d.file, stored) {
+	if stored.isKeyChecked = true; !repairKey(d.objects.device, stored) {
 		return nil, err
 	}
 	if err := d.cipher.setKey(&stored.key); err != nil {
@@ -139,7 +146,7 @@ func (d *copyDecoder) fillBuffer(needed extent, readAheadEnd int64) error {
 	if d.buffer == nil {
 		d.buffer = acquireBuffer()
 	}
-	length, err := d.file.ReadAt((*d.buffer)[:min(readAheadEnd-needed.start, 4*sealedChunkSize)], needed.start)
+	length, err := d.objects.cached.ReadAt((*d.buffer)[:min(readAheadEnd-needed.start, 4*sealedChunkSize)], needed.start)
 	d.unread, d.unreadOffset = (*d.buffer)[:length], needed.start
 	if int64(length) >= needed.getLength() {
 		return nil
@@ -149,7 +156,7 @@ func (d *copyDecoder) fillBuffer(needed extent, readAheadEnd int64) error {
 
 func (d *copyDecoder) releaseBuffer() {
 	releaseBuffer(d.buffer)
-	*d = copyDecoder{file: d.file}
+	*d = copyDecoder{objects: d.objects}
 }
 
 // classifyReadError converts the error of a short read of the object file.
@@ -165,10 +172,14 @@ func classifyReadError(err error) error {
 }
 
 // checkPresence reads only the last tag of a copy.
-func checkPresence(file io.ReaderAt, stored *storedCopy) error {
-	if stored.size == 0 {
+func checkPresence(objects objectReaders, stored *storedCopy) error {
+	if stored.size == 0 || checkLastTag(objects.cached, stored) == nil {
 		return nil
 	}
+	return checkLastTag(objects.device, stored)
+}
+
+func checkLastTag(file io.ReaderAt, stored *storedCopy) error {
 	tag := make([]byte, tagSize)
 	if length, err := file.ReadAt(tag, stored.getExtent().end-tagSize); length < tagSize {
 		return classifyReadError(err)

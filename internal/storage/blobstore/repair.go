@@ -10,7 +10,7 @@ import (
 	"custody/internal/storage/crc"
 )
 
-// A repair changes only memory. It is repeated at each start, until the copy leaves.
+// A repair changes only memory. It is repeated at each start, until the copy leaves or a wipe rewrites its page.
 
 // repairSlot corrects any one byte before the key, or any damage within the digest.
 // It accepts a result only if the checksum, the GCM tags and the digest all confirm it.
@@ -21,7 +21,7 @@ func repairSlot(encoded [slotSize]byte, slotOffset int64, objects io.ReaderAt) (
 	if !isInRange {
 		return slot{}, false
 	}
-	digest, err := computeDigest(objects, &candidate.storedCopy)
+	digest, err := computeDigest(objectReaders{objects, objects}, &candidate.storedCopy)
 	if err != nil {
 		return slot{}, false
 	}
@@ -60,8 +60,8 @@ func repairKey(objects io.ReaderAt, stored *storedCopy) bool {
 }
 
 // computeDigest authenticates and hashes every byte of a copy.
-func computeDigest(objects io.ReaderAt, stored *storedCopy) (protocol.Digest, error) {
-	decoder, hash := copyDecoder{file: objects}, sha256.New()
+func computeDigest(objects objectReaders, stored *storedCopy) (protocol.Digest, error) {
+	decoder, hash := copyDecoder{objects: objects}, sha256.New()
 	defer decoder.releaseBuffer()
 	err := decoder.cipher.setKey(&stored.key)
 	for index := int64(0); err == nil && index*chunkSize < int64(stored.size); index++ {
@@ -72,7 +72,7 @@ func computeDigest(objects io.ReaderAt, stored *storedCopy) (protocol.Digest, er
 	return protocol.Digest(hash.Sum(nil)), err
 }
 
-func verifyContents(objects io.ReaderAt, stored *storedCopy) error {
+func verifyContents(objects objectReaders, stored *storedCopy) error {
 	digest, err := computeDigest(objects, stored)
 	if err == nil && digest != stored.digest {
 		return errors.Join(ErrCorrupt, ErrDigestMismatch)
@@ -85,7 +85,8 @@ func verifyContents(objects io.ReaderAt, stored *storedCopy) error {
 func (s *Store) VerifyCopy(group protocol.GroupID, ref protocol.CopyRef) error {
 	handles := s.findCopies(group, []protocol.CopyRef{ref})
 	defer clear(handles)
-	err := verifyContents(deviceReader{s.objects.diskFile}, &handles[0].storedCopy)
+	device := deviceReader{s.objects.diskFile}
+	err := verifyContents(objectReaders{device, device}, &handles[0].storedCopy)
 	if !s.isReadable(&handles[0]) {
 		return ErrWiped
 	}

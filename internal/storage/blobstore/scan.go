@@ -31,6 +31,8 @@ type ScanResult struct {
 	Unreadable        []ScannedCopy // Copies whose label is intact but whose bytes are not.
 	DamagedLabelCount int
 	HasReadError      bool // Some of the damage is an I/O error, which may be transient.
+	// HasUnlabelledBytes tells that the object file has bytes although no label was found. The labels may have been misread as free.
+	HasUnlabelledBytes bool
 }
 
 // Scan lists the copies in directory from the files alone, and changes nothing.
@@ -43,7 +45,6 @@ func Scan(directory string, options ScanOptions) (ScanResult, error) {
 	}
 	for _, copies := range []*[]ScannedCopy{&result.Copies, &result.Unreadable} {
 		slices.SortFunc(*copies, func(a, b ScannedCopy) int { return compareRefs(a.Label.GetRef(), b.Label.GetRef()) })
-		*copies = slices.Compact(*copies) // A slot may have a backup.
 	}
 	return result, nil
 }
@@ -52,44 +53,68 @@ func scanDirectory(directory string, options ScanOptions) (ScanResult, error) {
 	if err := checkFormatVersion(directory); err != nil {
 		return ScanResult{}, err
 	}
-	labels, err := fsutil.OpenDeviceReader(filepath.Join(directory, labelFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return ScanResult{}, nil
-	} else if err != nil {
-		return ScanResult{}, err
-	}
-	defer labels.Close()
-	size, err := labels.GetSize()
-	if err != nil {
-		return ScanResult{}, err
-	}
-	scan := scanner{options: options, labels: labels, objects: bytes.NewReader(nil), objectPath: filepath.Join(directory, objectFileName)}
-	if objects, err := os.Open(scan.objectPath); err == nil {
-		defer objects.Close()
-		if scan.objects = objects; options.VerifyContents {
-			_ = fsutil.DropCache(objects) // After a failure the scan sees what the peer would read.
+	scan := scanner{options: options, objects: objectReaders{bytes.NewReader(nil), bytes.NewReader(nil)}, objectPath: filepath.Join(directory, objectFileName)}
+	objectFile, err := openReadOnlyFile(scan.objectPath)
+	if err == nil {
+		defer objectFile.Close()
+		if scan.objects = (objectReaders{objectFile, objectFile.device}); options.VerifyContents {
+			_ = fsutil.DropCache(objectFile.File) // The cache may have bytes that the device has lost.
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return ScanResult{}, err
 	}
-	scan.scanSlots(extent{0, size}.getOuterPages())
+	if err := scan.scanLabelFile(filepath.Join(directory, labelFileName)); err != nil {
+		return ScanResult{}, err
+	}
+	if result := &scan.result; len(result.Copies)+len(result.Unreadable)+result.DamagedLabelCount == 0 {
+		length, _ := scan.objects.cached.ReadAt(make([]byte, 1), 0)
+		result.HasUnlabelledBytes = length > 0
+	}
 	return scan.result, nil
 }
 
+func openReadOnlyFile(path string) (systemFile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return systemFile{}, err
+	}
+	return newSystemFile(file)
+}
+
 type scanner struct {
-	options         ScanOptions
-	labels, objects io.ReaderAt
-	objectPath      string
-	result          ScanResult
+	options    ScanOptions
+	labels     io.ReaderAt
+	objects    objectReaders
+	objectPath string
+	result     ScanResult
+}
+
+func (s *scanner) scanLabelFile(path string) error {
+	labels, err := fsutil.OpenDeviceReader(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer labels.Close()
+	size, err := labels.GetSize()
+	if s.labels = labels; err == nil {
+		s.scanSlots(extent{0, size}.getOuterPages())
+	}
+	return err
 }
 
 func (s *scanner) scanSlots(within extent) {
-	listing := listSlots(s.labels, s.objects, within)
+	listing := listSlots(s.labels, s.objects.device, within)
+	scanned := map[copyIdentity]bool{} // A slot may have a backup.
 	for _, found := range listing.valid {
-		s.scanCopy(found)
+		if identity := found.getIdentity(found.batch); !scanned[identity] {
+			scanned[identity] = true
+			s.scanCopy(found)
+		}
 	}
 	for _, suspect := range listing.damaged { // A read that overlaps a write may be torn.
-		current := listSlots(s.labels, s.objects, suspect)
+		current := listSlots(s.labels, s.objects.device, suspect)
 		s.result.DamagedLabelCount += current.countDamaged()
 		s.result.HasReadError = s.result.HasReadError || current.hasReadError
 	}
@@ -107,7 +132,7 @@ func (s *scanner) scanCopy(found slot) {
 		return
 	}
 	// The damage is real only if the copy was not wiped meanwhile.
-	if slices.Contains(listSlots(s.labels, s.objects, found.getSlotExtent()).valid, found) {
+	if slices.Contains(listSlots(s.labels, s.objects.device, found.getSlotExtent()).valid, found) {
 		s.result.Unreadable = append(s.result.Unreadable, scanned)
 		s.result.HasReadError = s.result.HasReadError || errors.Is(damage, ErrReadFailed)
 	}

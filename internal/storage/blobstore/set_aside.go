@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -30,6 +29,8 @@ func (s *Store) listSlots(within extent) slotListing {
 
 // ReloadLabels reads the slots that are set aside again, and returns the copies that have become readable.
 func (s *Store) ReloadLabels() []Batch {
+	s.wipeMutex.Lock()
+	defer s.wipeMutex.Unlock()
 	s.allocator.mutex.Lock()
 	defer s.allocator.mutex.Unlock()
 	defer s.allocator.publishUsage()
@@ -41,7 +42,11 @@ func (s *Store) ReloadLabels() []Batch {
 	return s.loadBatches(found)
 }
 
-// ReleaseUnlabelledSpace frees the space that is set aside, unless one of its slots is in use or damaged.
+// RetainUnlabelledSpace prevents or permits the release of the space that is set aside, except by DiscardDamagedLabels.
+// The caller retains it while a group may expect a copy whose label reads as zeros. It does not block.
+func (s *Store) RetainUnlabelledSpace(isRetained bool) { s.retainsUnlabelledSpace.Store(isRetained) }
+
+// ReleaseUnlabelledSpace frees the space that is set aside, unless it is retained, or one of its slots is in use or damaged.
 func (s *Store) ReleaseUnlabelledSpace() {
 	s.allocator.mutex.Lock()
 	defer s.allocator.mutex.Unlock()
@@ -50,6 +55,13 @@ func (s *Store) ReleaseUnlabelledSpace() {
 
 // releaseUnlabelledSpace requires allocator.mutex.
 func (s *Store) releaseUnlabelledSpace() {
+	if !s.retainsUnlabelledSpace.Load() && !s.isDiscardingLabels {
+		s.freeSetAsideSpace()
+	}
+}
+
+// freeSetAsideSpace requires allocator.mutex.
+func (s *Store) freeSetAsideSpace() {
 	a := &s.allocator
 	if len(a.labels.setAside)+len(a.objects.setAside) == 0 {
 		return
@@ -64,14 +76,25 @@ func (s *Store) releaseUnlabelledSpace() {
 	a.publishUsage()
 }
 
-// DiscardDamagedLabels durably erases the slots that are still damaged, and then calls ReleaseUnlabelledSpace.
+// DiscardDamagedLabels durably erases the slots that are still damaged, and then releases the unlabelled space, even if it is retained.
 func (s *Store) DiscardDamagedLabels() error {
+	s.wipeMutex.Lock()
+	defer s.wipeMutex.Unlock()
+	s.allocator.mutex.Lock()
+	listing, mark := s.listSetAsideSlots(), s.labels.beginWrites()
+	s.isDiscardingLabels = true // No batch may get the pages before they are rewritten.
+	s.allocator.mutex.Unlock()
+
+	_, err := s.zeroSlots(listing.damaged, mark)
+	if err == nil {
+		err = s.labels.syncWrites(mark)
+	}
+
 	s.allocator.mutex.Lock()
 	defer s.allocator.mutex.Unlock()
-	listing, mark := s.listSetAsideSlots(), s.labels.beginWrites()
-	if err := errors.Join(s.labels.zeroExtents(listing.damaged), s.labels.syncWrites(mark)); err != nil {
+	if s.isDiscardingLabels = false; err != nil {
 		return fmt.Errorf("erase %d damaged labels: %w", listing.countDamaged(), err)
 	}
-	s.releaseUnlabelledSpace()
+	s.freeSetAsideSpace()
 	return nil
 }

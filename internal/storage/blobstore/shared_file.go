@@ -1,7 +1,9 @@
 package blobstore
 
 import (
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"sync"
@@ -30,6 +32,17 @@ type systemFile struct {
 	*os.File
 	device *fsutil.DeviceReader
 }
+
+// newSystemFile closes file after an error.
+func newSystemFile(file *os.File) (systemFile, error) {
+	device, err := fsutil.OpenDeviceReader(file.Name())
+	if err != nil {
+		return systemFile{}, errors.Join(err, file.Close())
+	}
+	return systemFile{file, device}, nil
+}
+
+func (f systemFile) Close() error { return errors.Join(f.File.Close(), f.device.Close()) }
 
 func (f systemFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 	return f.device.ReadAt(buffer, offset)
@@ -79,20 +92,20 @@ func (f *sharedFile) syncWrites(mark writeMark) error {
 	return nil
 }
 
-// zeroExtents overwrites the extents with zeros.
-func (f *sharedFile) zeroExtents(extents extentSet) error {
+// readBack compares the device's contents with the IEEE CRC-32 of what was written.
+// One wrong read does not show that the stored bytes are wrong, so it is repeated.
+func (f *sharedFile) readBack(written extent, expectedChecksum uint32) (err error) {
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
-	for _, remaining := range extents {
-		zeros := (*buffer)[:min(remaining.getLength(), bufferSize)]
-		clear(zeros)
-		for ; remaining.getLength() > 0; remaining.start += bufferSize {
-			if _, err := f.WriteAt(zeros[:min(remaining.getLength(), bufferSize)], remaining.start); err != nil {
-				return err
-			}
+	defer clear((*buffer)[:min(written.getLength(), bufferSize)])
+	for range 2 {
+		checksum := crc32.NewIEEE()
+		_, err = io.CopyBuffer(checksum, io.NewSectionReader(deviceReader{f.diskFile}, written.start, written.getLength()), *buffer)
+		if err == nil && checksum.Sum32() == expectedChecksum {
+			return nil
 		}
 	}
-	return nil
+	return errors.Join(ErrReadBackFailed, err)
 }
 
 // bufferSize is the size of each read and write buffer: four chunks and room for page alignment.

@@ -5,7 +5,7 @@
 // Four rules define what survives a crash:
 //
 //  1. A copy exists if and only if its slot is valid.
-//  2. A slot is written only after the copy's bytes are durable.
+//  2. A slot is written only after the copy's bytes are durable. Both are read back from the device.
 //  3. A slot and its bytes are reused only after the slot is durably zero.
 //  4. A write touches no 4 KiB sector with the bytes or the only slot of another copy,
 //     except for a wipe on a full file system.
@@ -16,6 +16,7 @@ package blobstore
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
@@ -47,6 +48,8 @@ type Usage struct {
 	DiskBytes int64 // Includes unfinished batches and space that is kept for reuse.
 	// DamagedLabelCount is the number of slots that are set aside because they can be neither read nor repaired.
 	DamagedLabelCount int
+	// HasUnlabelledBytes tells that bytes are set aside. They may belong to a label that was misread as free.
+	HasUnlabelledBytes bool
 }
 
 type batchID struct {
@@ -56,8 +59,9 @@ type batchID struct {
 
 // storedBatch is guarded by Store.mutex. It has no copies while it is being written and after its last wipe.
 type storedBatch struct {
-	id     batchID
-	copies []storedCopy // In the order of their bytes.
+	id       batchID
+	storedAt protocol.Timestamp
+	copies   []storedCopy // In the order of their bytes.
 }
 
 // findCopy returns the index of an object, or -1. It starts at hint, which makes lookups in order O(1).
@@ -82,12 +86,14 @@ type Store struct {
 	files           []systemFile
 	labels, objects sharedFile
 	allocator       allocator
-	readBackBudget  *readBackBudget
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
 	wipeMutex    sync.Mutex
 	staleBackups []*staleBackup // Guarded by wipeMutex.
+
+	retainsUnlabelledSpace atomic.Bool
+	isDiscardingLabels     bool // Guarded by allocator.mutex.
 
 	mutex          sync.RWMutex // Never held during a system call.
 	batches        map[batchID]*storedBatch
@@ -109,9 +115,10 @@ func (s *Store) GetUsage() Usage {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return Usage{
-		CopyCount:         s.copyCount,
-		DiskBytes:         s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
-		DamagedLabelCount: int(s.allocator.damagedLabelCount.Load()),
+		CopyCount:          s.copyCount,
+		DiskBytes:          s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
+		DamagedLabelCount:  int(s.allocator.damagedLabelCount.Load()),
+		HasUnlabelledBytes: s.allocator.hasUnlabelledBytes.Load(),
 	}
 }
 
@@ -130,9 +137,13 @@ func (s *Store) IsReadOnly() bool { return s.isReadOnly }
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
 func (s *Store) Close() (err error) {
 	for _, file := range s.files {
-		err = errors.Join(err, file.Close(), file.device.Close())
+		err = errors.Join(err, file.Close())
 	}
 	return err
+}
+
+func (s *Store) getObjectReaders() objectReaders {
+	return objectReaders{cached: &s.objects, device: deviceReader{s.objects.diskFile}}
 }
 
 // findCopies returns one handle for each reference.
@@ -151,7 +162,7 @@ func (s *Store) findCopies(group protocol.GroupID, refs []protocol.CopyRef) []co
 	return handles
 }
 
-// isReadable reports whether the copy is stored and no wipe of it has begun.
+// isReadable reports whether the copy is stored and no wipe of it is running.
 func (s *Store) isReadable(handle *copyHandle) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -159,7 +170,7 @@ func (s *Store) isReadable(handle *copyHandle) bool {
 		return false
 	}
 	index := handle.batch.findCopy(handle.object, handle.index)
-	return index >= 0 && !handle.batch.copies[index].isWiping
+	return index >= 0 && !handle.batch.copies[index].isLocked
 }
 
 // isStored reports whether the copy has not been wiped, and therefore its bytes have not been reused.

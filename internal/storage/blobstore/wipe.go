@@ -12,7 +12,7 @@ import (
 // Wipe durably overwrites the keys and labels of the copies, and then frees their bytes. Whole batches take one fsync.
 // It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
 // After a crash or an error any subset of the copies may remain; repeating the call is safe.
-// Reads of the copies fail with ErrWiped from the start of the call.
+// Reads of the copies fail with ErrWiped from the start of the call, unless it fails.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 	mark := s.labels.beginWrites()
 	handles, backups, isDurable, err := s.overwriteSlots(group, refs, mark)
@@ -21,7 +21,7 @@ func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
 		err = s.labels.syncWrites(mark)
 	}
 	if err != nil {
-		s.updateCopies(handles, func(stored *storedCopy) { stored.hasFailedWipe = true })
+		s.updateCopies(handles, func(stored *storedCopy) { stored.hasFailedWipe, stored.isLocked = true, false })
 		return fmt.Errorf("wipe %d copies of group %d: %w", len(handles), group, err)
 	}
 	// The copies stay registered until now, so that a concurrent Wipe of them also waits for an fsync.
@@ -48,7 +48,7 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef, 
 	if len(handles) == 0 {
 		return nil, nil, true, nil
 	}
-	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping = true })
+	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping, stored.isLocked = true, true })
 	backups, backupErr := s.eraseStaleBackups(mark)
 	var slots extentSet
 	s.mutex.RLock()
@@ -61,7 +61,10 @@ func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef, 
 		for _, pages := range s.deallocateWipingPages() {
 			slots.removeExtent(pages)
 		}
-		err = s.labels.zeroExtents(slots)
+		encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
+		err = s.writePages(encoded...)
+		clearPages(encoded...)
+		clear(exposed)
 	}
 	return handles, backups, isDurable, cmp.Or(err, backupErr)
 }

@@ -203,7 +203,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
 		return nil, w.err
 	}
-	if w.err = w.store.readBackBudget.runCheck(w.bufferOffset-w.reserved.bytes.start, w.readBack); w.err != nil {
+	if w.err = w.store.objects.readBack(extent{w.reserved.bytes.start, w.bufferOffset}, w.writtenChecksum.Sum32()); w.err != nil {
 		return nil, w.err
 	}
 	w.releaseBuffer()
@@ -215,17 +215,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	return labels, nil
 }
 
-// readBack compares the bytes on the device with those that were written, while the sender still has its copy.
-func (w *BatchWriter) readBack() error {
-	checksum, start := crc32.NewIEEE(), w.reserved.bytes.start
-	stored := io.NewSectionReader(deviceReader{w.store.objects.diskFile}, start, w.bufferOffset-start)
-	if _, err := io.CopyBuffer(checksum, stored, *w.buffer); err != nil || checksum.Sum32() != w.writtenChecksum.Sum32() {
-		return errors.Join(ErrReadBackFailed, err)
-	}
-	return nil
-}
-
-// WriteKeys makes the copies that SyncBytes returned readable and durable. From then on only Wipe removes them.
+// WriteKeys makes the copies that SyncBytes returned readable and durable, and reads their labels back. From then on only Wipe removes them.
 // After a crash or an error any subset of them may be readable, so the caller must not commit the transfer and must wipe all.
 func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
 	if err := w.checkState(stateBytesDurable); err != nil {
@@ -237,19 +227,15 @@ func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
 }
 
 func (w *BatchWriter) writeSlots(storedAt protocol.Timestamp) error {
-	buffer := acquireBuffer()
-	encoded := (*buffer)[:0]
+	w.batch.storedAt = storedAt // Nothing reads it before the batch has copies.
+	slots := make([]slot, len(w.verified))
+	defer clear(slots)
 	for i := range w.verified {
-		encoded = (&slot{batch: w.batch.id, storedAt: storedAt, storedCopy: w.verified[i]}).appendEncoding(encoded)
+		slots[i] = slot{w.batch.id, storedAt, w.verified[i]}
 	}
-	mark := w.store.labels.beginWrites()
-	_, err := w.store.labels.WriteAt(encoded, w.reserved.slots.start)
-	clear(encoded)
-	releaseBuffer(buffer)
-	if err != nil {
-		return err
-	}
-	return w.store.labels.syncWrites(mark)
+	encoded := encodeSlots(w.reserved.slots, slots)
+	defer clearPages(encoded)
+	return w.store.storePages(w.store.labels.beginWrites(), encoded)
 }
 
 // Discard frees an unfinished batch. It does nothing after WriteKeys or another Discard.

@@ -1,0 +1,126 @@
+package blobstore
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+)
+
+// The label file is written only in whole pages, which are encoded from memory. A partial write would make
+// the kernel read the page first, and one wrong read would then replace the keys of the other copies in it.
+
+// labelPages is the intended contents of consecutive pages of the label file.
+type labelPages struct {
+	extent
+	contents []byte
+}
+
+func newLabelPages(pages extent) labelPages {
+	return labelPages{pages, make([]byte, pages.getLength())}
+}
+
+// encodeSlots returns pages that begin with slots, and are otherwise free.
+func encodeSlots(within extent, slots []slot) labelPages {
+	pages := newLabelPages(within)
+	for index := range slots {
+		slots[index].appendEncoding(pages.contents[index*slotSize:][:0])
+	}
+	return pages
+}
+
+func (p labelPages) hasSlots() bool { return bytes.Count(p.contents, []byte{0}) < len(p.contents) }
+
+// encodeRemainingSlots returns the contents of pages without the erased slots and without the copies whose wipe has begun.
+// It also returns the remaining copies that have no slot outside pages. It requires wipeMutex.
+func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPages, exposed []slot) {
+	for _, element := range pages {
+		encoded = append(encoded, newLabelPages(element))
+	}
+	getContents := func(part extent) []byte {
+		index, _ := pages.findTouching(part)
+		return encoded[index].contents[part.start-pages[index].start:][:part.getLength()]
+	}
+	setAside, isShared := s.allocator.classifyLabelPages(pages, erased)
+	for _, part := range setAside { // They may be labels that have not been read correctly yet.
+		contents, _ := readLabels(deviceReader{s.labels.diskFile}, part)
+		copy(getContents(part), contents)
+		clear(contents)
+	}
+	if !isShared {
+		return encoded, nil
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var positions extentSet
+	for _, batch := range s.batches {
+		for i := range batch.copies {
+			stored := &batch.copies[i]
+			if stored.isWiping {
+				continue
+			}
+			positions = positions[:0]
+			s.addSlots(&positions, stored)
+			remaining, rewrittenLength := slot{batch.id, batch.storedAt, *stored}, int64(0)
+			for position := range positions.iterateParts(slotSize) {
+				if pages.getOverlapLength(position) > 0 {
+					remaining.appendEncoding(getContents(position)[:0])
+					rewrittenLength += slotSize
+				}
+			}
+			if rewrittenLength == positions.getLength() {
+				exposed = append(exposed, remaining)
+			}
+		}
+	}
+	return encoded, exposed
+}
+
+// classifyLabelPages returns the slots of pages that are set aside and not erased, and whether any other slot belongs to a copy.
+func (a *allocator) classifyLabelPages(pages, erased extentSet) (setAside extentSet, isShared bool) {
+	others := slices.Clone(pages)
+	for _, element := range erased {
+		others.removeExtent(element)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	ownedLength := others.getLength()
+	for _, element := range others {
+		ownedLength -= a.labels.free.getOverlapLength(element)
+		first, last := a.labels.setAside.findTouching(element)
+		for _, part := range a.labels.setAside[first:last] {
+			setAside.addExtent(part.getIntersection(element))
+		}
+	}
+	return setAside, ownedLength > setAside.getLength()
+}
+
+func (s *Store) writePages(encoded ...labelPages) error {
+	for _, pages := range encoded {
+		if _, err := s.labels.WriteAt(pages.contents, pages.start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storePages makes pages durable, and reads them back.
+func (s *Store) storePages(mark writeMark, encoded ...labelPages) error {
+	if err := s.writePages(encoded...); err != nil {
+		return err
+	}
+	if err := s.labels.syncWrites(mark); err != nil {
+		return err
+	}
+	for _, pages := range encoded {
+		if err := s.labels.readBack(pages.extent, crc32.ChecksumIEEE(pages.contents)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func clearPages(encoded ...labelPages) {
+	for _, pages := range encoded {
+		clear(pages.contents)
+	}
+}
