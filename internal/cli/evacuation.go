@@ -26,7 +26,8 @@ const (
 	// readErrorTimeout is how long the command waits for a disk that returns I/O errors to recover.
 	readErrorTimeout = 20 * time.Second
 
-	keepRunningHints = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
+	unlabelledBytesText = "encrypted bytes without a label"
+	keepRunningHints    = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
 )
 
 // diskReport is the JSON form of volunteer.Progress.
@@ -82,14 +83,7 @@ func startEvacuation(app *application, flag *dataDirectoryFlag, state protocol.P
 	if err != nil {
 		return nil, err
 	}
-	// An unreadable state is simply replaced.
-	switch previous, _ := directory.ReadState(); {
-	case previous == protocol.PeerDanger && state == protocol.PeerLeaving:
-		app.printNotice("Leaving replaces the danger report, so the upload limit applies again.")
-		fallthrough
-	case previous != protocol.PeerLeft:
-		err = recordState(app, directory, state)
-	}
+	err = recordState(app, directory, state)
 	return &evacuation{
 		app: app, flag: flag, directory: directory, monitor: volunteer.NewMonitor(directory), isLeaving: state == protocol.PeerLeaving,
 		listedLines: map[string]bool{},
@@ -103,7 +97,12 @@ func recordState(app *application, directory *datadir.Directory, state protocol.
 		app.printNotice("NOT RECORDED yet, and no document can be erased, because %s.", protocol.RefusalHungDisk.DescribeFault())
 	})
 	defer notice.Stop()
-	err := directory.WriteState(state)
+	err := directory.UpdateState(func(previous protocol.PeerState) protocol.PeerState {
+		if previous == protocol.PeerDanger && state == protocol.PeerLeaving {
+			app.printNotice("Leaving replaces the danger report, so the upload limit applies again.")
+		}
+		return state
+	})
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("NOT RECORDED, and no document can be erased, because %s (%w)", protocol.RefusalUnwritableDisk.DescribeFault(), err)
 	}
@@ -187,7 +186,8 @@ func (e *evacuation) reportCompletion(progress volunteer.Progress) error {
 	// A running peer has done this before it reported an empty disk.
 	if !progress.IsRunning {
 		if err := e.directory.ReduceAddresses(progress.State); err != nil {
-			e.app.printNotice("warning: the disk may still have the address of every peer: %v", err)
+			return newExitError(exitRefused, errorCode(volunteer.ObstacleWriteError),
+				"NOT SAFE. The disk holds no document, but may still have the addresses of other peers (%v). Free space or repair the disk, and run this command again", err)
 		}
 	}
 	if progress.State == protocol.PeerLeft {
@@ -230,6 +230,9 @@ func (e *evacuation) listDamage(prefix string, progress volunteer.Progress) {
 	}
 	if progress.DamagedLabelCount > 0 {
 		lines = append(lines, english.Plural(progress.DamagedLabelCount, "damaged label", ""))
+	}
+	if progress.HasUnlabelledBytes {
+		lines = append(lines, unlabelledBytesText)
 	}
 	for _, line := range lines {
 		if !e.listedLines[line] {
@@ -284,6 +287,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return "No eligible receiver: the other peers are unreachable, full or in danger. The peer keeps trying."
 	case progress.IsEmpty:
 		return "The other peers are being told that this one has left."
+	case progress.HasUnlabelledBytes:
+		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."
 	case progress.CopyCount == len(progress.Damaged):
 		return "Other peers are taking over the witness logs. That usually takes seconds, if enough peers are available."
 	}
@@ -296,6 +301,9 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 
 func describeContents(progress volunteer.Progress) string {
 	documents := fmt.Sprintf("%s (%s)", english.Plural(progress.CopyCount, "document", ""), units.Size(progress.ByteCount))
+	if progress.HasUnlabelledBytes {
+		documents += ", " + unlabelledBytesText
+	}
 	switch {
 	case progress.ReplicaCount > 0:
 		return documents + " and the witness logs of " + english.Plural(progress.ReplicaCount, "group", "")

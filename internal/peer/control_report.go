@@ -65,11 +65,12 @@ func (p *Peer) createReport() control.Report {
 	if p.table.IsEligible(p.GetID()) {
 		report.OtherPeerCount--
 	}
-	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr); err != nil {
+	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr, p.tableSaver.reductionErr); err != nil {
 		report.WriteError = err.Error()
 	}
 	copies := p.node.Holder.GetStatus()
 	report.DamagedLabelCount = copies.DamagedLabelCount
+	report.HasUnlabelledBytes = p.node.Holder.IsEmpty() && p.disk.store.GetUsage().HasUnlabelledBytes
 	for _, damaged := range copies.Damaged {
 		report.Damaged = append(report.Damaged, control.DamagedCopy{Copy: damaged.Copy, Damage: damaged.Damage})
 	}

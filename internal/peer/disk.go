@@ -145,6 +145,14 @@ func (p *Peer) stopIfVanished(err error) error {
 	return err
 }
 
+// handleWriteResult reacts to the result of storing a transfer, and returns it. It must be called inside an event.
+func (p *Peer) handleWriteResult(err error) error {
+	if errors.Is(err, blobstore.ErrReadBackFailed) {
+		p.node.Holder.ReportDamagedWrite()
+	}
+	return p.stopIfVanished(err)
+}
+
 func (p *Peer) checkDisk() error {
 	return p.stopIfVanished(cmp.Or(p.disk.CheckPresent(), p.disk.store.CheckFiles()))
 }
@@ -169,6 +177,10 @@ func (s copyStore) ReloadLabels(done func([]holder.StoredBatch)) {
 		found = s.peer.disk.store.ReloadLabels()
 		return nil
 	}, func(error) { done(convertBatches(found)) })
+}
+
+func (s copyStore) RetainUnlabelledSpace(isRetained bool) {
+	s.peer.disk.store.RetainUnlabelledSpace(isRetained)
 }
 
 func (s copyStore) ReleaseUnlabelledSpace() {

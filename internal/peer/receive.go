@@ -63,12 +63,7 @@ func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.Stre
 func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
 	t.steps <- func() {
 		verified, err := t.receiveObjects()
-		t.peer.host.Run(func() {
-			if errors.Is(err, blobstore.ErrReadBackFailed) {
-				t.peer.node.Holder.ReportDamagedWrite()
-			}
-			done(verified, t.peer.stopIfVanished(err))
-		})
+		t.peer.host.Run(func() { done(verified, t.peer.handleWriteResult(err)) })
 	}
 }
 
@@ -85,7 +80,7 @@ func (t *incomingTransfer) WriteKeys(done func(error)) {
 			// Writes to files that were removed succeed, but must not be committed.
 			err = t.peer.checkDisk()
 		}
-		t.peer.host.Run(func() { done(t.peer.stopIfVanished(err)) })
+		t.peer.host.Run(func() { done(t.peer.handleWriteResult(err)) })
 	}
 }
 

@@ -17,6 +17,7 @@ const (
 var errLeft = errors.New("the peer has left the archive")
 
 // applyRecordedState announces the state that a command recorded in the data directory, and completes a departure.
+// An unreadable state counts as danger.
 func (p *Peer) applyRecordedState() error {
 	p.stateMutex.Lock()
 	defer p.stateMutex.Unlock()
@@ -25,25 +26,36 @@ func (p *Peer) applyRecordedState() error {
 	}
 	state, err := p.disk.ReadState()
 	if err != nil {
-		return err
+		state = protocol.PeerDanger
 	}
 	var isEmpty bool
 	p.host.Run(func() {
 		p.announceState(state)
-		isEmpty = p.node.IsEmpty()
+		isEmpty = p.isEmpty()
 	})
 	if state != protocol.PeerLeaving || !isEmpty {
 		return nil
 	}
-	if err := p.disk.WriteState(protocol.PeerLeft); err != nil {
-		return err
+	err = p.disk.UpdateState(func(previous protocol.PeerState) protocol.PeerState {
+		if state = previous; state == protocol.PeerLeaving { // A command may have cancelled the departure meanwhile.
+			state = protocol.PeerLeft
+		}
+		return state
+	})
+	if err == nil {
+		p.host.Run(func() { p.announceState(state) })
 	}
-	p.host.Run(func() { p.announceState(protocol.PeerLeft) })
-	return nil
+	return err
 }
 
+// isEmpty reports whether the disk has no custody log, no copy, and no bytes that may be a copy. It must be called inside an event.
+func (p *Peer) isEmpty() bool { return p.node.IsEmpty() && !p.disk.store.GetUsage().HasUnlabelledBytes }
+
+// isSafe reports whether the disk is empty, and an evacuation has left no address on it that it must remove.
+func (p *Peer) isSafe() bool { return p.isEmpty() && p.tableSaver.reductionErr == nil }
+
 func (p *Peer) announceState(state protocol.PeerState) {
-	if p.node.Gossip.GetSelf().State == state {
+	if previous := p.node.Gossip.GetSelf().State; previous == state || previous == protocol.PeerLeft {
 		return
 	}
 	p.logger.Info("state changed", "state", state.String())
@@ -79,7 +91,7 @@ func (p *Peer) logEvacuation() {
 					p.evacuationTimer.Reset(0)
 				}
 			})
-		case p.node.IsEmpty():
+		case p.isSafe():
 			p.logger.Info("evacuation complete: the disk has no copy and no custody log")
 		default:
 			p.evacuationTimer.Reset(evacuationPollInterval)

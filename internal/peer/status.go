@@ -33,7 +33,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 	status := protocol.PeerStatus{
 		Record:            p.node.Gossip.GetSelf(),
 		IsEvacuating:      p.node.IsEvacuating(),
-		IsEmpty:           p.node.IsEmpty(),
+		IsEmpty:           p.isSafe(),
 		RefusalReason:     p.node.Holder.GetRefusalReason(),
 		StateSince:        p.stateSince,
 		StartedAt:         p.startedAt,

@@ -33,6 +33,7 @@ type tableSaver struct {
 	isDirty      bool                                     // Whether the disk may lack a change.
 	isSaving     bool
 	hasFailed    bool
+	reductionErr error    // Why the disk may have more addresses than retention permits.
 	waiters      []func() // They wait for the next save of the table.
 
 	tableOrderCount int // The directory file has at least the first tableOrderCount orders of the table.
@@ -123,8 +124,13 @@ func (s *tableSaver) saveTable() {
 	retention, orderCount := s.getDueRetention(), s.peer.table.GetOrderCount()
 	encoded := s.peer.disk.EncodeTable(s.peer.table, retention)
 	s.isDirty, s.retention = false, min(s.retention, retention)
-	s.startWrite(&s.waiters, func() error { return s.peer.disk.SaveTable(encoded) }, func() {
-		if s.retention = retention; !s.hasFailed {
+	s.startWrite(&s.waiters, func() error { return s.peer.disk.SaveTable(encoded) }, func(err error) {
+		if err == nil || retention == datadir.RetainAll {
+			s.reductionErr = nil
+		} else if retention > s.retention || s.reductionErr != nil {
+			s.reductionErr = err
+		}
+		if s.retention = retention; err == nil {
 			s.tableOrderCount = orderCount
 		}
 	})
@@ -139,12 +145,12 @@ func (s *tableSaver) saveOrders() {
 		s.timer.RunWithin(0)
 	}
 	encoded := s.peer.table.EncodeOrders(s.tableOrderCount)
-	s.startWrite(&s.orderWaiters, func() error { return s.peer.disk.SaveOrders(encoded) }, func() {})
+	s.startWrite(&s.orderWaiters, func() error { return s.peer.disk.SaveOrders(encoded) }, func(error) {})
 }
 
 // startWrite runs write in the background, and then finish and the callbacks that it has taken from waiters.
-func (s *tableSaver) startWrite(waiters *[]func(), write func() error, finish func()) {
-	callbacks := append([]func(){finish}, *waiters...)
+func (s *tableSaver) startWrite(waiters *[]func(), write func() error, finish func(error)) {
+	callbacks := *waiters
 	*waiters, s.isSaving = nil, true
 	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(write()) }, func(err error) {
 		if err != nil {
@@ -153,6 +159,7 @@ func (s *tableSaver) startWrite(waiters *[]func(), write func() error, finish fu
 			s.timer.RunWithin(minSaveDelay)
 		}
 		s.isSaving, s.hasFailed = false, err != nil
+		finish(err)
 		for _, callback := range callbacks {
 			callback()
 		}

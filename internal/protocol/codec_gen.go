@@ -1612,11 +1612,15 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MarkedIndexes)))
+	for za0002 := range z.MarkedIndexes {
+		o = msgp.AppendInt(o, z.MarkedIndexes[za0002])
 	}
 	return
 }
@@ -1655,6 +1659,27 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkedIndexes")
+			return
+		}
+		if cap(z.MarkedIndexes) >= int(zb0004) {
+			z.MarkedIndexes = (z.MarkedIndexes)[:zb0004]
+		} else {
+			z.MarkedIndexes = make([]int, zb0004)
+		}
+		for za0002 := range z.MarkedIndexes {
+			z.MarkedIndexes[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkedIndexes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1669,7 +1694,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize))
 	return
 }
 

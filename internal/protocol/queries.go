@@ -132,6 +132,8 @@ const (
 // CopyStatuses has one element per requested copy.
 type CopyStatuses struct {
 	CopyStatuses []CopyStatus
+	// MarkedIndexes are those of the current copies whose record says that they are missing or corrupt.
+	MarkedIndexes []int
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

@@ -27,3 +27,31 @@ func WriteFileErasingPrevious(path string, data []byte, mode fs.FileMode) error 
 	_, err = previous.Write(make([]byte, info.Size()))
 	return errors.Join(err, SyncData(previous))
 }
+
+// OverwriteFile is like WriteFileErasingPrevious for a full file system. It reuses the file's blocks, and is therefore not atomic.
+// If it cannot, it removes the file first.
+func OverwriteFile(path string, data []byte, mode fs.FileMode) error {
+	if overwriteInPlace(path, data) == nil {
+		return nil
+	}
+	return errors.Join(RemoveFile(path), WriteFile(path, data, mode))
+}
+
+func overwriteInPlace(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return errors.ErrUnsupported
+	}
+	padded := make([]byte, max(info.Size(), int64(len(data))))
+	copy(padded, data)
+	_, err = file.Write(padded)
+	return errors.Join(err, SyncData(file), file.Truncate(int64(len(data))), file.Sync())
+}

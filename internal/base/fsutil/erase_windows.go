@@ -1,8 +1,16 @@
 package fsutil
 
-import "io/fs"
+import (
+	"errors"
+	"io/fs"
+)
 
 // WriteFileErasingPrevious is WriteFile on this platform, which does not replace an open file.
 func WriteFileErasingPrevious(path string, data []byte, mode fs.FileMode) error {
 	return WriteFile(path, data, mode)
+}
+
+// OverwriteFile is like WriteFile for a full file system. It removes the file first, and is therefore not atomic.
+func OverwriteFile(path string, data []byte, mode fs.FileMode) error {
+	return errors.Join(RemoveFile(path), WriteFile(path, data, mode))
 }

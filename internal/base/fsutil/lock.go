@@ -68,3 +68,16 @@ func (l *Lock) Check() error { return CheckLinked(l.file) }
 
 // Close releases the lock.
 func (l *Lock) Close() error { return l.file.Close() }
+
+// SerializeDirectoryAccess waits until no other caller has directory, and holds it until release is called.
+// It is independent of LockDirectory, and needs no free space. It does nothing where a directory cannot be locked, as on Windows.
+func SerializeDirectoryAccess(directory string) (release func()) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return func() {}
+	}
+	for errors.Is(lockFile(file), ErrLocked) {
+		time.Sleep(lockRetryDelay)
+	}
+	return func() { _ = file.Close() }
+}

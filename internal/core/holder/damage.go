@@ -16,6 +16,9 @@ const (
 	maxEvacuationVerificationDelay = 4 * time.Second
 )
 
+// startNotificationDelay is how long after its start a peer expects each group to have named the copies that it lists there.
+const startNotificationDelay = 10 * time.Second
+
 // damageState follows the copies and labels that the disk could not read.
 type damageState struct {
 	record     DamageRecord
@@ -29,7 +32,8 @@ type damageState struct {
 	retryCount  int
 	isVerifying bool
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
-	trustsFreeSlots bool
+	trustsFreeSlots     bool
+	awaitsNotifications bool // For startNotificationDelay.
 }
 
 func (h *Holder) startDamageTracking() {
@@ -38,12 +42,26 @@ func (h *Holder) startDamageTracking() {
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
 	}
 	h.damage.timer.Reset(minVerificationDelay)
-	// By then the groups have named the copies that they expect here, including any whose label was misread as free.
-	h.reactor.RunAfter(sweepInterval, func() {
-		if h.damage.trustsFreeSlots = true; !h.hasAbsentCopies() {
-			h.store.ReleaseUnlabelledSpace()
-		}
+	h.damage.awaitsNotifications = true
+	h.updateUnlabelledSpace()
+	h.reactor.RunAfter(startNotificationDelay, func() {
+		h.damage.awaitsNotifications = false
+		h.updateUnlabelledSpace()
 	})
+	// By then even the notifications that had to be repeated have arrived.
+	h.reactor.RunAfter(sweepInterval, func() {
+		h.damage.trustsFreeSlots = true
+		h.updateUnlabelledSpace()
+	})
+}
+
+// updateUnlabelledSpace keeps the bytes without a label for as long as a group may expect a copy whose label was misread as free.
+func (h *Holder) updateUnlabelledSpace() {
+	isRetained := h.damage.awaitsNotifications || h.hasAbsentCopies()
+	h.store.RetainUnlabelledSpace(isRetained)
+	if !isRetained && (h.damage.trustsFreeSlots || len(h.inventory.batches) == 0) {
+		h.store.ReleaseUnlabelledSpace()
+	}
 }
 
 // ReportDamage records that a read of copies failed, or that a receiver rejected them. The holder keeps them and stops
@@ -127,6 +145,7 @@ func (h *Holder) verifyDamagedCopies() {
 		h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
 			d.isVerifying = false
 			h.applyVerification(copies, readable)
+			h.updateUnlabelledSpace()
 			if len(d.suspected) > 0 {
 				d.timer.RunWithin(0)
 			} else if len(copies) > len(readable) || d.labelCount > 0 || !d.trustsFreeSlots || h.hasAbsentCopies() {
@@ -211,12 +230,9 @@ func (h *Holder) DiscardDamaged(refs []protocol.CopyRef) {
 			return held.state != stateDamaged || !h.damage.discarded[held.label.GetRef()]
 		}))
 	}
-	// The caller may have erased damaged labels, which does not clear the damage.
-	d, labelCount := &h.damage, h.store.GetDamagedLabelCount()
-	if d.labelCount > max(labelCount, d.record.ClearedLabelCount) {
-		d.record.FaultCount++
-	}
-	d.labelCount, d.record.ClearedLabelCount = labelCount, min(labelCount, d.record.ClearedLabelCount)
+	d, labelCount := &h.damage, h.store.GetDamagedLabelCount() // The caller may have erased damaged labels.
+	d.record.RecordErasedLabels(d.labelCount, labelCount)
+	d.labelCount = labelCount
 	h.announceDamage()
 	h.store.SaveDamageRecord(d.record)
 }
@@ -231,7 +247,8 @@ func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {
 	if len(b.copies) < protocol.MaxBatchCount {
 		label := protocol.Label{Object: ref.Object, Transfer: ref.Transfer, Version: ref.Version}
 		b.copies = append(b.copies, &heldCopy{label: label, batch: b, state: stateDamaged, damage: protocol.CodeMissing, isAbsent: true})
-		h.damage.timer.RunWithin(minVerificationDelay) // Its label may have been misread as free.
+		h.store.RetainUnlabelledSpace(true) // Its label may have been misread as free.
+		h.damage.timer.RunWithin(minVerificationDelay)
 		h.requestCheck(b, 0)
 	}
 }

@@ -23,7 +23,9 @@ type Store interface {
 	GetDamagedLabelCount() int
 	// ReloadLabels reads the labels again, and passes the copies that it had not found before to done.
 	ReloadLabels(done func(found []StoredBatch))
-	// ReleaseUnlabelledSpace frees the space that had no label when the peer started, unless it has one now.
+	// RetainUnlabelledSpace prevents or permits the release of the space that had no label when the peer started.
+	RetainUnlabelledSpace(isRetained bool)
+	// ReleaseUnlabelledSpace frees that space, unless it is retained or has a label now.
 	ReleaseUnlabelledSpace()
 	// LoadDamageRecord returns the record that was durable when the peer started.
 	LoadDamageRecord() DamageRecord

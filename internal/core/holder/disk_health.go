@@ -21,6 +21,14 @@ func (r DamageRecord) IsDiskDamaging(damagedLabelCount int) bool {
 	return r.FaultCount > 0 || damagedLabelCount > r.ClearedLabelCount
 }
 
+// RecordErasedLabels keeps the fault of damaged labels, of which only remainingCount are still on the disk.
+func (r *DamageRecord) RecordErasedLabels(previousCount, remainingCount int) {
+	if previousCount > max(remainingCount, r.ClearedLabelCount) {
+		r.FaultCount++
+	}
+	r.ClearedLabelCount = min(remainingCount, r.ClearedLabelCount)
+}
+
 // GetRefusalReason returns why the peer accepts no transfer, or protocol.RefusalNone.
 func (h *Holder) GetRefusalReason() protocol.RefusalReason {
 	switch {

@@ -96,7 +96,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
 	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) {
-			done(reply.CopyStatuses)
+			done(getEffectiveStatuses(copies, reply))
 			return
 		}
 		for _, b := range getBatches(copies) {

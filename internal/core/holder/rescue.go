@@ -50,3 +50,15 @@ func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
 		h.runHandoff(outgoing, &protocol.PlacementHints{FairLoad: h.inventory.copyCount})
 	}
 }
+
+// getEffectiveStatuses treats a copy as a spare if its record is marked as damaged although the holder knows of no damage.
+// The disk may have recovered, and only the digest check of a handoff removes the mark.
+func getEffectiveStatuses(copies []*heldCopy, reply *protocol.CopyStatuses) []protocol.CopyStatus {
+	statuses := slices.Clone(reply.CopyStatuses)
+	for _, index := range reply.MarkedIndexes {
+		if index >= 0 && index < len(copies) && copies[index].state != stateDamaged {
+			statuses[index] = protocol.CopyStatusSpare
+		}
+	}
+	return statuses
+}

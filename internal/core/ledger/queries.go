@@ -92,12 +92,16 @@ func (l *Ledger) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyR
 
 // CheckCopies returns the status of each copy.
 func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
-	statuses := make([]protocol.CopyStatus, len(copies))
+	reply := &protocol.CopyStatuses{CopyStatuses: make([]protocol.CopyStatus, len(copies))}
 	cursor := objectCursor{ledger: l}
 	for index, ref := range copies {
-		statuses[index] = l.getCopyStatus(ref, cursor.findObject(ref.Object))
+		current := cursor.findObject(ref.Object)
+		reply.CopyStatuses[index] = l.getCopyStatus(ref, current)
+		if reply.CopyStatuses[index] == protocol.CopyStatusCurrent && current.Damage != protocol.CodeOK {
+			reply.MarkedIndexes = append(reply.MarkedIndexes, index)
+		}
 	}
-	return &protocol.CopyStatuses{CopyStatuses: statuses}
+	return reply
 }
 
 // getCopyStatus compares ref with its object, which is nil if it has no record.

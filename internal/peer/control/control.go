@@ -25,16 +25,17 @@ type Request struct {
 
 // Report describes a running peer.
 type Report struct {
-	Status            protocol.PeerStatus
-	IsAlerted         bool // The administrator has put the peer in danger.
-	IsRevoked         bool
-	HasWitnessLog     bool
-	OtherPeerCount    int // Eligible peers other than this one.
-	Damaged           []DamagedCopy
-	DamagedLabelCount int
-	WriteError        string        // Of the last wipe or the last write of the witness log, or empty.
-	HasSegmentLimit   bool          // The peer has detected an MTU black hole.
-	Observations      []Observation // Only with CheckReachability.
+	Status             protocol.PeerStatus
+	IsAlerted          bool // The administrator has put the peer in danger.
+	IsRevoked          bool
+	HasWitnessLog      bool
+	OtherPeerCount     int // Eligible peers other than this one.
+	Damaged            []DamagedCopy
+	DamagedLabelCount  int
+	HasUnlabelledBytes bool          // The disk has no copy, but bytes whose labels may have been misread.
+	WriteError         string        // Of the last wipe, write of the witness log or removal of addresses, or empty.
+	HasSegmentLimit    bool          // The peer has detected an MTU black hole.
+	Observations       []Observation // Only with CheckReachability.
 }
 
 // DamagedCopy is a copy that cannot be handed off.

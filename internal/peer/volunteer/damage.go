@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/core/holder"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
@@ -38,12 +39,12 @@ func confirmFromFiles(directory *datadir.Directory, progress *Progress) error {
 // If the peer is stopped, it finds them by reading every copy, and erases nothing while the disk returns I/O errors for some of them.
 func DiscardDamaged(ctx context.Context, directory *datadir.Directory, progress Progress, list func(Progress)) error {
 	if !progress.IsRunning {
-		return useStoppedDisk(directory, func(_ *datadir.Locked, scan blobstore.ScanResult) error {
-			if len(scan.Unreadable)+scan.DamagedLabelCount == 0 || scan.HasReadError && progress.Obstacle != ObstacleReadError {
-				return nil
-			}
-			return discardScanned(directory, scan, list)
-		})
+		scan, err := directory.ScanCopies(true) // Without the lock, so that the peer can start meanwhile.
+		isIntact := len(scan.Unreadable)+scan.DamagedLabelCount == 0 && !scan.HasUnlabelledBytes
+		if err != nil || isIntact || scan.HasReadError && progress.Obstacle != ObstacleReadError {
+			return err
+		}
+		return discardScanned(directory, scan, list)
 	}
 	list(progress)
 	request := control.Request{DiscardDamaged: true}
@@ -56,17 +57,36 @@ func DiscardDamaged(ctx context.Context, directory *datadir.Directory, progress 
 	return err
 }
 
+// discardScanned erases what is still damaged when it is read once more. It leaves that to a peer that has started since the scan.
 func discardScanned(directory *datadir.Directory, scan blobstore.ScanResult, list func(Progress)) error {
-	listed := Progress{DamagedLabelCount: scan.DamagedLabelCount}
-	for _, found := range scan.Unreadable {
-		listed.Damaged = append(listed.Damaged, control.DamagedCopy{Copy: found.Label.GetRef(), Damage: found.Damage})
+	locked, err := directory.Lock()
+	if errors.Is(err, fsutil.ErrLocked) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	list(listed)
+	defer locked.Close()
 	store, _, err := blobstore.Open(directory.GetCopiesPath(), blobstore.Options{})
 	if err != nil {
 		return err
 	}
-	for _, found := range scan.Unreadable {
+	store.RetainUnlabelledSpace(true)
+	damaged := slices.DeleteFunc(scan.Unreadable, func(found blobstore.ScannedCopy) bool {
+		err := store.VerifyCopy(found.Group, found.Label.GetRef())
+		return err == nil || errors.Is(err, blobstore.ErrWiped)
+	})
+	listed := Progress{DamagedLabelCount: store.GetUsage().DamagedLabelCount, HasUnlabelledBytes: scan.HasUnlabelledBytes}
+	record, _ := directory.ReadDamageRecord() // An unreadable record counts as a fault.
+	record.RecordErasedLabels(listed.DamagedLabelCount, 0)
+	for _, found := range damaged {
+		listed.Damaged = append(listed.Damaged, control.DamagedCopy{Copy: found.Label.GetRef(), Damage: found.Damage})
+		if !slices.Contains(record.ClearedCopies, found.Label.GetRef()) {
+			record.FaultCount++
+		}
+	}
+	list(listed)
+	err = fsutil.IgnoreUnwritable(locked.WriteDamageRecord(record))
+	for _, found := range damaged {
 		err = errors.Join(err, store.Wipe(found.Group, []protocol.CopyRef{found.Label.GetRef()}))
 	}
 	return errors.Join(err, store.DiscardDamagedLabels(), store.Close())
@@ -76,7 +96,7 @@ func discardScanned(directory *datadir.Directory, scan blobstore.ScanResult, lis
 // It replaces an unreadable state by danger, which a peer also assumes at its start.
 func ClearDamage(ctx context.Context, directory *datadir.Directory) (Progress, error) {
 	if _, err := directory.ReadState(); err != nil {
-		if err := directory.WriteState(protocol.PeerDanger); err != nil {
+		if err := directory.UpdateState(func(previous protocol.PeerState) protocol.PeerState { return previous }); err != nil {
 			return Progress{}, err
 		}
 	}
@@ -85,13 +105,7 @@ func ClearDamage(ctx context.Context, directory *datadir.Directory) (Progress, e
 		return convertReport(report), nil
 	}
 	if errors.Is(err, control.ErrNotRunning) {
-		err = useStoppedDisk(directory, func(locked *datadir.Locked, scan blobstore.ScanResult) error {
-			record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount}
-			for _, found := range scan.Unreadable {
-				record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
-			}
-			return locked.WriteDamageRecord(record)
-		})
+		err = clearStoppedDisk(directory)
 	}
 	if err != nil {
 		return Progress{}, err
@@ -99,8 +113,8 @@ func ClearDamage(ctx context.Context, directory *datadir.Directory) (Progress, e
 	return scanDisk(directory, ObstacleStopped)
 }
 
-// useStoppedDisk reads every copy and calls use, while no peer can start.
-func useStoppedDisk(directory *datadir.Directory, use func(*datadir.Locked, blobstore.ScanResult) error) error {
+// clearStoppedDisk reads every copy and records the damage as cleared, while no peer can start.
+func clearStoppedDisk(directory *datadir.Directory) error {
 	locked, err := directory.Lock()
 	if err != nil {
 		return err
@@ -110,5 +124,9 @@ func useStoppedDisk(directory *datadir.Directory, use func(*datadir.Locked, blob
 	if err != nil {
 		return err
 	}
-	return use(locked, scan)
+	record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount}
+	for _, found := range scan.Unreadable {
+		record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
+	}
+	return locked.WriteDamageRecord(record)
 }

@@ -45,20 +45,21 @@ const (
 
 // Progress is what remains on a peer's disk.
 type Progress struct {
-	State             protocol.PeerState
-	IsRunning         bool
-	IsAlerted         bool
-	IsEmpty           bool // The disk has no copy and no custody log.
-	CopyCount         int  // Includes Damaged.
-	ByteCount         int64
-	ReplicaCount      int // Zero if the peer is not running.
-	HasWitnessLog     bool
-	Damaged           []control.DamagedCopy
-	DamagedLabelCount int
-	WriteError        string
-	Obstacle          Obstacle
-	RemainingTime     time.Duration // Estimated for the copies.
-	IsRateAssumed     bool          // Whether RemainingTime rests on AssumedUploadRate.
+	State              protocol.PeerState
+	IsRunning          bool
+	IsAlerted          bool
+	IsEmpty            bool // The disk has no copy and no custody log.
+	CopyCount          int  // Includes Damaged.
+	ByteCount          int64
+	ReplicaCount       int // Zero if the peer is not running.
+	HasWitnessLog      bool
+	Damaged            []control.DamagedCopy
+	DamagedLabelCount  int
+	HasUnlabelledBytes bool // The disk has no copy, but bytes whose labels may have been misread.
+	WriteError         string
+	Obstacle           Obstacle
+	RemainingTime      time.Duration // Estimated for the copies.
+	IsRateAssumed      bool          // Whether RemainingTime rests on AssumedUploadRate.
 }
 
 // HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.
@@ -106,7 +107,7 @@ func convertReport(report *control.Report) Progress {
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsEmpty: status.IsEmpty,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
-		DamagedLabelCount: report.DamagedLabelCount, WriteError: report.WriteError,
+		DamagedLabelCount: report.DamagedLabelCount, HasUnlabelledBytes: report.HasUnlabelledBytes, WriteError: report.WriteError,
 	}
 	switch {
 	case status.IsEmpty:
@@ -154,13 +155,15 @@ func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error)
 	state, stateErr := directory.ReadState()
 	hasWitnessLog, logErr := directory.HasWitnessLog()
 	scan, scanErr := directory.ScanCopies(false)
-	progress := Progress{State: state, HasWitnessLog: hasWitnessLog, DamagedLabelCount: scan.DamagedLabelCount, Obstacle: obstacle}
+	progress := Progress{
+		State: state, HasWitnessLog: hasWitnessLog, DamagedLabelCount: scan.DamagedLabelCount, HasUnlabelledBytes: scan.HasUnlabelledBytes, Obstacle: obstacle,
+	}
 	for _, found := range append(scan.Copies, scan.Unreadable...) {
 		progress.CopyCount++
 		progress.ByteCount += found.Label.Size
 	}
 	// A process that has not yet applied the state may be about to store a transfer or accept a replica.
-	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount+scan.DamagedLabelCount == 0 && !hasWitnessLog
+	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount+scan.DamagedLabelCount == 0 && !hasWitnessLog && !scan.HasUnlabelledBytes
 	if progress.IsEmpty {
 		progress.Obstacle = ObstacleNone
 	} else if scan.HasReadError && progress.HasOnlyDamagedCopies() {

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +34,9 @@ func (f *unreliableFile) WriteAt(data []byte, offset int64) (int, error) {
 	pages := extent{offset, offset + int64(len(data))}.getOuterPages()
 	contents := make([]byte, pages.getLength())
 	if len(contents) > len(data) {
-		_, _ = f.ReadAt(contents, pages.start)
+		if _, err := f.ReadAt(contents, pages.start); errors.Is(err, syscall.EIO) {
+			return 0, err
+		}
 	}
 	copy(contents[offset-pages.start:], data)
 	if f.alterWrite != nil {

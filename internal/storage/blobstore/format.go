@@ -103,9 +103,9 @@ type slot struct {
 	storedCopy
 }
 
-func (s *slot) appendEncoding(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = append(buffer, s.object[:]...)
+// encodeSlot overwrites the first slotSize bytes of destination.
+func (s *slot) encodeSlot(destination []byte) {
+	buffer := append(destination[:0:slotSize], s.object[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.batch.transfer))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.version))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.size))
@@ -113,8 +113,8 @@ func (s *slot) appendEncoding(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(s.batch.group))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.storedAt))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.offset))
-	buffer = binary.LittleEndian.AppendUint32(buffer, crc.ComputeChecksum(buffer[start:]))
-	return append(buffer, s.key[:]...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, crc.ComputeChecksum(buffer))
+	copy(destination[len(buffer):slotSize], s.key[:])
 }
 
 func decodeSlot(encoded *[slotSize]byte, slotOffset int64) (decoded slot, isValid bool) {

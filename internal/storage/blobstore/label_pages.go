@@ -23,7 +23,7 @@ func newLabelPages(pages extent) labelPages {
 func encodeSlots(within extent, slots []slot) labelPages {
 	pages := newLabelPages(within)
 	for index := range slots {
-		slots[index].appendEncoding(pages.contents[index*slotSize:][:0])
+		slots[index].encodeSlot(pages.contents[index*slotSize:])
 	}
 	return pages
 }
@@ -63,7 +63,7 @@ func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPa
 			remaining, rewrittenLength := slot{batch.id, batch.storedAt, *stored}, int64(0)
 			for position := range positions.iterateParts(slotSize) {
 				if pages.getOverlapLength(position) > 0 {
-					remaining.appendEncoding(getContents(position)[:0])
+					remaining.encodeSlot(getContents(position))
 					rewrittenLength += slotSize
 				}
 			}

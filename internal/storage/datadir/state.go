@@ -31,6 +31,9 @@ func (d *Directory) ReadState() (protocol.PeerState, error) {
 	if err != nil {
 		return protocol.PeerActive, err
 	}
+	if text == "" && size%stateHoleUnit != 0 { // A power failure has destroyed the sector.
+		return 0, fmt.Errorf("%s is damaged: record a state with 'custody danger' or 'custody danger --clear'", d.getFilePath(stateFileName))
+	}
 	if text == "" {
 		text = protocol.PeerState(size / stateHoleUnit).String()
 	}
@@ -50,6 +53,20 @@ func (d *Directory) GetStateTime() protocol.Timestamp {
 		return 0
 	}
 	return protocol.NewTimestamp(status.ModTime())
+}
+
+// UpdateState records the state that choose returns for the previous one, and no other UpdateState runs in between.
+// An unreadable state counts as danger. Nothing follows protocol.PeerLeft.
+func (d *Directory) UpdateState(choose func(previous protocol.PeerState) protocol.PeerState) error {
+	defer fsutil.SerializeDirectoryAccess(d.Path)()
+	previous, err := d.ReadState()
+	if err != nil {
+		previous = protocol.PeerDanger
+	}
+	if previous == protocol.PeerLeft {
+		return nil
+	}
+	return d.WriteState(choose(previous))
 }
 
 // WriteState durably records a state. A peer that is running applies it at its next check.

@@ -95,6 +95,10 @@ func (l *Locked) SaveTable(table EncodedTable) error {
 		return err
 	}
 	err := fsutil.WriteFileErasingPrevious(l.getFilePath(tableFileName), table.encoded, fileMode)
+	if fsutil.IsNoSpace(err) && table.retention != RetainAll {
+		// After a crash the file may be unreadable, and gossip then restores it.
+		err = fsutil.OverwriteFile(l.getFilePath(tableFileName), table.encoded, fileMode)
+	}
 	if err == nil {
 		_ = os.Remove(l.getFilePath(orderFileName)) // If it remains, it only repeats orders of the directory file.
 	}

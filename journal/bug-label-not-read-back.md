@@ -1,0 +1,8 @@
+# The sender wiped although the receiver had not read its key back
+
+- **Found by:** An independent tester of disks; the sampling was known from a reading of the code.
+- **Symptom:** One bad write of a label sector lost the document at the next restart. On a busy or slow disk, bad writes of the bytes passed too.
+- **Cause:** Only the object file was read back, and only within a budget of time.
+- **Fix:** Every batch and every label page is read back before the commit. The budget and its two tests are deleted.
+- **Cost:** One more direct read for each batch. A saturated disk now reads every byte that it writes. With 100 peers on one disk, such reads once halved its writes (fewer-mechanisms.md).
+- **Test:** `TestBatchFailsIfTheDeviceStoresWrongLabels`, `TestBatchFailsOnlyIfTheDeviceKeepsReturningWrongBytes`.

@@ -1,0 +1,108 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/storage/blobstore"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+	"custody/test/testdisk"
+)
+
+func TestSafePeerOnAFullDiskKeepsFewAddresses(t *testing.T) {
+	t.Parallel()
+	const retainedContactCount = 8
+	for _, isRunning := range []bool{false, true} {
+		t.Run(fmt.Sprintf("running=%t", isRunning), func(t *testing.T) {
+			t.Parallel()
+			disk := testdisk.MountTmpfs(t, 16<<20)
+			cluster := testcluster.Start(t, testcluster.Options{PeerCount: 14, GroupCount: 1, PausesRotation: true})
+			peer := cluster.JoinPeer()
+			cluster.StopPeer(peer)
+			path := filepath.Join(disk.Path, "peer")
+			testassert.RequireNoError(t, os.Rename(peer.DataDirectory, peer.DataDirectory+".old"))
+			testassert.RequireNoError(t, os.CopyFS(path, os.DirFS(peer.DataDirectory+".old")))
+			peer.DataDirectory = path
+			runOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+			tablePath := filepath.Join(path, "directory")
+			if count := countAddressesInFiles(t, cluster, peer, tablePath); count <= retainedContactCount {
+				t.Fatalf("the directory file has %d addresses before the danger, expected more than %d", count, retainedContactCount)
+			}
+			if isRunning {
+				cluster.StartPeer(peer)
+			}
+			disk.FillSpace()
+			runOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0)
+			peer.Kill()
+			if _, err := os.Stat(tablePath); err == nil && countAddressesInFiles(t, cluster, peer, tablePath) > retainedContactCount {
+				t.Errorf("the directory file of a safe disk has more than %d addresses", retainedContactCount)
+			}
+		})
+	}
+}
+
+func TestDiskWhoseLabelsReadAsZerosIsNotSafe(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), make([]byte, len(labels)), 0o600))
+	expectOutputText(t, runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(4).Stderr, "without a label", "NOT RUNNING")
+	cluster.StartPeer(holder)
+	expectOutputText(t, runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(1).Stdout, "missing")
+
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), labels, 0o600))
+	cluster.WaitUntil("the copy has left", func(context.Context) error {
+		if output := runOnPeerDirectory(cluster, holder, "danger", "--wait"); output.ExitCode != 0 {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
+	holder.Kill()
+	cluster.ExpectDocuments(documents)
+}
+
+func TestDiscardOnAStoppedPeerKeepsTheDiskMarkedAsDamaging(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	overwriteFileBytes(t, getLabelsPath(holder), 0)
+	runOnPeerDirectory(cluster, holder, "danger", "--discard-damaged").ExpectExitCode(0)
+	expectOutputText(t, runOnPeerDirectory(cluster, holder, "doctor").Stdout, "--clear-damage")
+}
+
+func TestDiscardDoesNotLockAnIntactStoppedDisk(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	cluster.PutDocuments(testcluster.GenerateDocuments("papers", 1, blobstore.DefaultReserveBytes/16))
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	command := cluster.NewCommand("danger", "--discard-damaged", "--timeout", "3s", "--data-dir", holder.DataDirectory)
+	testassert.RequireNoError(t, command.Start())
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		// The command's own test of the lock lasts microseconds, and a read of the copy many milliseconds.
+		lockedCount := 0
+		for lockedCount < 10 && testassert.RequireValue(fsutil.IsDirectoryLocked(holder.DataDirectory)) {
+			lockedCount++
+			time.Sleep(time.Millisecond)
+		}
+		if lockedCount == 10 {
+			t.Fatal("the command holds the lock that a starting peer needs")
+		}
+	}
+	if output := command.WaitForOutput().ExpectExitCode(4); strings.Contains(output.Stdout, "Erasing") {
+		t.Errorf("the command erased an intact copy:\n%s", output.Stdout)
+	}
+}
