@@ -113,6 +113,7 @@ func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role
 
 // inviteRoster lists the invitations that it wrote, even after an error.
 func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, volunteers []roster.Volunteer, options *inviteOptions) error {
+	defer issuer.Register.SerializeAccess()()
 	inviter, err := issuer.NewRosterInviter(options.outputDirectory)
 	var unnamedCount, skippedCount int
 	if err == nil && !options.hasNewNames {

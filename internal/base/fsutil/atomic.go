@@ -27,23 +27,47 @@ func getTemporaryPrefix(path string) string {
 // WriteFile atomically and durably replaces path with data and the permission bits of mode.
 // After a crash or an error, path has either its previous contents or data.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return ReplaceFile(path, mode, func(writer io.Writer) error {
-		_, err := writer.Write(data)
+	return publishFile(path, mode, newDataWriter(data), os.Rename)
+}
+
+// CreateFile is like WriteFile, but fails with an error that matches fs.ErrExist instead of replacing a file. A crash can leave path empty.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	return publishFile(path, mode, newDataWriter(data), renameExclusively)
+}
+
+func newDataWriter(data []byte) func(*os.File) error {
+	return func(file *os.File) error {
+		_, err := file.Write(data)
 		return err
-	})
+	}
+}
+
+// renameExclusively reserves target with an empty file, because the file systems of removable disks have no hard links.
+func renameExclusively(source, target string) error {
+	reservation, err := os.OpenFile(target, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = reservation.Close(); err == nil {
+		err = os.Rename(source, target)
+	}
+	if err != nil {
+		return errors.Join(err, removeIfPresent(target))
+	}
+	return nil
 }
 
 // ReplaceFile is like WriteFile for contents that writeContents streams.
 func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) error) error {
-	return replaceFile(path, mode, func(file *os.File) error { return writeContents(file) })
+	return publishFile(path, mode, func(file *os.File) error { return writeContents(file) }, os.Rename)
 }
 
 // WriteHole is like WriteFile for size zero bytes. It needs no data block on a file system with sparse files.
 func WriteHole(path string, size int64, mode fs.FileMode) error {
-	return replaceFile(path, mode, func(file *os.File) error { return file.Truncate(size) })
+	return publishFile(path, mode, func(file *os.File) error { return file.Truncate(size) }, os.Rename)
 }
 
-func replaceFile(path string, mode fs.FileMode, writeContents func(*os.File) error) error {
+func publishFile(path string, mode fs.FileMode, writeContents func(*os.File) error, rename func(source, target string) error) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, getTemporaryPrefix(path))
 	if err != nil {
@@ -51,7 +75,7 @@ func replaceFile(path string, mode fs.FileMode, writeContents func(*os.File) err
 	}
 	err = errors.Join(fillFile(temporary, mode, writeContents), temporary.Close())
 	if err == nil {
-		err = os.Rename(temporary.Name(), path)
+		err = rename(temporary.Name(), path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, removeIfPresent(temporary.Name())))

@@ -13,6 +13,7 @@ import (
 
 	"custody/internal/access/identity"
 	"custody/internal/access/profile"
+	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -96,10 +97,18 @@ func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID,
 		invited.OrderSigningKey = i.operator.OrderSigningKey
 	}
 	addS3Keys(&invited)
-	if err := invited.Save(path); err != nil {
+	if err := createProfile(path, &invited); err != nil {
 		return 0, err
 	}
 	return id, i.recordFile(path, credentials)
+}
+
+func createProfile(path string, created *profile.Profile) error {
+	text, err := created.Encode()
+	if err != nil {
+		return err
+	}
+	return fsutil.CreateFile(path, text, secretFileMode)
 }
 
 // CopyWithName returns an Issuer that records its invitations under name, instead of the name of their file.
@@ -133,7 +142,7 @@ func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
 		return 0, err
 	}
 	invitation := datadir.Invitation{Domain: domain, CurrentEpoch: i.CurrentEpoch, Membership: i.createMembership(credentials)}
-	if err := datadir.WriteInvitation(path, invitation); err != nil {
+	if err := datadir.CreateInvitation(path, invitation); err != nil {
 		return 0, err
 	}
 	return id, i.recordFile(path, credentials)

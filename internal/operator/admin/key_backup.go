@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"unicode/utf8"
@@ -40,6 +42,10 @@ func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 	if length := utf8.RuneCountInString(passphrase); length < MinPassphraseLength {
 		return protocol.NewError(protocol.CodeInvalid, "the passphrase has %d characters, expected at least %d", length, MinPassphraseLength)
 	}
+	// Nobody could type such a passphrase. A file in UTF-16 without a byte order mark yields NUL characters.
+	if !utf8.ValidString(passphrase) || strings.ContainsAny(passphrase, "\x00\r\uFFFD") {
+		return protocol.NewError(protocol.CodeInvalid, "the passphrase is not one line of UTF-8 text: save its file as UTF-8")
+	}
 	if err := CheckPathIsUnused(path); err != nil {
 		return err
 	}
@@ -53,19 +59,46 @@ func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 	if err != nil {
 		return err
 	}
-	recipient, err := age.NewScryptRecipient(passphrase)
+	backup := keyBackup{Version: keyBackupVersion, Authority: i.authority.Encode(), Profile: string(profileText), Credentials: credentials}
+	encrypted, err := backup.encryptContents(passphrase)
 	if err != nil {
 		return err
 	}
-	return fsutil.ReplaceFile(path, secretFileMode, func(file io.Writer) error {
-		armored := armor.NewWriter(file)
-		encrypted, err := age.Encrypt(armored, recipient)
-		if err != nil {
-			return err
-		}
-		backup := keyBackup{Version: keyBackupVersion, Authority: i.authority.Encode(), Profile: string(profileText), Credentials: credentials}
-		return errors.Join(json.NewEncoder(encrypted).Encode(backup), encrypted.Close(), armored.Close())
-	})
+	if err := fsutil.CreateFile(path, encrypted, secretFileMode); err != nil {
+		return err
+	}
+	if err := backup.verifyFile(path, passphrase); err != nil {
+		return errors.Join(fmt.Errorf("the new backup %s cannot be restored: %w", path, err), os.Remove(path))
+	}
+	return nil
+}
+
+func (b *keyBackup) encryptContents(passphrase string) ([]byte, error) {
+	recipient, err := age.NewScryptRecipient(passphrase)
+	if err != nil {
+		return nil, err
+	}
+	var file bytes.Buffer
+	armored := armor.NewWriter(&file)
+	encrypted, err := age.Encrypt(armored, recipient)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(json.NewEncoder(encrypted).Encode(b), encrypted.Close(), armored.Close())
+	return file.Bytes(), err
+}
+
+// verifyFile opens path as a restore does, and compares its keys with those of b.
+func (b *keyBackup) verifyFile(path, passphrase string) error {
+	written, err := readKeyBackup(path, passphrase)
+	if err != nil {
+		return err
+	}
+	if written.Authority != b.Authority || written.Profile != b.Profile {
+		return errors.New("it has other keys than were written")
+	}
+	_, err = written.parseIssuer()
+	return err
 }
 
 // RestoreOptions holds the optional parameters of RestoreKeyBackup.

@@ -52,8 +52,12 @@ func (l Layout) getFoundedMarkerPath(index int) string {
 	return filepath.Join(string(l), "founded", strconv.Itoa(index))
 }
 
-// CheckPathIsUnused returns an error if writing to path would replace a file.
+// CheckPathIsUnused returns an error if writing to path would replace a file, or if path is "-". It only
+// gives an early and clear message: fsutil.CreateFile is what keeps a concurrent command from replacing the file.
 func CheckPathIsUnused(path string) error {
+	if path == "-" {
+		return protocol.NewError(protocol.CodeInvalid, "the output path is -, expected a file: keys are never written to the standard output")
+	}
 	_, err := os.Lstat(path)
 	if err == nil {
 		return fmt.Errorf("%s already exists: choose another path, or remove it", path)
@@ -78,8 +82,11 @@ func (i *Issuer) writeOperatorFiles(layout Layout, authorityPath string, issued 
 	if err != nil {
 		return err
 	}
-	if err := fsutil.WriteFile(authorityPath, []byte(i.authority.Encode()), secretFileMode); err != nil {
+	if err := fsutil.CreateFile(authorityPath, []byte(i.authority.Encode()), secretFileMode); err != nil {
 		return err
+	}
+	if err := layout.checkAuthorityIsSeparate(authorityPath); err != nil {
+		return errors.Join(err, os.Remove(authorityPath))
 	}
 	i.Register = layout.GetRegister(i.operator)
 	self := DescribeCredential(i.operator.Credentials.Certificate, filepath.Base(layout.GetAdminProfilePath()))
@@ -89,7 +96,18 @@ func (i *Issuer) writeOperatorFiles(layout Layout, authorityPath string, issued 
 	if _, err := i.InviteClient(layout.GetClientProfilePath(), protocol.RoleWriter); err != nil {
 		return err
 	}
-	return i.operator.Save(layout.GetAdminProfilePath())
+	return createProfile(layout.GetAdminProfilePath(), i.operator)
+}
+
+// checkAuthorityIsSeparate compares files instead of paths, which links and letter case can disguise.
+func (l Layout) checkAuthorityIsSeparate(authorityPath string) error {
+	authority, err := os.Stat(authorityPath)
+	for _, path := range []string{l.GetAdminProfilePath(), l.GetClientProfilePath(), l.getRegisterPath()} {
+		if other, otherErr := os.Stat(path); err == nil && otherErr == nil && os.SameFile(authority, other) {
+			return protocol.NewError(protocol.CodeInvalid, "the path of the CA key is that of %s, expected a file of its own", path)
+		}
+	}
+	return err
 }
 
 // reserveEmptyDirectory creates the directory if necessary, and fails unless it is empty.

@@ -73,6 +73,11 @@ func (l Layout) GetRegister(operator *profile.Profile) Register {
 
 func (l Layout) getRegisterPath() string { return filepath.Join(string(l), "credentials.jsonl") }
 
+// SerializeAccess makes every other caller wait until release, so that a name that the register lacks stays unused.
+func (r Register) SerializeAccess() (release func()) {
+	return fsutil.SerializeDirectoryAccess(filepath.Dir(r.layout.getRegisterPath()))
+}
+
 // RecordCredentials appends credentials durably, with one write, so that concurrent commands lose no line.
 func (r Register) RecordCredentials(credentials ...Credential) error {
 	if r.operator == nil {

@@ -35,6 +35,11 @@ type invitationFile struct {
 	Invitation
 }
 
+// CreateInvitation is like WriteInvitation, but replaces no file.
+func CreateInvitation(path string, invitation Invitation) error {
+	return writeInvitation(fsutil.CreateFile, path, invitation)
+}
+
 // WriteInvitation durably writes an invitation file with mode 0600.
 func WriteInvitation(path string, invitation Invitation) error {
 	return writeInvitation(fsutil.WriteFile, path, invitation)
