@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +10,10 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"custody/internal/base/health"
+	"custody/internal/core/directory"
 	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 
@@ -92,4 +97,31 @@ func TestDashboardMarksACorruptDocument(t *testing.T) {
 	// The witnesses record damage that a read or a handoff finds.
 	cluster.RunCommand("get", "scans/0", "-")
 	page.waitForText("#lost-count.critical", "1")
+}
+
+func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
+	t.Parallel()
+	cluster, page := startDashboard(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	endangered, silent := listNonWitnesses(cluster)[0], listNonWitnesses(cluster)[1]
+	runOnPeerDirectory(cluster, endangered, "danger", "--wait").ExpectExitCode(0)
+	page.waitForText("#evacuations .healthy", "disk empty")
+
+	// Each survey now waits for the silent peer, and so can miss the whole return to service.
+	cluster.PausePeer(silent)
+	page.waitForExpression(`/ [34] s/.test(document.getElementById("age").textContent)`)
+	runOnPeerDirectory(cluster, endangered, "danger", "--clear").ExpectExitCode(0)
+	revision := testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), endangered.ID, protocol.GetPeerStatus{})).Record.Revision
+	cluster.WaitUntil("other peers know of the return", func(ctx context.Context) error {
+		err := cluster.Admin.GetSession().Synchronize(ctx, cluster.GetWitnesses(0)[0].ID)
+		cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+			if record, _ := table.GetPeer(endangered.ID); record.Revision < revision {
+				err = fmt.Errorf("the revision is %d, expected %d", record.Revision, revision)
+			}
+		})
+		return err
+	})
+	endangered.Kill()
+	cluster.RunCommand("alert", "--peers", writeInputFile(t, "peers.txt", endangered.ID.String())).ExpectExitCode(0)
+	page.waitForText("#status", "n alert has put 1 peer in danger")
+	page.waitForText("#evacuations .unknown", "nothing recorded")
 }

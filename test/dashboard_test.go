@@ -123,6 +123,10 @@ func (largeArchive) History(context.Context, string) ([]client.Tenure, error) {
 	return []client.Tenure{{Epoch: 1, Holder: 1, CommittedAt: time.Now()}}, nil
 }
 
+func (largeArchive) RefreshDirectory(context.Context) error { return nil }
+
+func (largeArchive) IsReportCurrent(admin.ReportBasis) bool { return true }
+
 func (largeArchive) SurveyArchive(context.Context) (*admin.Survey, error) {
 	survey := &admin.Survey{Status: admin.Status{
 		ObjectCount: 40_000_000, StrandedCount: 6, PeerCount: 12_000, UnreachablePeerCount: 3, EvacuatingPeerCount: 2000, GroupCount: 1024, GroupsWithoutMajority: 1,

@@ -36,7 +36,8 @@ func newAlertCommand(app *application) *cobra.Command {
 
 Each line of FILE starts with a peer's ID or its host:port. An alert on a domain also covers peers that join
 it later. Only 'custody alert --clear' ends an alert. With --wait the exit code is 0 once every alerted
-peer has reported an empty disk, and 4 after --timeout (default 30m).`,
+peer has reported an empty disk, and 4 after --timeout (default 30m), or if a peer cannot be checked because it
+is revoked or its domain has expired.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -100,17 +101,15 @@ func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.A
 		}
 	})
 	report.Evacuation, report.Peers, report.PeerCount = &progress, progress.Peers, len(progress.Peers)
-	if progress.ExpiredPeerCount > 0 {
-		app.printNotice("Not checked: %s whose failure domain has expired during a long absence. Such a disk has no recorded document, "+
-			"but may have obsolete copies or a custody log.", formatPeerCount(progress.ExpiredPeerCount))
-	}
 	emptyCount := report.PeerCount - len(progress.RemainingPeers)
 	printError := app.printResult(report, "Alerted %s; %d empty.", formatPeerCount(report.PeerCount), emptyCount)
 	switch {
-	case !errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, admin.ErrUnchecked):
+		return newExitError(exitRefused, errorIncomplete, "%w", err)
+	case !errors.Is(err, context.DeadlineExceeded), len(progress.RemainingPeers)+progress.UncheckedGroupCount == 0:
 		return errors.Join(err, printError)
 	case len(progress.RemainingPeers) == 0:
-		return newExitError(exitRefused, errorTimeout, "%d groups are recovering or have no majority, and may have documents on absent peers of the domain: "+
+		return newExitError(exitRefused, errorTimeout, "%d groups are recovering or have no majority, and may have documents on further peers of the domain: "+
 			"the alert stays in force, and 'custody groups' shows them", progress.UncheckedGroupCount)
 	}
 	return newExitError(exitRefused, errorTimeout, "%d peers have not reported an empty disk, and have at least %d copies: "+

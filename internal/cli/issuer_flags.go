@@ -61,15 +61,13 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	defer archive.Close()
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
 	issuer.ListUnnamedPeers = archive.ListUnnamedPeers
-	if err := run(issuer); err != nil {
-		return err
-	}
+	runErr := run(issuer) // An incomplete command has issued credentials too.
 	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()
 	if err := archive.PublishCredentials(publishContext); err != nil {
 		app.printNotice("warning: other administrators may not see the newest credentials until the next invite or renew: %v", err)
 	}
-	return nil
+	return runErr
 }
 
 // addLifetimeFlag defines and validates --lifetime.

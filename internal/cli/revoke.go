@@ -37,9 +37,10 @@ func newRevokeCommand(app *application) *cobra.Command {
 
 A peer is revoked once it reports an empty disk. One that holds objects or is unreachable is refused, unless
 --drain or --force is given. An ID that neither 'custody credentials' nor 'custody peers' lists needs --force.
-An administrator needs the CA key. Its earlier orders stand, and its later ones are refused.
+An administrator needs the CA key. Its earlier orders stand, and its later ones are refused. While three or more peers
+do not answer, it is only cut off, and the exit code is 4. --force then voids any order that only they have.
 
-Each line of FILE starts with an ID, or with a peer's host:port.
+Each line of FILE starts with an ID, or with a host:port that only one peer has had. With --force, a peer that answers needs its ID.
 
 --absent-for selects every peer that has been listed as absent for that long. Until it is revoked, such a peer can return
 with its documents, and counts in the quorum of 'custody recover-group'.`,
@@ -64,7 +65,7 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 	command.MarkFlagsMutuallyExclusive("drain", "force")
 	command.MarkFlagsMutuallyExclusive("drain", "absent-for")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
-		ids, err := options.resolveIDs(app, archive, arguments)
+		ids, err := options.resolveIDs(ctx, app, archive, arguments)
 		if err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 	})
 }
 
-func (o *revokeOptions) resolveIDs(app *application, archive *admin.Admin, arguments []string) (ids []protocol.PeerID, err error) {
+func (o *revokeOptions) resolveIDs(ctx context.Context, app *application, archive *admin.Admin, arguments []string) (ids []protocol.PeerID, err error) {
 	for _, argument := range arguments {
 		id, err := protocol.ParsePeerID(argument)
 		if err != nil {
@@ -101,11 +102,16 @@ func (o *revokeOptions) resolveIDs(app *application, archive *admin.Admin, argum
 			addresses = append(addresses, reference)
 		}
 	}
-	resolved, err := archive.ResolvePeers(addresses)
+	resolved, err := archive.ResolveRevokedAddresses(ctx, addresses, o.isForced)
 	return append(ids, resolved...), err
 }
 
 func runRevoke(ctx context.Context, app *application, archive *admin.Admin, options *revokeOptions, ids []protocol.PeerID) error {
+	if options.authorityPath != "" {
+		if _, _, err := options.loadIssuer(app); err != nil {
+			return err
+		}
+	}
 	parameters := admin.RevokeOptions{LoadIssuer: func() (*admin.Issuer, error) {
 		issuer, _, err := options.loadIssuer(app)
 		if err != nil {
@@ -127,6 +133,8 @@ func runRevoke(ctx context.Context, app *application, archive *admin.Admin, opti
 	}
 	if errors.Is(err, admin.ErrPeerInUse) {
 		return newExitError(exitRefused, errorPeerInUse, "%w", err)
+	} else if errors.Is(err, admin.ErrUnchecked) {
+		return newExitError(exitRefused, errorIncomplete, "%w", err)
 	}
 	for index := 0; err == nil && index < len(revocations); index++ {
 		revocation := revocations[index]

@@ -34,6 +34,15 @@ func chooseAddress(settings datadir.Config, bound *net.TCPAddr, table *directory
 	return net.JoinHostPort(host, strconv.Itoa(bound.Port))
 }
 
+// chooseDefaultDomain returns the host of address. An alerted peer keeps its previous domain, which the alert may name.
+func chooseDefaultDomain(address string, table *directory.Table, self protocol.PeerID) string {
+	if previous, _ := table.GetPeer(self); previous.Domain != "" && table.IsAlerted(self) {
+		return previous.Domain
+	}
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
 // findSourceHost returns the local IP address from which known peers are reached.
 func findSourceHost(table *directory.Table) string {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)

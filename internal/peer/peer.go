@@ -131,10 +131,9 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	p.table = contents.table
 	bound := listener.Addr().(*net.TCPAddr)
 	address := chooseAddress(p.config.Settings, bound, p.table, p.GetID())
-	host, _, _ := net.SplitHostPort(address)
 	self := protocol.PeerRecord{
 		ID: p.GetID(), Revision: contents.revision, Address: address, State: contents.state,
-		Domain: cmp.Or(p.disk.Invitation.Domain, host), SoftwareVersion: version.Get(),
+		Domain: cmp.Or(p.disk.Invitation.Domain, chooseDefaultDomain(address, p.table, p.GetID())), SoftwareVersion: version.Get(),
 		Reachability: chooseReachability(bound, p.table, p.GetID()),
 	}
 	if err := cmp.Or(directory.ValidatePeer(self), p.refuseDuplicateStart(address)); err != nil {

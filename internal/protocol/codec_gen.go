@@ -7254,8 +7254,8 @@ func (z OfferRelayLeg) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -7272,6 +7272,14 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.UpheldOrders)
 	o = msgp.AppendBytes(o, z.SealedCredentials)
 	o = msgp.AppendBool(o, z.RemovesRecords)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ClearedAlerts)))
+	for za0002 := range z.ClearedAlerts {
+		o = msgp.AppendUint64(o, z.ClearedAlerts[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DomainPeers)))
+	for za0003 := range z.DomainPeers {
+		o = msgp.AppendUint64(o, uint64(z.DomainPeers[za0003]))
+	}
 	return
 }
 
@@ -7421,6 +7429,52 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClearedAlerts")
+			return
+		}
+		if cap(z.ClearedAlerts) >= int(zb0008) {
+			z.ClearedAlerts = (z.ClearedAlerts)[:zb0008]
+		} else {
+			z.ClearedAlerts = make([]uint64, zb0008)
+		}
+		for za0002 := range z.ClearedAlerts {
+			z.ClearedAlerts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClearedAlerts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DomainPeers")
+			return
+		}
+		if cap(z.DomainPeers) >= int(zb0009) {
+			z.DomainPeers = (z.DomainPeers)[:zb0009]
+		} else {
+			z.DomainPeers = make([]PeerID, zb0009)
+		}
+		for za0003 := range z.DomainPeers {
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DomainPeers", za0003)
+					return
+				}
+				z.DomainPeers[za0003] = PeerID(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7435,7 +7489,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size))
 	return
 }
 

@@ -57,11 +57,12 @@ const (
 	OrderRevoke                           // Revokes the certificates of Peers, which may be clients, permanently.
 	OrderCredentials                      // Has no effect on peers. It carries SealedCredentials to the other administrators.
 	OrderSalvage                          // Lets the revoked peer Peers[0] hand its current copies to Peers[1], or no longer if that is zero.
+	OrderSuspend                          // Denies the connections of the administrators in Peers, and voids none of their orders. Only the authority signs it.
 )
 
 var orderKindNames = map[OrderKind]string{
 	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
-	OrderCredentials: "credentials", OrderSalvage: "salvage",
+	OrderCredentials: "credentials", OrderSalvage: "salvage", OrderSuspend: "suspend",
 }
 
 func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }
@@ -82,6 +83,11 @@ type Order struct {
 	UpheldOrders      []byte // In the authority's OrderRevoke: the concatenated hashes of the revoked signers' orders that stand.
 	SealedCredentials []byte
 	RemovesRecords    bool // In OrderRevoke: every ID is that of an absent peer, and its record is removed.
+
+	// ClearedAlerts, in OrderClearAlert, has the digests of the alerts that it may end. Empty means all with a lower Serial.
+	ClearedAlerts []uint64
+	// DomainPeers, in OrderAlert, are those of Peers that are named because they were in Domain.
+	DomainPeers []PeerID
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.

@@ -40,7 +40,7 @@ func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
 		return false, err
 	case t.effects.isVoid(&order, signed):
 		return false, errVoidOrder
-	case len(t.orders)-len(t.effects.revoked.lists) >= MaxOrderCount && order.Kind != protocol.OrderRevoke:
+	case len(t.orders)-len(t.effects.revoked.lists) >= MaxOrderCount && order.Kind != protocol.OrderRevoke && order.Signer != protocol.SignerAuthority:
 		return false, protocol.NewError(protocol.CodeInvalid, "the directory has reached its limit of %d orders", MaxOrderCount)
 	}
 	index := int32(len(t.orders))
@@ -106,7 +106,7 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 		t.effects.settings.RotationPaused, t.effects.rotationRank = order.RotationPaused, rank
 	}
 	for _, id := range order.Peers {
-		t.effects.applyToPeer(order.Kind, rank, id)
+		t.effects.applyToPeer(order, rank, id)
 	}
 	t.effects.applySalvage(order, t.orders[index].signed, rank)
 	if order.Kind == protocol.OrderRevoke {
@@ -116,8 +116,9 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 		t.updateEligibility(id)
 	}
 	if order.Domain != "" {
-		recordAlert(t.effects.domainAlerts, order.Domain, order.Kind, rank)
-		t.updateDomainEligibility(func(domain string) bool { return domain == order.Domain })
+		key := protocol.GetTextKey(order.Domain)
+		recordAlert(t.effects.domainAlerts, key, order, rank)
+		t.updateDomainEligibility(func(domain string) bool { return protocol.GetTextKey(domain) == key })
 	}
 }
 
@@ -155,12 +156,6 @@ func (r orderRank) isLess(other orderRank) bool {
 	return r.serial < other.serial || r.serial == other.serial && r.digest < other.digest
 }
 
-// alertRegister is the newest alert or clear order for one peer or domain.
-type alertRegister struct {
-	rank      orderRank
-	isAlerted bool
-}
-
 // orderEffects is the fold of all orders in rank order. It consists of last-writer-wins
 // registers and grow-only sets, so a late order needs no replay of the others.
 type orderEffects struct {
@@ -169,11 +164,12 @@ type orderEffects struct {
 	epochRank    orderRank
 	rotationRank orderRank
 	peerAlerts   map[protocol.PeerID]alertRegister
-	domainAlerts map[string]alertRegister
+	domainAlerts map[string]alertRegister // By protocol.GetTextKey.
 	salvages     map[protocol.PeerID]Salvage
 	draining     map[protocol.PeerID]bool
 	revoked      revokedSet
 
+	suspended          map[protocol.PeerID]bool
 	revokedByAuthority map[protocol.PeerID]bool
 	upheldOrders       map[orderHash]bool
 }
@@ -187,30 +183,21 @@ func newOrderEffects(settings Settings) orderEffects {
 		draining:     map[protocol.PeerID]bool{},
 		revoked:      revokedSet{buckets: map[uint16][]revokedEntry{}},
 
+		suspended:          map[protocol.PeerID]bool{},
 		revokedByAuthority: map[protocol.PeerID]bool{},
 		upheldOrders:       map[orderHash]bool{},
 	}
 }
 
-func (e *orderEffects) applyToPeer(kind protocol.OrderKind, rank orderRank, id protocol.PeerID) {
-	if kind == protocol.OrderDrain {
+func (e *orderEffects) applyToPeer(order *protocol.Order, rank orderRank, id protocol.PeerID) {
+	switch {
+	case order.Kind == protocol.OrderDrain && !e.revoked.isRemoved(id):
 		e.draining[id] = true
-	} else {
-		recordAlert(e.peerAlerts, id, kind, rank)
+	case order.RemovesRecords && order.Kind == protocol.OrderRevoke:
+		delete(e.draining, id) // There may be millions.
+	case order.Kind == protocol.OrderSuspend && order.Signer == protocol.SignerAuthority:
+		e.suspended[id] = true
+	default:
+		recordAlert(e.peerAlerts, id, order, rank)
 	}
-}
-
-func recordAlert[Key comparable](registers map[Key]alertRegister, key Key, kind protocol.OrderKind, rank orderRank) {
-	if (kind == protocol.OrderAlert || kind == protocol.OrderClearAlert) && registers[key].rank.isLess(rank) {
-		registers[key] = alertRegister{rank: rank, isAlerted: kind == protocol.OrderAlert}
-	}
-}
-
-// isAlerted applies the newer of the orders that name the peer and its domain.
-func (e *orderEffects) isAlerted(id protocol.PeerID, domain string) bool {
-	byPeer, byDomain := e.peerAlerts[id], e.domainAlerts[domain]
-	if byPeer.rank.isLess(byDomain.rank) {
-		return byDomain.isAlerted
-	}
-	return byPeer.isAlerted
 }

@@ -24,12 +24,17 @@ func hashOrder(signed protocol.SignedOrder) orderHash {
 	return orderHash(sum[:])
 }
 
-// IsCallerRevoked is IsRevoked for a certificate whose role is known. Only the authority revokes an administrator.
+// IsCallerRevoked is IsRevoked for a certificate whose role is known. Only the authority revokes or suspends an administrator.
 func (t *Table) IsCallerRevoked(caller protocol.Caller) bool {
 	if caller.Role == protocol.RoleAdministrator {
-		return t.effects.revokedByAuthority[caller.ID]
+		return t.effects.revokedByAuthority[caller.ID] || t.effects.suspended[caller.ID]
 	}
 	return t.IsRevoked(caller.ID)
+}
+
+// IsRevokedInEveryRole reports whether id has no access, even if it is that of an administrator.
+func (t *Table) IsRevokedInEveryRole(id protocol.PeerID) bool {
+	return t.effects.revokedByAuthority[id] || t.effects.revoked.isRemoved(id)
 }
 
 // ListUpheldOrders returns the UpheldOrders of a revocation of administrators: their known orders and those of the

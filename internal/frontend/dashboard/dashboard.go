@@ -26,6 +26,8 @@ var assets embed.FS
 // Surveyor is the part of admin.Admin that the dashboard uses.
 type Surveyor interface {
 	SurveyArchive(ctx context.Context) (*admin.Survey, error)
+	RefreshDirectory(ctx context.Context) error
+	IsReportCurrent(basis admin.ReportBasis) bool
 }
 
 // Catalog is the part of client.Client that the dashboard uses.
@@ -76,7 +78,7 @@ func newHandler(ctx context.Context, config Config) (http.Handler, error) {
 func newAPI(surveys *poller, catalog Catalog) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/api/overview", serveView(surveys, func(_ *http.Request, s *snapshot) (overview, error) { return s.overview, nil }))
-	mux.Handle("/api/evacuations", serveTable(surveys, func(s *snapshot) []evacuationRow { return s.evacuations }))
+	mux.Handle("/api/evacuations", serveTable(surveys, func(s *snapshot) []evacuationRow { return s.listEvacuations(surveys.surveyor) }))
 	mux.Handle("/api/stranded", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.impairedHolders }))
 	mux.Handle("/api/groups", serveTable(surveys, func(s *snapshot) []*admin.Group { return s.impairedGroups }))
 	mux.Handle("/api/transfers", serveTable(surveys, func(s *snapshot) []transferRow { return s.transfers }))

@@ -43,6 +43,10 @@ func (s *countingSurveyor) SurveyArchive(context.Context) (*admin.Survey, error)
 	return survey, nil
 }
 
+func (*countingSurveyor) RefreshDirectory(context.Context) error { return nil }
+
+func (*countingSurveyor) IsReportCurrent(admin.ReportBasis) bool { return true }
+
 func newTestHandler(t *testing.T, surveyor Surveyor) http.Handler {
 	t.Helper()
 	handler, err := newHandler(t.Context(), Config{Surveyor: surveyor, Token: testToken})
@@ -187,5 +191,13 @@ func TestMetricsAreBoundedAndIncludeEveryAlertRuleInput(t *testing.T) {
 	}
 	if count := strings.Count(metrics, "{peer="); count != maxSlowHolderCount {
 		t.Errorf("%d series name a peer, expected %d", count, maxSlowHolderCount)
+	}
+}
+
+func TestEmptyReportOfASilentPeerNeedsEveryGroup(t *testing.T) {
+	var history trends
+	history.trackEvacuation(&admin.Peer{State: admin.StateDanger, IsReachable: true, IsEmpty: true}, &admin.Status{Time: time.Now()})
+	if row := history.trackEvacuation(&admin.Peer{State: admin.StateDanger}, &admin.Status{IsPartial: true}); !row.EmptyAt.IsZero() {
+		t.Errorf("EmptyAt is %s beside a group without a majority, expected zero", row.EmptyAt)
 	}
 }

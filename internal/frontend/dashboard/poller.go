@@ -68,10 +68,20 @@ func (p *poller) getSnapshot(ctx context.Context, maxWait time.Duration) (*snaps
 }
 
 func (p *poller) pollWhileWatched(hasResult chan struct{}) {
+	ctx, cancel := context.WithCancel(p.lifetime)
+	defer cancel()
+	go p.followDirectory(ctx)
 	interval := p.pollArchive()
 	close(hasResult)
 	for concurrency.SleepFor(p.lifetime, interval) == nil && !p.stopIfUnwatched() {
 		interval = p.pollArchive()
+	}
+}
+
+// followDirectory keeps Surveyor.IsReportCurrent up to date while a survey waits for an unresponsive peer.
+func (p *poller) followDirectory(ctx context.Context) {
+	for concurrency.SleepFor(ctx, minPollInterval) == nil {
+		_ = p.surveyor.RefreshDirectory(ctx) // The next survey reports a failure.
 	}
 }
 

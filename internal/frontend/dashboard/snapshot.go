@@ -47,6 +47,23 @@ type evacuationRow struct {
 	*admin.Peer
 	Progress *float64  `json:"progress"`          // The share of its objects that have left, or nil if unknown. 1 means an empty disk.
 	EmptyAt  time.Time `json:"empty_at,omitzero"` // When it last reported an empty disk.
+	// IsOutdated means that it has reported an empty disk, but may have accepted objects since.
+	IsOutdated bool `json:"is_outdated,omitempty"`
+
+	emptyBasis admin.ReportBasis
+}
+
+// listEvacuations withdraws each report of an empty disk that is no longer current.
+func (s *snapshot) listEvacuations(surveyor Surveyor) []evacuationRow {
+	rows := slices.Clone(s.evacuations)
+	for index, row := range rows {
+		if !row.EmptyAt.IsZero() && (s.overview.IsStale || !surveyor.IsReportCurrent(row.emptyBasis)) {
+			peer := *row.Peer
+			peer.IsEmpty = false
+			rows[index] = evacuationRow{Peer: &peer, IsOutdated: row.IsReachable}
+		}
+	}
+	return rows
 }
 
 type transferRow struct {

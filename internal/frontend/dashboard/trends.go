@@ -31,6 +31,12 @@ type counterReading struct {
 	unresponsiveGroups []protocol.GroupID
 }
 
+// emptyReport is a peer's reply that its disk is empty.
+type emptyReport struct {
+	time  time.Time
+	basis admin.ReportBasis
+}
+
 // trends holds what the dashboard derives from successive surveys. The zero value is ready for use.
 type trends struct {
 	samples  []sample
@@ -38,15 +44,15 @@ type trends struct {
 	hasGap   bool             // Since the last sample.
 	// evacuationSizes has the objects of each peer when it began to evacuate, or when it was first seen evacuating.
 	evacuationSizes map[protocol.PeerID]int64
-	// emptyTimes has the evacuating peers whose latest reply reported an empty disk.
-	emptyTimes map[protocol.PeerID]time.Time
+	// emptyReports has the evacuating peers whose latest reply reported an empty disk.
+	emptyReports map[protocol.PeerID]emptyReport
 }
 
 // markGap keeps the next survey from being compared with those before a period without surveys.
 func (t *trends) markGap() {
 	t.readings = nil
 	clear(t.evacuationSizes)
-	clear(t.emptyTimes) // A peer may have returned to service during the gap.
+	clear(t.emptyReports) // A peer may have returned to service during the gap.
 }
 
 // addSample returns a copy of the retained samples. It adds none if the handoff rate is unknown.
@@ -94,21 +100,26 @@ func (r counterReading) isSuccessorOf(previous counterReading) bool {
 // Replicas are no part of it, because groups replace an unreachable witness whose disk keeps everything.
 func (t *trends) trackEvacuation(peer *admin.Peer, status *admin.Status) evacuationRow {
 	if t.evacuationSizes == nil {
-		t.evacuationSizes, t.emptyTimes = map[protocol.PeerID]int64{}, map[protocol.PeerID]time.Time{}
+		t.evacuationSizes, t.emptyReports = map[protocol.PeerID]int64{}, map[protocol.PeerID]emptyReport{}
 	}
 	isEvacuating := peer.State.IsEvacuating()
 	if !isEvacuating || peer.ObjectCount > t.evacuationSizes[peer.ID] {
 		t.evacuationSizes[peer.ID] = peer.ObjectCount
 	}
 	if !isEvacuating || peer.IsReachable || peer.ObjectCount > 0 {
-		delete(t.emptyTimes, peer.ID)
+		delete(t.emptyReports, peer.ID)
 	}
 	var progress *float64
 	switch {
 	case isEvacuating && peer.IsEmpty:
-		progress, t.emptyTimes[peer.ID] = new(1.0), status.Time
+		progress, t.emptyReports[peer.ID] = new(1.0), emptyReport{status.Time, peer.GetReportBasis()}
 	case isEvacuating && peer.IsReachable && !status.IsPartial:
 		progress = new(min(1-float64(peer.ObjectCount)/float64(max(t.evacuationSizes[peer.ID], 1)), maxIncompleteProgress))
 	}
-	return evacuationRow{Peer: peer, Progress: progress, EmptyAt: t.emptyTimes[peer.ID]}
+	row := evacuationRow{Peer: peer, Progress: progress}
+	// A group that does not answer may be on the peer's side of a split, and record objects on it.
+	if report := t.emptyReports[peer.ID]; peer.IsReachable || !status.IsPartial {
+		row.EmptyAt, row.emptyBasis = report.time, report.basis
+	}
+	return row
 }

@@ -6,7 +6,6 @@ import (
 
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
-	"custody/internal/operator/roster"
 	"custody/internal/protocol"
 )
 
@@ -23,61 +22,34 @@ type AlertResult struct {
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 }
 
-// ResolvePeers returns the IDs of the referenced peers. An address denotes every peer that is not retired and last had it.
-func (a *Admin) ResolvePeers(references []roster.PeerReference) ([]protocol.PeerID, error) {
-	if err := a.checkAdministrator(); err != nil {
-		return nil, err
-	}
-	matches := map[roster.PeerReference][]protocol.PeerID{}
-	for _, peer := range a.ListKnownPeers() {
-		if address, _, err := roster.ParseAddress(peer.Address); err == nil && !peer.State.IsRetired() {
-			byAddress := roster.PeerReference{Address: address}
-			matches[byAddress] = append(matches[byAddress], peer.ID)
-		}
-	}
-	var ids []protocol.PeerID
-	for _, reference := range references {
-		if a.isKnownPeer(reference.ID) {
-			ids = append(ids, reference.ID)
-		} else if len(matches[reference]) == 0 {
-			return nil, protocol.NewError(protocol.CodeInvalid, "%s is not a peer of the archive: 'custody peers' lists them", reference)
-		}
-		ids = append(ids, matches[reference]...)
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil
-}
-
-func (a *Admin) isKnownPeer(id protocol.PeerID) bool {
-	return readTable(a, func(table *directory.Table) bool {
-		_, isKnown := table.GetPeer(id)
-		return isKnown
-	})
-}
-
 // RaiseAlert puts peers in danger. It publishes the order, and also sends it to each of them directly.
+// The order names the present peers of the domain by ID too, because a default domain changes with the peer's address.
 func (a *Admin) RaiseAlert(ctx context.Context, scope AlertScope) (AlertResult, error) {
-	return a.deliverAlertOrder(ctx, protocol.OrderAlert, scope)
-}
-
-// ClearAlert cancels the earlier alerts on peers. It does not clear a danger that a volunteer reported.
-func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, error) {
-	return a.deliverAlertOrder(ctx, protocol.OrderClearAlert, scope)
-}
-
-func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, scope AlertScope) (AlertResult, error) {
-	var result AlertResult
-	result.Peers, _ = a.listPeersInScope(scope)
-	switch {
-	case len(result.Peers) > 0:
-	case scope.Domain == "":
-		return result, protocol.NewError(protocol.CodeInvalid, "each listed peer has left or is revoked: 'custody peers' shows their states")
-	case kind == protocol.OrderAlert:
+	peers := a.listPeersInScope(scope).active
+	if len(peers) == 0 && scope.Domain != "" {
 		if err := a.checkHolderDomain(ctx, scope.Domain); err != nil {
-			return result, err
+			return AlertResult{}, err
 		}
 	}
-	order := protocol.Order{Kind: kind, Peers: scope.Peers, Domain: scope.Domain}
+	domainPeers := subtractIDs(peers, scope.Peers)
+	return a.deliverAlertOrder(ctx, protocol.Order{Kind: protocol.OrderAlert, Peers: slices.Concat(scope.Peers, domainPeers), Domain: scope.Domain, DomainPeers: domainPeers})
+}
+
+// ClearAlert cancels the alerts on peers that it can see. It does not clear a danger that a volunteer reported.
+func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, error) {
+	peers := a.listPeersInScope(scope).active
+	// An alerted peer has its alerts, even if the peers from which the local directory comes lack them.
+	a.synchronizeWithPeers(ctx, peers[:min(len(peers), orderFanout)])
+	return a.deliverAlertOrder(ctx, readTable(a, func(table *directory.Table) protocol.Order {
+		return table.CreateClearOrder(slices.Concat(scope.Peers, peers), scope.Domain)
+	}))
+}
+
+func (a *Admin) deliverAlertOrder(ctx context.Context, order protocol.Order) (AlertResult, error) {
+	result := AlertResult{Peers: a.listPeersInScope(AlertScope{Peers: order.Peers, Domain: order.Domain}).active}
+	if len(result.Peers) == 0 && order.Domain == "" {
+		return result, protocol.NewError(protocol.CodeInvalid, "each listed peer has left or is revoked: 'custody peers' shows their states")
+	}
 	signed, err := a.signOrder(order)
 	if err != nil {
 		return result, err
@@ -98,29 +70,44 @@ func (a *Admin) deliverAlertOrder(ctx context.Context, kind protocol.OrderKind, 
 	return result, err
 }
 
-// listPeersInScope returns sorted IDs of peers that are not retired. expired has the others whose domain is unknown, if scope has a domain.
-func (a *Admin) listPeersInScope(scope AlertScope) (ids, expired []protocol.PeerID) {
-	ids = slices.DeleteFunc(slices.Clone(scope.Peers), func(id protocol.PeerID) bool { return !a.isKnownPeer(id) || a.isRetiredPeer(id) })
+// scopePeers classifies the peers of an AlertScope. Each list is sorted. Those that have left are in none.
+type scopePeers struct {
+	active, revoked []protocol.PeerID
+	expired         []protocol.PeerID // If the scope has a domain: the other peers, whose domain is unknown.
+}
+
+func (a *Admin) listPeersInScope(scope AlertScope) (peers scopePeers) {
+	ids := slices.Clone(scope.Peers)
 	if scope.Domain != "" {
-		expired = slices.DeleteFunc(a.listExpiredPeers(), func(id protocol.PeerID) bool { return slices.Contains(ids, id) })
+		peers.expired = subtractIDs(a.listExpiredPeers(), ids)
 		for _, peer := range a.ListKnownPeers() {
-			if peer.Domain == scope.Domain && !peer.State.IsRetired() {
+			if isSameDomain(peer.Domain, scope.Domain) {
 				ids = append(ids, peer.ID)
 			}
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids), expired
+	a.session.AccessTable(func(table *directory.Table) {
+		for _, id := range sortIDs(ids) {
+			switch record, isKnown := table.GetPeer(id); {
+			case !isKnown || record.State == protocol.PeerLeft:
+			case table.IsRevoked(id):
+				peers.revoked = append(peers.revoked, id)
+			default:
+				peers.active = append(peers.active, id)
+			}
+		}
+	})
+	return peers
 }
 
-func (a *Admin) isRetiredPeer(id protocol.PeerID) bool {
-	return readTable(a, func(table *directory.Table) bool { return table.IsRetired(id) })
+func isSameDomain(left, right string) bool {
+	return protocol.GetTextKey(left) == protocol.GetTextKey(right)
 }
 
 // selectExpiredHolders returns those of the expired peers that hold objects or kept versions, and that no group knows to be outside domain.
 func (s *groupSweep) selectExpiredHolders(expired []protocol.PeerID, domain string) (ids []protocol.PeerID) {
 	for _, id := range expired {
-		if load := s.loads[id]; load.getCopyCount() > 0 && (load.domain == "" || load.domain == domain) {
+		if load := s.loads[id]; load.getCopyCount() > 0 && (load.domain == "" || isSameDomain(load.domain, domain)) {
 			ids = append(ids, id)
 		}
 	}
@@ -134,7 +121,7 @@ func (a *Admin) checkHolderDomain(ctx context.Context, domain string) error {
 		return err
 	}
 	for _, load := range sweep.loads {
-		if load.domain == domain {
+		if isSameDomain(load.domain, domain) {
 			return nil
 		}
 	}

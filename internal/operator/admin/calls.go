@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"custody/internal/base/concurrency"
 	"custody/internal/core/reactor"
@@ -86,4 +87,22 @@ func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error
 			return err
 		}
 	}
+}
+
+// collectPeerStatuses returns the replies of those peers that have an address and answer.
+func (a *Admin) collectPeerStatuses(ctx context.Context, ids []protocol.PeerID) (map[protocol.PeerID]*protocol.PeerStatus, error) {
+	var mutex sync.Mutex
+	statuses := map[protocol.PeerID]*protocol.PeerStatus{}
+	err := concurrency.VisitItems(ctx, ids, limitToCores(peerConcurrency), func(ctx context.Context, _ int, id protocol.PeerID) error {
+		if a.getPeerRecord(id).Address == "" {
+			return nil
+		}
+		if status, err := a.GetPeerStatus(ctx, id, protocol.GetPeerStatus{}); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses[id] = status
+		}
+		return ctx.Err()
+	})
+	return statuses, err
 }

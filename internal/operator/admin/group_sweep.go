@@ -24,11 +24,12 @@ func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groups
 
 // groupSweep accumulates one GroupStatus per group.
 type groupSweep struct {
-	mutex     sync.Mutex
-	totals    Status
-	groups    []Group
-	loads     map[protocol.PeerID]holderLoad
-	transfers []Transfer
+	mutex       sync.Mutex
+	totals      Status
+	groups      []Group
+	loads       map[protocol.PeerID]holderLoad
+	transfers   []Transfer
+	leaderTimes []protocol.Timestamp
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
@@ -60,6 +61,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 		totals.GroupsWithoutMajority++
 		return
 	}
+	s.leaderTimes = append(s.leaderTimes, status.Time)
 	totals.ObjectCount += status.ObjectCount
 	totals.ByteCount += status.ByteCount
 	totals.HandoffCount += status.HandoffCount

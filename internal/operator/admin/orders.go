@@ -38,7 +38,9 @@ func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
 		return protocol.SignedOrder{}, err
 	}
 	signer := directory.Signer{Kind: protocol.SignerAdministrator, Key: key, Administrator: a.session.GetSelf().ID, Certificate: certificate}
-	order.Serial = a.getNextOrderSerial()
+	if order.Kind != protocol.OrderClearAlert { // CreateClearOrder chooses its serial.
+		order.Serial = a.getNextOrderSerial()
+	}
 	return signer.SignOrder(order), nil
 }
 

@@ -14,6 +14,8 @@ import (
 	"custody/internal/storage/datadir"
 )
 
+var errAddressExpired = errors.New("it has been absent for so long that its address has expired: revoke it if it is gone for good")
+
 // RenewalFailure names a peer that keeps its previous certificate.
 type RenewalFailure struct {
 	Peer  protocol.PeerID `json:"peer"`
@@ -25,12 +27,12 @@ type RenewalFailure struct {
 func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount int, failures []RenewalFailure, err error) {
 	var mutex sync.Mutex
 	var renewed []Credential
-	err = concurrency.VisitItems(ctx, a.listShuffledPeers(), peerConcurrency, func(ctx context.Context, _ int, peer Peer) error {
-		credential, cause := a.renewPeer(ctx, issuer, peer.ID)
+	err = concurrency.VisitItems(ctx, a.listUnretiredPeers(), peerConcurrency, func(ctx context.Context, _ int, id protocol.PeerID) error {
+		credential, cause := a.renewPeer(ctx, issuer, id)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if cause != nil {
-			failures = append(failures, RenewalFailure{Peer: peer.ID, Cause: cause.Error()})
+			failures = append(failures, RenewalFailure{Peer: id, Cause: cause.Error()})
 		} else {
 			renewed = append(renewed, credential)
 		}
@@ -40,6 +42,9 @@ func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount in
 }
 
 func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.PeerID) (Credential, error) {
+	if record := a.getPeerRecord(peer); record.IsExpired() {
+		return Credential{}, errAddressExpired
+	}
 	current, err := callPeer[*protocol.PeerCertificate](ctx, a, peer, &protocol.GetCertificate{})
 	if err != nil {
 		return Credential{}, err

@@ -124,6 +124,7 @@ type Peer struct {
 	// UplinkBitsPerSecond is the measured goodput, at most --max-upload. Until the link has limited the peer it is the highest rate seen, or 0.
 	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second"`
 
+	reportBasis        ReportBasis
 	name               string // From the local register. Set only for a peer in danger.
 	startedAt          time.Time
 	sentCount          uint64 // Copies handed off since startedAt.
@@ -131,6 +132,16 @@ type Peer struct {
 	isUplinkMeasured   bool
 	availableByteCount int64
 }
+
+// ReportBasis identifies the period in which a peer's report about itself was made. An evacuating
+// peer can return to service only by changing its record, or through an order that clears an alert.
+type ReportBasis struct {
+	peer                      protocol.PeerID
+	revision, alertClearCount uint64
+}
+
+// GetReportBasis returns the argument with which IsReportCurrent judges IsEmpty.
+func (p *Peer) GetReportBasis() ReportBasis { return p.reportBasis }
 
 // GetMovableOverdueCount returns the number of overdue documents that are not damaged.
 func (p *Peer) GetMovableOverdueCount() int64 { return max(p.OverdueCount-p.DamagedCount, 0) }

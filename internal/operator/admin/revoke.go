@@ -5,9 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
-	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -57,7 +55,7 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 		return nil, protocol.NewError(protocol.CodeInvalid,
 			"%s is the ID of this profile, which cannot revoke itself: use a new one from 'custody invite --role admin' or 'custody keys restore'", self)
 	}
-	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	ids = sortIDs(ids)
 	revocations, err := a.describeRevocations(ids)
 	// The directory comes from few peers, which may not have heard of a recent joiner or invitation.
 	if err == nil && options.Mode != RevokeForced && slices.ContainsFunc(revocations, Revocation.mayBeUnlistedPeer) {
@@ -69,25 +67,30 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 		return nil, err
 	}
 	issuer, administrators, err := options.selectAdministrators(revocations)
+	var unverified []protocol.PeerID
 	if err == nil && options.Mode != RevokeForced {
-		err = a.emptyPeers(ctx, revocations, options.Mode)
+		unverified, err = a.emptyPeers(ctx, revocations, options.Mode)
 	}
 	if err == nil && len(administrators) > 0 {
-		err = a.revokeAdministrators(ctx, issuer, administrators)
+		err = a.revokeAdministrators(ctx, issuer, administrators, options.Mode)
 	}
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(ids, func(id protocol.PeerID) bool {
-		_, isRevoked := slices.BinarySearch(administrators, id)
-		return isRevoked
-	})
-	for batch := range slices.Chunk(others, maxRevokedIDCount) {
-		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: batch}); err != nil {
-			return nil, err
+	if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: subtractIDs(ids, administrators)}); err != nil {
+		return nil, err
+	}
+	return revocations, a.checkRevokedLoads(ctx, unverified)
+}
+
+// publishInBatches publishes one order for each maxRevokedIDCount of order.Peers.
+func (a *Admin) publishInBatches(ctx context.Context, order protocol.Order) error {
+	for order.Peers = range slices.Chunk(order.Peers, maxRevokedIDCount) {
+		if err := a.publishOrder(ctx, order); err != nil {
+			return err
 		}
 	}
-	return revocations, nil
+	return nil
 }
 
 func (a *Admin) describeRevocations(ids []protocol.PeerID) ([]Revocation, error) {
@@ -128,43 +131,4 @@ func (o RevokeOptions) selectAdministrators(revocations []Revocation) (issuer *I
 		return nil, nil, fmt.Errorf("revoking administrator %s needs the CA key: %w", administrator, err)
 	}
 	return nil, nil, nil
-}
-
-// revokeAdministrators publishes the upheld orders before the IDs if one order cannot hold both.
-func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []protocol.PeerID) error {
-	// An order of these administrators that the local directory lacks becomes void.
-	if err := a.synchronizeWithSample(ctx); err != nil {
-		return err
-	}
-	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: issuer.authority.GetKey()}
-	upheld := readTable(a, func(table *directory.Table) []byte { return table.ListUpheldOrders(ids) })
-	for len(ids) > 0 {
-		order := protocol.Order{Kind: protocol.OrderRevoke, UpheldOrders: upheld[:min(len(upheld), maxUpheldOrderCount*directory.OrderHashSize)]}
-		if upheld = upheld[len(order.UpheldOrders):]; len(upheld) == 0 {
-			order.Peers = ids[:min(len(ids), maxRevokedIDCount)]
-			ids = ids[len(order.Peers):]
-		}
-		order.Serial = a.getNextOrderSerial()
-		if err := a.spreadOrder(ctx, order, signer.SignOrder(order)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// synchronizeWithSample completes the local directory from orderFanout peers, or from more if too few reply.
-func (a *Admin) synchronizeWithSample(ctx context.Context) error {
-	var replyCount atomic.Int64
-	for sample := range slices.Chunk(a.listShuffledPeers(), orderFanout) {
-		err := concurrency.VisitItems(ctx, sample, orderFanout, func(ctx context.Context, _ int, peer Peer) error {
-			ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
-			defer cancel()
-			replyCount.Add(int64(countIf(a.session.Synchronize(ctx, peer.ID) == nil)))
-			return nil
-		})
-		if err != nil || replyCount.Load() >= orderConfirmationCount {
-			return err
-		}
-	}
-	return protocol.NewError(protocol.CodeUnreachable, "%d peers sent their directory, expected %d: nothing was revoked", replyCount.Load(), orderConfirmationCount)
 }

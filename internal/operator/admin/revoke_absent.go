@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -21,16 +20,18 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
+	selection := revokedPeers{ids: ids}
+	sweep, err := a.sweepPeerUse(ctx)
 	if err != nil {
 		return nil, err
 	}
-	use := sweep.describePeerUse(ids)
-	if count := sweep.totals.RecoveringGroupCount; use == "" && count > 0 {
-		use = fmt.Sprintf("%d groups are recovering and may lack the records of copies on peer %s", count, ids[0])
-	}
-	if use != "" && !isForced {
-		return nil, fmt.Errorf("%w, because %s: pass --force if the %d absent peers are gone for good", ErrPeerInUse, use, len(ids))
+	if !isForced {
+		if use := sweep.describePeerUse(selection); use != "" {
+			return nil, fmt.Errorf("%w, because %s: pass --force if the %d absent peers are gone for good", ErrPeerInUse, use, len(ids))
+		}
+		if err := a.drainPeers(ctx, selection); err != nil {
+			return nil, err
+		}
 	}
 	revocations, err := a.describeRevocations(ids)
 	if err != nil {
@@ -39,13 +40,24 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	// A holder keeps its record, so that the list of peers shows where its objects were lost.
 	for _, removesRecords := range []bool{true, false} {
 		selected := slices.DeleteFunc(slices.Clone(ids), func(id protocol.PeerID) bool { return removesRecords == (sweep.loads[id].objectCount > 0) })
-		for batch := range slices.Chunk(selected, maxRevokedIDCount) {
-			if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: batch, RemovesRecords: removesRecords}); err != nil {
-				return nil, err
-			}
+		if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: selected, RemovesRecords: removesRecords}); err != nil {
+			return nil, err
 		}
 	}
-	return revocations, nil
+	if isForced {
+		return revocations, nil
+	}
+	return revocations, a.checkRevokedLoads(ctx, ids)
+}
+
+// getEarliestTime returns the earlier of localTime and the median of the leaders' clocks.
+// The start of an absence is on the peers' clocks, so the local one alone could make it look long.
+func (s *groupSweep) getEarliestTime(localTime time.Time) (time.Time, error) {
+	if len(s.leaderTimes) == 0 {
+		return time.Time{}, protocol.NewError(protocol.CodeNoMajority, "no group reports its time, so no absence can be measured: name the peers by ID instead")
+	}
+	median := slices.Sorted(slices.Values(s.leaderTimes))[(len(s.leaderTimes)-1)/2]
+	return min(median, protocol.NewTimestamp(localTime)).GetTime(), nil
 }
 
 // ListAbsentPeers returns sorted IDs. It omits a peer that answers, which may be on the other side of a split.
@@ -53,21 +65,17 @@ func (a *Admin) ListAbsentPeers(ctx context.Context, duration time.Duration) ([]
 	if err := a.synchronizeWithSample(ctx); err != nil {
 		return nil, err
 	}
-	ids := readTable(a, func(table *directory.Table) []protocol.PeerID {
-		return table.ListAbsentPeers(protocol.NewTimestamp(time.Now().Add(-duration)))
-	})
-	err := concurrency.VisitItems(ctx, slices.Clone(ids), limitToCores(peerConcurrency), func(ctx context.Context, index int, id protocol.PeerID) error {
-		isExpired := readTable(a, func(table *directory.Table) bool {
-			record, _ := table.GetPeer(id)
-			return record.IsExpired()
-		})
-		if !isExpired {
-			if _, err := callPeer[*protocol.Done](ctx, a, id, &protocol.Ping{}); err == nil {
-				ids[index] = 0
-			}
-		}
-		return ctx.Err()
-	})
-	slices.Sort(ids)
-	return slices.DeleteFunc(ids, func(id protocol.PeerID) bool { return id == 0 }), err
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{})
+	if err != nil {
+		return nil, err
+	}
+	now, err := sweep.getEarliestTime(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	ids := sortIDs(readTable(a, func(table *directory.Table) []protocol.PeerID {
+		return table.ListAbsentPeers(protocol.NewTimestamp(now.Add(-duration)))
+	}))
+	statuses, err := a.collectPeerStatuses(ctx, ids)
+	return slices.DeleteFunc(ids, func(id protocol.PeerID) bool { return statuses[id] != nil }), err
 }

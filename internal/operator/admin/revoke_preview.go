@@ -21,7 +21,7 @@ type RevocationPreview struct {
 
 // PreviewRevocations changes nothing. Its results are in ID order.
 func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID) ([]RevocationPreview, error) {
-	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	ids = sortIDs(ids)
 	revocations, err := a.describeRevocations(ids)
 	if err = cmp.Or(a.checkAdministrator(), err); err != nil || len(ids) == 0 {
 		return nil, err
@@ -66,10 +66,7 @@ func (a *Admin) listHeldCopies(ctx context.Context, group protocol.GroupID, hold
 	if err != nil {
 		return nil, nil, false, err
 	}
-	isSelected := func(holder protocol.PeerID) bool {
-		_, found := slices.BinarySearch(holders, holder)
-		return found
-	}
+	isSelected := func(holder protocol.PeerID) bool { return containsID(holders, holder) }
 	var query protocol.ListRecords
 	loads := slices.DeleteFunc(status.Holders, func(load protocol.HolderLoad) bool { return !isSelected(load.Holder) })
 	if len(loads) == 1 {

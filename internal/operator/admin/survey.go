@@ -68,6 +68,9 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
 			return err
 		})
+	if err == nil {
+		err = a.repeatOutdatedPolls(ctx, peers, absentPeerTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +89,39 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	survey.AddVerdict()
 	return survey, nil
+}
+
+// IsReportCurrent reports whether the local directory shows no return to service since a peer's report.
+func (a *Admin) IsReportCurrent(basis ReportBasis) bool {
+	return readTable(a, func(table *directory.Table) bool {
+		record, _ := table.GetPeer(basis.peer)
+		return record.Revision <= basis.revision && table.CountAlertClears(basis.peer) == basis.alertClearCount
+	})
+}
+
+// repeatOutdatedPolls asks again each evacuated peer that may have returned to service while the survey waited for others.
+func (a *Admin) repeatOutdatedPolls(ctx context.Context, peers []Peer, absentPeerTimeout time.Duration) error {
+	isEvacuated := func(peer Peer) bool { return peer.IsEmpty && peer.State.IsEvacuating() }
+	if !slices.ContainsFunc(peers, isEvacuated) {
+		return nil
+	}
+	if err := a.RefreshDirectory(ctx); err != nil {
+		return err
+	}
+	var indexes []int
+	var outdated []Peer
+	for index, peer := range peers {
+		if isEvacuated(peer) && !a.IsReportCurrent(peer.reportBasis) {
+			record := a.getPeerRecord(peer.ID)
+			record.ID = peer.ID
+			indexes, outdated = append(indexes, index), append(outdated, readTable(a, func(table *directory.Table) Peer { return describePeer(table, record) }))
+		}
+	}
+	outdated, err := a.pollPeers(ctx, outdated, NoPollLimit, absentPeerTimeout)
+	for offset, index := range indexes {
+		peers[index] = outdated[offset]
+	}
+	return err
 }
 
 func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
@@ -140,6 +176,17 @@ func (a *Admin) listExpiredPeers() []protocol.PeerID {
 	})
 }
 
+// listUnretiredPeers returns the sorted IDs of all peers that are not retired, including the expired ones.
+func (a *Admin) listUnretiredPeers() []protocol.PeerID {
+	ids := a.listExpiredPeers()
+	for _, peer := range a.ListKnownPeers() {
+		if !peer.State.IsRetired() {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return sortIDs(ids)
+}
+
 // addExpiredHolders adds the expired peers that hold objects to a survey, and counts the other expired ones.
 func (a *Admin) addExpiredHolders(survey *Survey, loads map[protocol.PeerID]holderLoad) {
 	survey.Status.ExpiredPeerCount = readTable(a, func(table *directory.Table) int {
@@ -175,6 +222,7 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	case record.AbsentSince != 0:
 		peer.State = StateAbsent
 	}
+	peer.reportBasis = ReportBasis{peer: record.ID, revision: record.Revision, alertClearCount: table.CountAlertClears(record.ID)}
 	peer.HasReportedDanger = record.State == protocol.PeerDanger && !peer.State.IsRetired()
 	if record.AbsentSince != 0 {
 		peer.AbsentSince = record.AbsentSince.GetTime()
@@ -203,7 +251,10 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 		}
 		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
 			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
-			peer.IsReachable, peer.IsEmpty, peer.CertificateExpiry = true, status.IsEmpty, status.CertificateExpiry.GetTime()
+			peer.reportBasis.alertClearCount = peers[index].reportBasis.alertClearCount
+			// A peer that has not received its order is empty only until the next transfer.
+			peer.IsEmpty = status.IsEmpty && (status.IsEvacuating || !peer.State.IsEvacuating())
+			peer.IsReachable, peer.CertificateExpiry = true, status.CertificateExpiry.GetTime()
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
 			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
 			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount

@@ -16,13 +16,7 @@ func (a *Admin) ListUnnamedPeers() (ids []protocol.PeerID, err error) {
 	for _, credential := range credentials {
 		names[credential.ID] = credential.Name
 	}
-	ids = slices.DeleteFunc(a.listExpiredPeers(), func(id protocol.PeerID) bool { return names[id] != "" })
-	for _, peer := range a.ListKnownPeers() {
-		if names[peer.ID] == "" && !peer.State.IsRetired() {
-			ids = append(ids, peer.ID)
-		}
-	}
-	return ids, err
+	return slices.DeleteFunc(a.listUnretiredPeers(), func(id protocol.PeerID) bool { return names[id] != "" }), err
 }
 
 // IsUnusedInvitation reports whether the ID was issued for a peer that the directory lacks.

@@ -145,7 +145,10 @@ func findUnavailableGroups(s *Survey) health.Finding {
 }
 
 func findBlockedEvacuations(s *Survey) health.Finding {
-	count := countMatches(s.Peers, func(peer *Peer) bool { return peer.State == StateDanger && peer.StrandedCount > 0 })
+	count := countMatches(s.Peers, func(peer *Peer) bool {
+		// A drain order replaces the state, but not the danger.
+		return (peer.State == StateDanger || peer.IsAlerted || peer.HasReportedDanger) && peer.StrandedCount > 0
+	})
 	return reportCount(count, "unreachable peer", health.LevelFailed, "evacuation_blocked",
 		"documents remain on %s in danger",
 		"have each switched on if that is safe. For one that was seized, run 'custody revoke ID --force'")

@@ -58,7 +58,7 @@ type PeerReference struct {
 
 func (r PeerReference) String() string { return cmp.Or(r.Address, r.ID.String()) }
 
-// ParsePeerReferences parses lines that start with a peer ID or with host:port, and ignores the rest of each line.
+// ParsePeerReferences parses lines that start with a peer ID or with host:port, and ignores the rest of a line unless it names a further peer.
 // It therefore accepts lines of a bootstrap member list and rows that "custody peers" prints.
 func ParsePeerReferences(reader io.Reader) ([]PeerReference, error) {
 	var references []PeerReference
@@ -67,20 +67,30 @@ func ParsePeerReferences(reader io.Reader) ([]PeerReference, error) {
 			return nil
 		}
 		var reference PeerReference
-		second, _ := cutField(rest)
 		if strings.Contains(first, ":") {
 			reference.Address, _, err = ParseAddress(first)
 		} else {
 			reference.ID, err = protocol.ParsePeerID(first)
 		}
-		if _, idError := protocol.ParsePeerID(second); idError == nil && reference.ID != 0 ||
-			strings.Contains(second, ":") && reference.Address != "" {
-			return fmt.Errorf("%q follows %q: expected one peer per line", second, first)
+		if other := findFurtherPeer(rest, reference.Address == ""); other != "" {
+			return fmt.Errorf("%q follows %q: expected one peer per line", other, first)
 		}
 		references = append(references, reference)
 		return err
 	})
 	return references, err
+}
+
+// findFurtherPeer returns the first ID or address in text. An address may directly follow an ID, as in a row of "custody peers".
+func findFurtherPeer(text string, followsID bool) string {
+	for field, rest := cutField(text); field != ""; field, rest = cutField(rest) {
+		_, idError := protocol.ParsePeerID(strings.Trim(field, "()."))
+		if _, _, addressError := ParseAddress(strings.Trim(field, "().")); idError == nil || addressError == nil && !followsID {
+			return field
+		}
+		followsID = false
+	}
+	return ""
 }
 
 // parseLines calls parseLine with the first field and the remainder of each line that has a field.

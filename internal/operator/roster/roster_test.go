@@ -59,7 +59,10 @@ func TestParsePeerReferences(t *testing.T) {
 	checkRejectedForms(t, ParsePeerReferences, map[string]string{
 		"ab":                                `line 1: invalid ID "ab"`,
 		"00000000000000ab,00000000000000ac": "one peer per line",
-		"a:1 b:2":                           "one peer per line",
+		"00000000000000ab (Ada), 00000000000000ac (Sam)": "one peer per line",
+		"00000000000000ab (Ada), b:2 (Sam)":              "one peer per line",
+		"a:1 north b:2":                                  "one peer per line",
+		"a:1 b:2":                                        "one peer per line",
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"custody/internal/base/textfile"
+	"custody/internal/protocol"
 )
 
 const (
@@ -44,11 +45,8 @@ func collapseSpaces(text string) string { return strings.Join(strings.Fields(tex
 
 func normalizeText(text string) string { return norm.NFC.String(strings.ToLower(collapseSpaces(text))) }
 
-// punctuationReplacer reverts the substitutions of a word processor.
-var punctuationReplacer = strings.NewReplacer("‘", "'", "’", "'", "–", "-", "—", "-")
-
 // GetNameKey returns the form in which names are compared, which ignores letter case, spacing, Unicode composition and typography.
-func GetNameKey(name string) string { return punctuationReplacer.Replace(normalizeText(name)) }
+func GetNameKey(name string) string { return protocol.GetTextKey(name) }
 
 // ParseDomain returns the canonical form of a failure domain, in which letter case and spacing do not matter.
 func ParseDomain(text string) (string, error) {

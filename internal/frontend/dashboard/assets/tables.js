@@ -28,6 +28,7 @@ function createGroupWitnesses({ outage, ...group }) {
 }
 
 function createEvacuationProgress(peer, page) {
+  if (peer.is_outdated) return createLines(createBadge("not checked", "unknown"), createDetail("its last report is outdated"));
   if (peer.progress === 1) return createBadge("disk empty", "healthy");
   if (peer.empty_at) return createLines(createBadge("reported empty", "healthy"), createDetail(`${formatTime(peer.empty_at)}, no answer since`));
   if (!peer.is_reachable && !page.is_partial && peer.object_count + peer.seat_count === 0) {

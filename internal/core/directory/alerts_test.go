@@ -1,0 +1,67 @@
+package directory
+
+import (
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func createAlertTable(orders ...protocol.Order) *Table {
+	table := NewTable(testArchive)
+	table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1, Domain: "north"})
+	for _, order := range orders {
+		testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, order)))
+	}
+	return table
+}
+
+func TestClearEndsOnlyTheAlertsThatItsSignerHasSeen(t *testing.T) {
+	seen := protocol.Order{Serial: 600_000, Kind: protocol.OrderAlert, Domain: "north"}
+	clearing := createAlertTable(seen).CreateClearOrder(nil, "north")
+	if createAlertTable(seen, clearing).IsAlerted(1) || !createAlertTable(clearing, seen).IsEligible(1) {
+		t.Error("the peer is alerted after the clear order, expected it to be eligible in either order of arrival")
+	}
+	for _, unseen := range []protocol.Order{
+		{Serial: 10, Kind: protocol.OrderAlert, Domain: "north"}, {Serial: 10, Kind: protocol.OrderAlert, Peers: []protocol.PeerID{1}},
+	} {
+		for _, table := range []*Table{createAlertTable(seen, clearing, unseen), createAlertTable(unseen, clearing, seen), createAlertTable(unseen, createAlertTable().CreateClearOrder(nil, "north"))} {
+			if !table.IsAlerted(1) || table.IsEligible(1) {
+				t.Errorf("a clear order ended the alert %+v, which its signer had not seen", unseen)
+			}
+		}
+	}
+}
+
+func TestDomainAlertFollowsAPeerThatChangesItsDomain(t *testing.T) {
+	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "north", Peers: []protocol.PeerID{1, 2}, DomainPeers: []protocol.PeerID{1}})
+	table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"})
+	wasAlerted := table.IsAlerted(1)
+	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder(nil, "north"))))
+	if !wasAlerted || table.IsAlerted(1) || !table.IsAlerted(2) {
+		t.Errorf("the moved peer is alerted before and after the clear: %t, %t; the listed peer: %t; expected true, false, true", wasAlerted, table.IsAlerted(1), table.IsAlerted(2))
+	}
+}
+
+func TestDomainAlertIgnoresTypography(t *testing.T) {
+	for _, domain := range []string{"st john’s-2", "st john's–2", "st john's\u200b-2", "ST  John's-2"} {
+		table := createAlertTable()
+		table.MergePeer(protocol.PeerRecord{ID: 2, Domain: domain})
+		testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "st john's-2"})))
+		if !table.IsAlerted(2) || table.IsEligible(2) || table.IsAlerted(1) {
+			t.Errorf("the alert does not cover exactly the peer of the domain %q", domain)
+		}
+	}
+}
+
+func TestOnlyTheAuthoritySuspendsAnAdministrator(t *testing.T) {
+	a := createTestAuthority()
+	table, signer, caller := NewTable(a.archive), a.createSigner(t, 101, protocol.RoleAdministrator), protocol.Caller{ID: 101, Role: protocol.RoleAdministrator}
+	for _, suspender := range []Signer{a.createSigner(t, 102, protocol.RoleAdministrator), a.signer} {
+		testassert.RequireValue(table.MergeOrder(suspender.SignOrder(protocol.Order{Kind: protocol.OrderSuspend, Peers: []protocol.PeerID{101}})))
+		if expected := suspender.Kind == protocol.SignerAuthority; table.IsCallerRevoked(caller) != expected {
+			t.Errorf("after a suspension by signer kind %d the caller is denied: %t, expected %t", suspender.Kind, !expected, expected)
+		}
+	}
+	testassert.RequireValue(table.MergeOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}})))
+}

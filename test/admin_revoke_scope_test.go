@@ -1,0 +1,134 @@
+package test
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"custody/internal/access/profile"
+	"custody/internal/core/directory"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// listNonWitnesses returns the peers that are no witness of group 0.
+func listNonWitnesses(cluster *testcluster.Cluster) []*testcluster.Peer {
+	witnesses := cluster.GetWitnesses(0)
+	return slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
+}
+
+func killEachPeer(peers []*testcluster.Peer) {
+	for _, peer := range peers {
+		peer.Kill()
+	}
+}
+
+func startEachPeer(cluster *testcluster.Cluster, peers []*testcluster.Peer) {
+	for _, peer := range peers {
+		cluster.StartPeer(peer)
+	}
+}
+
+func TestRevokeOfAnInvitationNeedsEveryGroupAndKeepsItsPeerEmpty(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	documents := storeGeneratedDocuments(cluster, 20)
+	joiner, witnesses := testassert.RequireValue(cluster.InvitePeer()), cluster.GetWitnesses(0)
+	id := joiner.ID.String()
+	register := admin.Layout(filepath.Dir(cluster.GetAdminProfilePath())).GetRegister(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())))
+	testassert.RequireNoError(t, register.RecordCredentials(admin.Credential{ID: joiner.ID, Role: protocol.RolePeer.String(), Name: "joiner"}))
+	killEachPeer(witnesses)
+	expectOutputText(t, cluster.RunCommand("revoke", id, "--reply-timeout", "2s").ExpectExitCode(4).Stderr, "no majority")
+	expectOutputText(t, cluster.RunCommand("revoke", id, "--drain", "--reply-timeout", "1s", "--timeout", "10s").ExpectExitCode(4).Stderr, "keeps draining")
+
+	startEachPeer(cluster, append(witnesses, joiner))
+	cluster.WaitForHandoffs(2, documents.ListNames()...)
+	if status := testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), joiner.ID, protocol.GetPeerStatus{})); !status.IsEvacuating {
+		t.Errorf("the peer that joined during its revocation has status %+v, expected it to accept nothing", status)
+	}
+	cluster.RunCommand("revoke", id, "--drain").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}
+
+func TestRevokeAbsentForDrainsBeforeItRevokes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	absent := listNonWitnesses(cluster)[0]
+	cluster.StopPeer(absent)
+	waitForListedPeer(cluster, absent, "the peer is absent", func(row admin.Peer) bool { return row.State == admin.StateAbsent })
+	revocations := testassert.RequireValue(cluster.Admin.RevokeAbsentPeers(t.Context(), 1, false))
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+		drains := table.ListOrders(protocol.OrderDrain)
+		if len(revocations) != 1 || len(drains) != 1 || !slices.Contains(drains[0].Peers, absent.ID) {
+			t.Errorf("the revocations are %+v and the drain orders %+v, expected one of each for %s", revocations, drains, absent.ID)
+		}
+	})
+}
+
+func TestForcedRevokeByAddressSparesASuccessor(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	dead := listNonWitnesses(cluster)[0]
+	listPath := writeInputFile(t, "gone.txt", testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), dead.ID, protocol.GetPeerStatus{})).Record.Address)
+	expectOutputText(t, cluster.RunCommand("revoke", "--peers", listPath, "--force").ExpectExitCode(2).Stderr, "is running")
+	dead.Kill()
+	successor := testassert.RequireValue(cluster.InvitePeerAt(dead.Host))
+	cluster.StartPeer(successor)
+	waitForListedPeer(cluster, successor, "the successor is listed", func(row admin.Peer) bool { return row.IsReachable })
+	expectOutputText(t, cluster.RunCommand("revoke", "--peers", listPath, "--force").ExpectExitCode(2).Stderr, successor.ID.String())
+}
+
+func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	deputy := inviteProfile(t, cluster, "admin")
+	cluster.PausePeer(listNonWitnesses(cluster)[0])
+	revocation := make(chan testcluster.Output)
+	go func() { revocation <- cluster.RunCommand("revoke", deputy.ID.String()) }()
+	var confirmed []protocol.PeerID
+	for id := protocol.PeerID(1); cluster.RunCommand("revoke", id.String(), "--force", "--profile", deputy.Path).ExitCode == 0; id++ {
+		confirmed = append(confirmed, id)
+	}
+	(<-revocation).ExpectExitCode(0)
+	testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), cluster.GetWitnesses(0)[0].ID))
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+		if voided := slices.DeleteFunc(confirmed, table.IsRevoked); len(voided) > 0 {
+			t.Errorf("the confirmed revocations of %v are void", voided)
+		}
+	})
+}
+
+func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	deputy, stolen := inviteProfile(t, cluster, "admin"), inviteProfile(t, cluster, "writer")
+	synchronizeOrders(t, cluster)
+	others := listNonWitnesses(cluster)
+	farSide, nearSide := others[:3], append(cluster.GetWitnesses(0), others[3:]...)
+	killEachPeer(nearSide)
+	command := cluster.NewCommand("revoke", stolen.ID.String(), "--profile", deputy.Path)
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+	command.WaitForOutput().ExpectExitCode(0)
+	killEachPeer(farSide)
+	startEachPeer(cluster, nearSide)
+	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr, "cut off")
+	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", deputy.Path).ExpectExitCode(1)
+
+	startEachPeer(cluster, farSide)
+	waitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
+}
+
+func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	deputy, unlisted := inviteProfile(t, cluster, "admin"), strings.Repeat("ab", 8)
+	cluster.RunCommand("revoke", unlisted, "--force", "--ca-key", filepath.Join(t.TempDir(), "unmounted.key")).ExpectExitCode(1)
+	cluster.RunCommand("revoke", unlisted, "--force", "--profile", deputy.Path).ExpectExitCode(0)
+	expectOutputText(t, cluster.RunCommand("revoke", unlisted).ExpectExitCode(2).Stderr, "--force")
+	cluster.RunCommand("revoke", unlisted, "--force").ExpectExitCode(0)
+	cluster.RunCommand("revoke", unlisted).ExpectExitCode(0)
+}
