@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -14,15 +15,16 @@ import (
 const (
 	// maxBulkPendingSize is the size in bytes of unsent documents above which the largest batch is sent.
 	maxBulkPendingSize = 64 << 20
-	// maxBulkActiveSize bounds the bytes in running transfers.
-	maxBulkActiveSize = 64 << 20
-	// maxBulkTransferWeight lets 4 transfers of any size run at once.
-	maxBulkTransferWeight = maxBulkActiveSize / 4
+	// maxBulkSize bounds the bytes of the documents that are being encrypted, are unsent, or await their callback.
+	maxBulkSize = 128 << 20
+	// maxDocumentWeight is the most that one document counts, so that it fits beside the unsent ones.
+	maxDocumentWeight = maxBulkSize - maxBulkPendingSize
 	// writeOverhead approximates the memory of a write apart from its sealed bytes.
 	writeOverhead = 1 << 10
 )
 
 // BulkWriter stores many documents in few transfers, and keeps at most 128 MiB of them.
+// A document above 64 MiB counts as 64 MiB, and so does one above 1 MiB of unknown size while it is read.
 // It collects a batch for each witness group. Batches are fullest, and the writer fastest,
 // if names arrive in the order of Client.GetGroup. It is safe for concurrent use, and
 // each caller encrypts its own document, so use several goroutines.
@@ -46,6 +48,7 @@ type bulkBatch struct {
 type bulkWrite struct {
 	*write
 	object *sealedObject
+	weight int64 // Of the writer's capacity.
 	done   func(Info, error)
 }
 
@@ -54,7 +57,7 @@ func (b *bulkBatch) getSize() int64 { return b.GetByteCount() + int64(len(b.writ
 // NewBulkWriter returns a BulkWriter whose stores are bound to ctx. The caller must call Flush after the last Put.
 func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
 	return &BulkWriter{
-		client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkActiveSize), window: newTransferWindow(),
+		client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkSize), window: newTransferWindow(minWindowSize, minQueuedDuration),
 		pending: map[GroupID]*bulkBatch{},
 	}
 }
@@ -63,18 +66,70 @@ func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
 // done runs exactly once with the result that Client.Put would return, possibly on another
 // goroutine, and must not call the BulkWriter. If a name is put twice before Flush, either may win.
 func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done func(Info, error)) {
-	var object *sealedObject
-	err := checkName(name)
-	if err == nil {
-		object, err = b.client.sealDocument(b.ctx, name, body, &options)
-	}
+	object, weight, err := b.sealDocument(name, body, &options)
 	if err != nil {
 		done(Info{}, wrapError("put", name, err))
 		return
 	}
-	for _, ready := range b.addWrite(bulkWrite{b.client.newWrite(b.ctx, object, &options), object, done}) {
+	for _, ready := range b.addWrite(bulkWrite{b.client.newWrite(b.ctx, object, &options), object, weight, done}) {
 		b.startTransfer(ready)
 	}
+}
+
+// sealDocument acquires the capacity for a document before its temporary file grows, and for a small one afterwards.
+func (b *BulkWriter) sealDocument(name string, body io.Reader, options *PutOptions) (object *sealedObject, weight int64, err error) {
+	if err := checkName(name); err != nil {
+		return nil, 0, err
+	}
+	largeWeight := min(estimateSize(body), maxDocumentWeight)
+	// A cancellation ends the running transfers, and sealDocument reports it.
+	acquireCapacity := func(size int64) {
+		if b.capacity.Acquire(b.ctx, size) == nil {
+			weight = size
+		}
+	}
+	object, err = b.client.sealDocument(b.ctx, name, &thresholdReader{body, maxSpoolMemorySize, func() { acquireCapacity(largeWeight) }}, options)
+	var neededWeight int64
+	if err == nil {
+		neededWeight = min(object.item.Size+writeOverhead, maxDocumentWeight)
+	}
+	if weight == 0 {
+		acquireCapacity(neededWeight)
+	} else if weight > neededWeight {
+		b.capacity.Release(weight - neededWeight)
+		weight = neededWeight
+	}
+	return object, weight, err
+}
+
+// estimateSize returns MaxDocumentSize unless body tells its size.
+func estimateSize(body io.Reader) int64 {
+	switch body := body.(type) {
+	case interface{ Size() int64 }:
+		return max(body.Size(), maxSpoolMemorySize)
+	case fs.File:
+		if status, err := body.Stat(); err == nil && status.Mode().IsRegular() {
+			return max(status.Size(), maxSpoolMemorySize)
+		}
+	}
+	return MaxDocumentSize
+}
+
+// thresholdReader runs onThreshold when it has passed on more than remainingCount bytes.
+type thresholdReader struct {
+	source         io.Reader
+	remainingCount int64
+	onThreshold    func()
+}
+
+func (r *thresholdReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if r.remainingCount >= 0 {
+		if r.remainingCount -= int64(count); r.remainingCount < 0 {
+			r.onThreshold()
+		}
+	}
+	return count, err
 }
 
 // FlushGroup starts to store the pending documents of a group. Call it after the last Put for that group.
@@ -142,26 +197,27 @@ func (b *BulkWriter) takeBatch(group GroupID) *bulkBatch {
 }
 
 func (b *BulkWriter) startTransfer(ready *bulkBatch) {
-	weight := min(ready.getSize(), maxBulkTransferWeight)
-	if b.client.lifetime.Err() != nil || b.capacity.Acquire(b.ctx, weight) != nil {
-		ready.reportResults(b.ctx)
+	if b.client.lifetime.Err() != nil || b.ctx.Err() != nil || b.window.acquireSlot(b.ctx) != nil {
+		b.reportResults(ready)
 		return
 	}
-	b.window.acquireSlot()
 	b.transfers.Go(func() {
 		start, ended := time.Now(), make(chan struct{})
 		b.client.session.RunEvent(func() { b.client.operations.StoreBatch(&ready.Batch, func() { close(ended) }) })
 		_, _ = awaitValue(b.ctx, b.client, ended) // Each write reports an interruption.
 		b.window.releaseSlot(start, time.Now())
-		b.capacity.Release(weight)
-		ready.reportResults(b.ctx)
+		b.reportResults(ready)
 	})
 }
 
-func (b *bulkBatch) reportResults(ctx context.Context) {
-	for _, w := range b.writes {
-		info, err := w.waitForResult(ctx)
+// reportResults releases the capacity last, because the batch references every document until then.
+func (b *BulkWriter) reportResults(ended *bulkBatch) {
+	var weight int64
+	for _, w := range ended.writes {
+		info, err := w.waitForResult(b.ctx)
 		w.object.body.closeFile()
 		w.done(info, wrapError("put", w.object.name, err))
+		weight += w.weight
 	}
+	b.capacity.Release(weight)
 }

@@ -162,7 +162,9 @@ func (b *BulkReader) runAfterPresenceCheck(holder PeerID, reads []*bulkRead, sta
 func (b *BulkReader) startFetch(started *readBatch) {
 	b.runAfterPresenceCheck(started.destination.peer, started.reads, func() {
 		b.fetches.Go(func() error {
+			_, finishDownload := b.client.downloadWindow.startDownload(b.ctx)
 			b.fetchPrefixes(started.destination.peer, started.reads)
+			finishDownload()
 			for _, read := range started.reads {
 				b.ready <- read
 			}
@@ -243,7 +245,15 @@ func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 
 func (b *BulkReader) consumeReads() {
 	for read := range b.ready {
-		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) { return b.openRead(read) }, read.consume)
+		markReply, finishDownload := func() {}, func() {}
+		if read.version == 0 && read.refusal == nil {
+			markReply, finishDownload = b.client.downloadWindow.startDownload(b.ctx)
+		}
+		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) {
+			defer markReply()
+			return b.openRead(read)
+		}, read.consume)
+		finishDownload()
 	}
 }
 

@@ -38,7 +38,9 @@ type Client struct {
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
 
-	readAdmission readAdmission
+	readAdmission  readAdmission
+	link           linkMonitor
+	downloadWindow downloadWindow
 
 	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
@@ -114,18 +116,29 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	groupCount := connection.GetArchive().GroupCount
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
+	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
+	c.downloadWindow = downloadWindow{newTransferWindow(minDownloadWindowSize, minQueuedDownloadDuration), c.link.getReceivedByteCount}
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
 	config.Reactor, config.Table, config.Router = connection.GetCore()
 	c.operations = operation.NewClient(config)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	go func() {
-		select {
-		case <-connection.GetStopSignal():
-			c.endLifetime()
-		case <-c.lifetime.Done():
-		}
-	}()
+	go c.watchSession()
 	return c, nil
+}
+
+// watchSession samples the link until the client or its session is closed.
+func (c *Client) watchSession() {
+	for {
+		select {
+		case <-time.After(idleCheckInterval):
+			c.link.sampleSilence()
+		case <-c.session.GetStopSignal():
+			c.endLifetime()
+			return
+		case <-c.lifetime.Done():
+			return
+		}
+	}
 }
 
 // Close ends the running stores and closes the connections that Open made. It always returns nil.

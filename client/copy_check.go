@@ -21,6 +21,8 @@ const (
 	maxCheckedCopyCount = 512
 	maxActiveCheckCount = 256
 	maxRefetchCount     = 64
+	// maxCheckedHolderCount bounds the holders that are asked about a document that keeps moving.
+	maxCheckedHolderCount = 3
 	// A holder that has not replied after checkPingDelay gets a ping, which tells a slow disk from a paused process.
 	checkPingDelay  = 10 * time.Millisecond
 	checkRetryDelay = 100 * time.Millisecond
@@ -65,8 +67,10 @@ func (c *Client) newRecordChecker(ctx context.Context, record *Record) *CopyChec
 }
 
 // CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
-// if the holder has decrypted the start of the copy, or if the copy was handed off, replaced or deleted meanwhile.
-func (k *CopyChecker) CheckRecords(records []*Record) {
+// if the holder has decrypted the start of the copy, or if the document was replaced, deleted or repeatedly handed off meanwhile.
+func (k *CopyChecker) CheckRecords(records []*Record) { k.checkRecords(records, maxCheckedHolderCount) }
+
+func (k *CopyChecker) checkRecords(records []*Record, holderCount int) {
 	records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Damage != CodeOK })
 	for chunk := range slices.Chunk(records, protocol.MaxCopyRefCount) {
 		k.addHolders(chunk)
@@ -74,7 +78,13 @@ func (k *CopyChecker) CheckRecords(records []*Record) {
 	var pending sync.WaitGroup
 	k.enqueueChecks(records, &pending)
 	pending.Wait()
-	k.confirmDamage(records)
+	successors := k.confirmDamage(records)
+	if len(successors) > 0 && holderCount > 1 {
+		k.checkRecords(slices.Collect(maps.Values(successors)), holderCount-1)
+	}
+	for record, successor := range successors {
+		record.Damage = successor.Damage
+	}
 }
 
 // FindLoss returns an error that satisfies IsLoss if the witnesses know that a document is lost. It asks no holder,
@@ -237,31 +247,46 @@ func (k *CopyChecker) requestVerification(holder PeerID, request *protocol.Verif
 	}
 }
 
-// confirmDamage clears the damage of copies that are no longer current. No copy
-// becomes current twice, so any other was current when its holder could not read it.
-func (k *CopyChecker) confirmDamage(records []*Record) {
-	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
-	defer cancel()
+// confirmDamage clears the damage of copies that are no longer current, and returns the new records of those that were handed off.
+// No copy becomes current twice, so any other was current when its holder could not read it.
+func (k *CopyChecker) confirmDamage(records []*Record) map[*Record]*Record {
+	successors := map[*Record]*Record{}
+	var mutex sync.Mutex
+	var failedGroups sync.Map // Each costs one timeout.
 	var fetches errgroup.Group
 	fetches.SetLimit(maxRefetchCount)
 	for _, record := range records {
-		if record.Damage != CodeMissing && record.Damage != CodeCorrupt {
+		if record.Damage == CodeOK {
 			continue
 		}
 		fetches.Go(func() error {
-			current, err := session.CallGroup[*protocol.Record](ctx, k.client.session, record.Group, &protocol.GetRecord{Object: record.ObjectID})
+			if _, hasFailed := failedGroups.Load(record.Group); hasFailed {
+				record.Damage = CodeHolderUnreachable
+				return nil
+			}
+			current, err := callGroup[*protocol.Record](k.ctx, k.client, record.Group, &protocol.GetRecord{Object: record.ObjectID}, k.client.options.Timeout)
 			switch {
 			case GetCode(err) == CodeNotFound:
 				record.Damage = CodeOK
 			case err != nil:
 				record.Damage = CodeHolderUnreachable
-			case current.Label.Transfer != record.TransferID:
+				if GetCode(err) == CodeNoMajority {
+					failedGroups.Store(record.Group, nil)
+				}
+			case current.Label.Version != record.Version:
 				record.Damage = current.Damage
+			case current.Label.Transfer != record.TransferID:
+				successor := *record
+				successor.Holder, successor.TransferID, successor.Damage = current.GetHolder(), current.Label.Transfer, current.Damage
+				mutex.Lock()
+				defer mutex.Unlock()
+				successors[record] = &successor
 			}
 			return nil
 		})
 	}
 	_ = fetches.Wait() // A fetch returns no error.
+	return successors
 }
 
 // callResponsivePeer sends an idempotent request, and gives up early if the peer does not answer a ping.
@@ -269,8 +294,14 @@ func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pingTimer := time.AfterFunc(checkPingDelay, func() {
-		if c.checkPresence(ctx, peer, heldObject) != nil {
-			cancel()
+		for ctx.Err() == nil {
+			sentAt := time.Now()
+			if c.checkPresence(ctx, peer, heldObject) == nil {
+				return
+			}
+			if !c.downloadWindow.hasShrunkSince(sentAt) { // Otherwise the reply may wait behind this client's own downloads.
+				cancel()
+			}
 		}
 	})
 	defer pingTimer.Stop()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -99,7 +100,7 @@ func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) 
 		workers.Go(func() error {
 			if err := s.readGroup(ctx, group); err != nil {
 				s.recordFailure(err)
-				if !s.options.ContinueOnError {
+				if !s.options.ContinueOnError || s.client.CheckLink(err) != nil {
 					cancel()
 				}
 			}
@@ -131,7 +132,7 @@ func (s *scan) readGroup(ctx context.Context, group GroupID) error {
 func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.ListRecords) error {
 	var incomplete error
 	for {
-		page, err := s.readPage(ctx, group, query)
+		page, err := s.readPage(ctx, group, query, func(err error) { incomplete = cmp.Or(incomplete, err) })
 		if err != nil {
 			return err
 		}
@@ -150,20 +151,21 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 	}
 }
 
-func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListRecords) (*protocol.RecordPage, error) {
+func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListRecords, reportUnreadable func(error)) (*protocol.RecordPage, error) {
 	weight, err := s.acquireCapacity(ctx)
 	if err != nil {
 		return nil, newInterruptedError(group, err)
 	}
 	defer s.capacity.Release(weight)
+	_, finishDownload := s.client.downloadWindow.startDownload(ctx)
 	page, err := callGroup[*protocol.RecordPage](ctx, s.client, group, &query, s.client.options.Timeout)
-	if err != nil {
+	if finishDownload(); err != nil {
 		return nil, err
 	}
 	s.pageWeight.Store(min(max(int64(len(page.Records)+len(page.Directories)), minPageWeight), maxPageWeight))
-	entries, err := s.openPage(page)
-	if err != nil || len(entries) == 0 {
-		return page, err
+	entries := s.openPage(page, reportUnreadable)
+	if len(entries) == 0 {
+		return page, nil
 	}
 	if entries = s.checkEntries(entries); ctx.Err() != nil {
 		return nil, newInterruptedError(group, ctx.Err()) // The interruption is not the holders' fault.
@@ -226,47 +228,56 @@ func checkNames(group GroupID, records []protocol.Record) error {
 	return nil
 }
 
-// openPage decrypts the records of a page that have a name.
-func (s *scan) openPage(page *protocol.RecordPage) ([]Entry, error) {
+// openPage decrypts the records of a page that have a name. It omits each that it cannot, and passes the error to reportUnreadable.
+func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(error)) []Entry {
 	entries := make([]Entry, 0, len(page.Records))
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if len(sealed.Name) == 0 {
 			continue
 		}
-		name, err := s.client.keys.OpenName(sealed.Name)
-		if err != nil {
-			return nil, err
+		record, isListed, err := s.openListedRecord(sealed)
+		if id := sealed.Label.Object; err != nil {
+			reportUnreadable(classifyError(CodeCorrupt, err, "object %s cannot be listed, and 'custody rm --object-id %s' deletes it", id, id))
+		} else if isListed {
+			entries = append(entries, Entry{Record: record})
 		}
-		if !strings.HasPrefix(name, s.options.Prefix) {
-			continue
-		}
-		record, err := s.client.openRecord(name, sealed)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, Entry{Record: record})
 	}
 	s.client.session.RunEvent(func() {
 		for index := range entries {
 			s.client.operations.SuggestHolder(entries[index].ObjectID, entries[index].Holder)
 		}
 	})
-	return s.appendDirectories(entries, page.Directories)
+	return s.appendDirectories(entries, page.Directories, reportUnreadable)
 }
 
-func (s *scan) appendDirectories(entries []Entry, directories []protocol.SealedName) ([]Entry, error) {
+// openListedRecord omits a record with the name of another object. No read or delete of that name reaches it, so it is no document.
+func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListed bool, err error) {
+	name, err := s.client.keys.OpenName(sealed.Name)
+	if err != nil || !strings.HasPrefix(name, s.options.Prefix) {
+		return Record{}, false, err
+	}
+	if id := sealed.Label.Object; s.client.GetObjectID(name) != id {
+		if report := s.client.options.ReportWarning; report != nil {
+			report(fmt.Sprintf("object %s falsely claims the name %q: 'custody rm --object-id %s' deletes it", id, name, id))
+		}
+		return Record{}, false, nil
+	}
+	record, err = s.client.openRecord(name, sealed)
+	return record, err == nil, err
+}
+
+func (s *scan) appendDirectories(entries []Entry, directories []protocol.SealedName, reportUnreadable func(error)) []Entry {
 	for _, sealed := range directories {
 		if _, isYielded := s.directories.LoadOrStore(string(sealed), nil); isYielded {
 			continue
 		}
 		name, err := s.client.keys.OpenName(sealed)
 		if err != nil {
-			return nil, err
-		}
-		if strings.HasPrefix(name, s.options.Prefix) {
+			reportUnreadable(classifyError(CodeCorrupt, err, "a directory cannot be listed, and 'custody ls' names its objects"))
+		} else if strings.HasPrefix(name, s.options.Prefix) {
 			entries = append(entries, Entry{Record: Record{Info: Info{Name: name + sealing.Separator}}, IsDirectory: true})
 		}
 	}
-	return entries, nil
+	return entries
 }

@@ -74,7 +74,12 @@ func (r *sealedReader) readWhole() (prefix []byte, header *sealing.Header, err e
 	close(download.opened)
 	if prefixSize := len(prefix); err == nil && r.end <= maxSharedSize && downloads.hasFollowers(download) {
 		prefix = slices.Grow(prefix, int(r.end)-prefixSize)[:r.end]
-		_, err = io.ReadFull(r, prefix[prefixSize:])
+		for remaining := prefix[prefixSize:]; len(remaining) > 0 && err == nil; {
+			var count int
+			r.startsNewCall = true // Progress renews the timeout, as in Reader.Read.
+			count, err = io.ReadAtLeast(r, remaining, 1)
+			remaining = remaining[count:]
+		}
 	}
 	if err == nil && r.position == r.end {
 		download.version, download.sealed = r.version, prefix

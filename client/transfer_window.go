@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -8,15 +9,18 @@ import (
 const (
 	minWindowSize = 4
 	maxWindowSize = 128
-	// A transfer counts as queued if it takes longer than both minQueuedDuration and
+	// A transfer counts as queued if it takes longer than both the minQueuedDuration of its window and
 	// queuedDurationRatio times the fastest transfer so far.
 	minQueuedDuration   = 500 * time.Millisecond
 	queuedDurationRatio = 3
 )
 
-// transferWindow limits the running transfers of a BulkWriter to what the archive completes promptly.
+// transferWindow limits the running transfers to what the archive and the link complete promptly.
 // With a fixed limit, several importers queue so much work that timeouts and retries replace progress.
 type transferWindow struct {
+	minSize           float64
+	minQueuedDuration time.Duration
+
 	mutex        sync.Mutex
 	hasRoom      sync.Cond
 	size         float64
@@ -25,20 +29,38 @@ type transferWindow struct {
 	shrunkAt     time.Time // Zero until the first reduction; until then the window doubles every round.
 }
 
-func newTransferWindow() *transferWindow {
-	w := &transferWindow{size: minWindowSize}
+func newTransferWindow(minSize float64, minQueuedDuration time.Duration) *transferWindow {
+	w := &transferWindow{size: minSize, minSize: minSize, minQueuedDuration: minQueuedDuration}
 	w.hasRoom.L = &w.mutex
 	return w
 }
 
-// acquireSlot blocks until a transfer may start. Every transfer ends within its timeout, so the wait does too.
-func (w *transferWindow) acquireSlot() {
+// acquireSlot blocks until a transfer may start. After an error the caller has no slot.
+func (w *transferWindow) acquireSlot(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.hasRoom.Broadcast()
+	})()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.runningCount >= int(w.size) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		w.hasRoom.Wait()
 	}
 	w.runningCount++
+	return nil
+}
+
+// releaseIdleSlot gives up the slot of a transfer that has left the link idle.
+func (w *transferWindow) releaseIdleSlot() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.size = min(w.size+1, maxWindowSize)
+	w.runningCount--
+	w.hasRoom.Broadcast()
 }
 
 // releaseSlot records a transfer that ran from start to end.
@@ -49,9 +71,9 @@ func (w *transferWindow) releaseSlot(start, end time.Time) {
 	if w.fastest == 0 || duration < w.fastest {
 		w.fastest = duration
 	}
-	switch isQueued := duration > max(minQueuedDuration, queuedDurationRatio*w.fastest); {
+	switch isQueued := duration > max(w.minQueuedDuration, queuedDurationRatio*w.fastest); {
 	case isQueued && start.After(w.shrunkAt):
-		w.size, w.shrunkAt = max(w.size*3/4, minWindowSize), end
+		w.size, w.shrunkAt = max(w.size*3/4, w.minSize), end
 	case isQueued || !wasFull:
 	case w.shrunkAt.IsZero():
 		w.size = min(w.size+1, maxWindowSize)
@@ -60,4 +82,11 @@ func (w *transferWindow) releaseSlot(start, end time.Time) {
 	}
 	w.runningCount--
 	w.hasRoom.Broadcast()
+}
+
+// hasShrunkSince reports whether a transfer that ended after start was queued.
+func (w *transferWindow) hasShrunkSince(start time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.shrunkAt.After(start)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -12,7 +13,7 @@ func runRounds(w *transferWindow, now time.Time, capacity, roundCount int) time.
 		end := now.Add(100 * time.Millisecond * time.Duration(1+count/capacity))
 		for range count {
 			for w.runningCount < int(w.size) {
-				w.acquireSlot()
+				_ = w.acquireSlot(context.Background())
 			}
 			w.releaseSlot(now, end)
 		}
@@ -22,7 +23,7 @@ func runRounds(w *transferWindow, now time.Time, capacity, roundCount int) time.
 }
 
 func TestWindowFollowsCapacityOfArchive(t *testing.T) {
-	w := newTransferWindow()
+	w := newTransferWindow(minWindowSize, minQueuedDuration)
 	now := runRounds(w, time.Now(), 1000, 8)
 	if w.size != maxWindowSize {
 		t.Fatalf("window of an idle archive is %v, expected %d", w.size, maxWindowSize)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"custody/client"
@@ -21,8 +23,8 @@ Each document that fails is listed on stderr, and the exit code is then not 0. I
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Prefix, options.Directory = arguments[0], arguments[1]
 			job := treeJob{app: app, printSummary: app.newCopyPrinter("Wrote"), emptyErr: newEmptyPrefixError(options.Prefix)}
-			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
-				return filetree.Export(command.Context(), archive, options, tracker)
+			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
+				return filetree.Export(ctx, archive, options, tracker)
 			})
 		},
 	}

@@ -22,7 +22,7 @@ FILE gets mode 0600, and is unchanged if the command fails. With stdout and --js
 		Example: "  custody get letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Name = arguments[0]
+			options.Name, options.OpenTimeout = arguments[0], app.getTimeout(client.DefaultTimeout)
 			return runGet(command.Context(), app, options, arguments[1])
 		},
 	}
@@ -53,8 +53,8 @@ func runGet(ctx context.Context, app *application, options filetree.DownloadOpti
 	})
 }
 
-// isStdoutFile reports whether path, such as /dev/stdout, is the regular file to which stdout is redirected.
-// Replacing that file would discard what was written to it before and after the command.
+// isStdoutFile reports whether path, such as /dev/stdout, is the file or pipe of stdout, which must then get no report.
+// Replacing such a file would also discard what was written to it before and after the command.
 func (a *application) isStdoutFile(path string) bool {
 	stdout, isFile := a.stdout.Writer.(*os.File)
 	if !isFile {
@@ -62,7 +62,7 @@ func (a *application) isStdoutFile(path string) bool {
 	}
 	opened, openedErr := stdout.Stat()
 	named, namedErr := os.Stat(path)
-	return openedErr == nil && namedErr == nil && named.Mode().IsRegular() && os.SameFile(opened, named)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 func runGetToFile(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions, path string) error {
@@ -77,11 +77,11 @@ func runGetToFile(ctx context.Context, app *application, archive *client.Client,
 	if err != nil {
 		return err
 	}
-	if app.isJSON {
-		return app.printObject(newVersionReport(info))
+	if !app.isJSON {
+		app.printNotice("Wrote version %d of %s (%s) to %s.", info.Version, info.Name, units.Size(info.Size), path)
+	} else if err := app.printObject(newVersionReport(info)); err != nil { // A failure would claim that FILE is unchanged.
+		app.printNotice("warning: %s was written, but its report was not: %v", path, err)
 	}
-	// FILE may itself be stdout, as in /dev/stdout.
-	app.printNotice("Wrote version %d of %s (%s) to %s.", info.Version, info.Name, units.Size(info.Size), path)
 	return nil
 }
 

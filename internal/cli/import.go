@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"custody/client"
@@ -24,9 +26,9 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 			if err := options.Validate(); err != nil {
 				return err
 			}
-			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored")}
-			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
-				return filetree.Import(command.Context(), archive, options, tracker)
+			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored"), unfinishedExit: exitOutcomeUnknown}
+			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
+				return filetree.Import(ctx, archive, options, tracker)
 			})
 		},
 	}

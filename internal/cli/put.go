@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
+	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
 	"custody/internal/protocol"
 )
@@ -36,7 +37,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 }
 
 func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced bool) error {
-	source, err := app.openDocument(ctx, name, path)
+	source, checkSource, err := app.openDocument(ctx, name, path)
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		options.OnSent = progress.byteCount.Store
 		options.Finalize = func(attributes *client.Attributes) error {
 			progress.size.Store(attributes.Size)
-			return nil
+			return checkSource()
 		}
 		bar := app.startProgressBar(progress.getState)
 		info, err := archive.Put(ctx, name, body, options)
@@ -82,22 +83,23 @@ func guardEmptyStore(ctx context.Context, archive *client.Client, name string, r
 	return client.RequireVersion(record.Version), nil
 }
 
-// openDocument refuses an oversized file before any byte is read.
-func (a *application) openDocument(ctx context.Context, name, path string) (io.ReadCloser, error) {
+// openDocument refuses an oversized file before any byte is read. checkSource fails if the file has changed since.
+func (a *application) openDocument(ctx context.Context, name, path string) (source io.ReadCloser, checkSource func() error, err error) {
 	if path == standardStream {
-		return newInterruptibleReader(ctx, a.stdin), nil
+		return newInterruptibleReader(ctx, a.stdin), func() error { return nil }, nil
 	}
 	status, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if status.IsDir() {
-		return nil, fmt.Errorf("%s is a directory: store a tree with 'custody import'", path)
+		return nil, nil, fmt.Errorf("%s is a directory: store a tree with 'custody import'", path)
 	}
 	if err := client.ValidateSize(name, status.Size()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return os.Open(path)
+	file, err := fsutil.OpenInterruptibly(ctx, path, os.O_RDONLY, a.getTimeout(client.DefaultTimeout))
+	return file, func() error { return fsutil.CheckUnmodified(file, status) }, err
 }
 
 // newInterruptibleReader returns a reader that fails when ctx ends, even while source blocks.

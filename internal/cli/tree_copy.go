@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -65,6 +66,8 @@ type treeJob struct {
 	restarts     bool // A second run begins again instead of resuming.
 	printSummary func(filetree.Summary) error
 	emptyErr     error // The result if the source has nothing. Nil makes that a warning.
+	// unfinishedExit, if not zero, is the exit code of a job that gives up while files are under way.
+	unfinishedExit exitCode
 
 	tracker                 *filetree.Tracker
 	bar                     *progressBar
@@ -75,20 +78,34 @@ type treeJob struct {
 	code errorCode
 }
 
-func (j *treeJob) runJob(ctx context.Context, processTree func(*client.Client, *filetree.Tracker) error) error {
+func (j *treeJob) runJob(ctx context.Context, processTree func(context.Context, *client.Client, *filetree.Tracker) error) error {
 	return j.app.runWithClient(ctx, func(archive *client.Client) error {
-		j.tracker = filetree.NewTracker(j.printFailure)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		j.tracker = filetree.NewTracker(func(path string, err error) {
+			j.printFailure(path, err)
+			if linkErr := archive.CheckLink(err); linkErr != nil {
+				cancel(linkErr) // Each remaining file would wait for its own timeout.
+			}
+		})
 		j.bar = j.app.startProgressBar(j.getProgress)
-		treeErr := processTree(archive, j.tracker)
+		treeErr := processTree(ctx, archive, j.tracker)
 		j.bar.removeBar()
 
 		summary := j.tracker.GetSummary()
 		err := j.printSummary(summary)
-		switch {
+		switch cause := context.Cause(ctx); {
+		case client.GetCode(cause) == client.CodeUnreachable:
+			j.recordClass(errorCode(client.CodeUnreachable.String()), cmp.Or(j.unfinishedExit, exitRefused))
+			return newExitError(j.exit, j.code, "%w: check the network connection, and run the command again", cause)
 		case ctx.Err() != nil && j.restarts:
 			return newExitError(exitFailure, errorInterrupted, "interrupted: another run starts from the beginning, so a longer PREFIX checks a part")
 		case ctx.Err() != nil:
 			return newExitError(exitFailure, errorInterrupted, "interrupted: run the command again to resume")
+		case treeErr != nil && j.failureCount > 0:
+			code, class := classifyError(treeErr, "")
+			j.recordClass(code, class.exit)
+			return newExitError(j.exit, j.code, "%d of %d files failed, for the causes listed above. Also: %w", j.failureCount, summary.FoundCount, treeErr)
 		case treeErr != nil:
 			return treeErr
 		case j.lostCount > 0:

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"custody/client"
@@ -37,8 +39,8 @@ Each problem is listed on stderr. The exit code is 0 only if there is none, 4 if
 				return newUsageError("--against is empty, expected a directory")
 			}
 			job := treeJob{app: app, restarts: true, printSummary: app.printVerification, emptyErr: newEmptyPrefixError(options.Prefix)}
-			return job.runJob(command.Context(), func(archive *client.Client, tracker *filetree.Tracker) error {
-				return filetree.Verify(command.Context(), archive, options, tracker)
+			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
+				return filetree.Verify(ctx, archive, options, tracker)
 			})
 		},
 	}

@@ -5,6 +5,8 @@ package profile
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -31,6 +33,8 @@ type Profile struct {
 type document struct {
 	Version int `toml:"version"`
 	Profile
+	// SealingKeyCheck is the result of computeKeyCheck. Profiles of earlier releases lack it.
+	SealingKeyCheck Key `toml:"sealing_key_check,omitempty"`
 }
 
 // Load reads and validates a profile file.
@@ -55,7 +59,17 @@ func Parse(text []byte) (*Profile, error) {
 	if err := decoded.validateFields(); err != nil {
 		return nil, err
 	}
+	if len(decoded.SealingKeyCheck) > 0 && !bytes.Equal(decoded.SealingKeyCheck, decoded.computeKeyCheck()) {
+		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
+	}
 	return &decoded.Profile, nil
+}
+
+// computeKeyCheck covers what decides the object ID and the group of a name. With a wrong value, every name would seem absent.
+func (p *Profile) computeKeyCheck() Key {
+	mac := hmac.New(sha256.New, p.SealingKey)
+	fmt.Fprintf(mac, "custody v1 profile check %d", p.Archive.GroupCount)
+	return mac.Sum(nil)[:8]
 }
 
 // Encode validates the profile and returns the contents of its file.
@@ -63,7 +77,7 @@ func (p *Profile) Encode() ([]byte, error) {
 	if err := p.validateFields(); err != nil {
 		return nil, err
 	}
-	return toml.Marshal(document{Version: formatVersion, Profile: *p})
+	return toml.Marshal(document{Version: formatVersion, SealingKeyCheck: p.computeKeyCheck(), Profile: *p})
 }
 
 // Save durably replaces the file at path, with mode 0600.

@@ -83,3 +83,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestParseRefusesAChangedSealingKeyOrGroupCount(t *testing.T) {
+	text := string(testassert.RequireValue(createProfile().Encode()))
+	for original, changed := range map[string]string{"'abababab": "'bbababab", "group_count = 64": "group_count = 65"} {
+		_, err := Parse([]byte(strings.Replace(text, original, changed, 1)))
+		testassert.RequireErrorText(t, err, "sealing_key_check")
+	}
+}

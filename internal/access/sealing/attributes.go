@@ -29,6 +29,12 @@ type Attributes struct {
 	Checksums   map[string]string // Value by algorithm name. The values are stored, not verified.
 }
 
+// The range of ModifiedAt is that of RFC 3339. Any other stored time reads as the nearest limit, so that it breaks no listing.
+var (
+	minModifiedAt = time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC)
+	maxModifiedAt = time.Date(9999, time.December, 31, 23, 59, 59, 999e6, time.UTC)
+)
+
 // GetETag returns the entity tag without quotes: CustomETag if it is set, and otherwise the hexadecimal MD5.
 func (a *Attributes) GetETag() string {
 	if a.CustomETag != "" {
@@ -39,6 +45,9 @@ func (a *Attributes) GetETag() string {
 
 // SealAttributes encrypts attributes and binds them to an object. It refuses a result above MaxAttributesSize.
 func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]byte, error) {
+	if modifiedAt := attributes.ModifiedAt; modifiedAt.Before(minModifiedAt) || modifiedAt.After(maxModifiedAt) {
+		return nil, protocol.NewError(protocol.CodeInvalid, "ModifiedAt is in the year %d, expected 0 to 9999", modifiedAt.Year())
+	}
 	ciphertext := mustSucceed(k.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
 	if size := 1 + len(ciphertext); size > protocol.MaxAttributesSize {
 		return nil, protocol.NewError(protocol.CodeInvalid,
@@ -106,7 +115,7 @@ func decodeAttributes(encoded []byte) (Attributes, error) {
 	copy(a.MD5[:], decoder.readBytes(md5.Size))
 	copy(a.Fingerprint[:], decoder.readBytes(uint64(len(a.Fingerprint))))
 	size := decoder.readNumber()
-	a.Size, a.ModifiedAt = int64(size), time.UnixMilli(int64(decoder.readNumber())).UTC()
+	a.Size, a.ModifiedAt = int64(size), time.UnixMilli(min(max(int64(decoder.readNumber()), minModifiedAt.UnixMilli()), maxModifiedAt.UnixMilli())).UTC()
 	for len(decoder.rest) > 0 {
 		tag, key, value := fieldTag(decoder.readBytes(1)[0]), decoder.readString(), decoder.readString()
 		switch tag {

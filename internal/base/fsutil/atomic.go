@@ -80,7 +80,15 @@ func publishFile(path string, mode fs.FileMode, writeContents func(*os.File) err
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, removeIfPresent(temporary.Name())))
 	}
-	return SyncDirectory(directory)
+	return syncDirectoryIfPermitted(directory)
+}
+
+// syncDirectoryIfPermitted tolerates a directory in which the user may create an entry, but which the user may not open.
+func syncDirectoryIfPermitted(directory string) error {
+	if err := SyncDirectory(directory); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 func fillFile(file *os.File, mode fs.FileMode, writeContents func(*os.File) error) error {
@@ -118,8 +126,7 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 		return err
 	}
 	for _, created := range absent {
-		// A user may be allowed to create an entry in a directory, but not to open it.
-		if err := SyncDirectory(filepath.Dir(created)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := syncDirectoryIfPermitted(filepath.Dir(created)); err != nil {
 			return err
 		}
 	}

@@ -69,11 +69,44 @@ func (h *Holder) updateUnlabelledSpace() {
 func (h *Holder) ReportDamage(id protocol.GroupID, damage protocol.Code, refs []protocol.CopyRef) {
 	for _, ref := range refs {
 		if held := h.inventory.findCopy(id, ref); held != nil && !held.isObsolete() && held.state != stateDamaged {
-			held.setState(stateDamaged)
-			held.damage, h.damage.suspected[held] = damage, true
-			h.damage.timer.RunWithin(0)
+			h.suspectCopy(held, damage)
 		}
 	}
+	if len(refs) > 0 {
+		h.saveSuspicions()
+	}
+}
+
+// saveSuspicions keeps a restart from hiding damage that a reader has been told of.
+func (h *Holder) saveSuspicions() {
+	unreported := getRefs(h.listDamagedCopies(func(held *heldCopy) bool { return !held.isAbsent && !held.isReported }))
+	if record := &h.damage.record; !slices.Equal(record.SuspectedCopies, unreported) {
+		record.SuspectedCopies = unreported
+		h.store.SaveDamageRecord(*record)
+	}
+}
+
+// restoreSuspicions reads the copies again that were suspected before the restart.
+func (h *Holder) restoreSuspicions() {
+	for _, ref := range h.damage.record.SuspectedCopies {
+		if held := h.findCopy(ref); held != nil {
+			h.suspectCopy(held, protocol.CodeCorrupt)
+		}
+	}
+}
+
+func (h *Holder) suspectCopy(held *heldCopy, damage protocol.Code) {
+	held.setState(stateDamaged)
+	held.damage, h.damage.suspected[held] = damage, true
+	h.damage.timer.RunWithin(0)
+}
+
+// GetKnownDamage returns the damage that reads have shown in a copy, or CodeOK. isSuspected tells that a second read is still due.
+func (h *Holder) GetKnownDamage(ref protocol.CopyRef) (damage protocol.Code, isSuspected bool) {
+	if held := h.findCopy(ref); held != nil && held.state == stateDamaged && !held.isAbsent {
+		return held.damage, h.damage.suspected[held]
+	}
+	return protocol.CodeOK, false
 }
 
 // sendDamageReports has the group mark damaged copies, so that operators can list them.
@@ -145,6 +178,7 @@ func (h *Holder) verifyDamagedCopies() {
 		h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
 			d.isVerifying = false
 			h.applyVerification(copies, readable)
+			h.saveSuspicions()
 			h.updateUnlabelledSpace()
 			if len(d.suspected) > 0 {
 				d.timer.RunWithin(0)

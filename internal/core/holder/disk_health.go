@@ -14,6 +14,8 @@ type DamageRecord struct {
 	// The damage that existed at that time does not count again after a restart.
 	ClearedCopies     []protocol.CopyRef
 	ClearedLabelCount int
+	// SuspectedCopies have failed a read that their group does not know of yet.
+	SuspectedCopies []protocol.CopyRef `json:",omitempty"`
 }
 
 // IsDiskDamaging reports whether the peer must accept nothing and hand off its intact copies.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"custody/internal/core/reactor"
@@ -77,6 +78,13 @@ func (s *requestServer) handleVerifyCopies(request reactor.Request, query *proto
 			}
 			absent := &protocol.AbsentCopies{}
 			for index, ref := range query.Copies {
+				// The probe reads only the start of a copy.
+				damage, isSuspected := s.Holder.GetKnownDamage(ref)
+				if codes[index] == protocol.CodeOK && isSuspected {
+					reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is reading object %s again after a failed read", s.reactor.Self, ref.Object))
+					return
+				}
+				codes[index] = cmp.Or(codes[index], damage)
 				if codes[index] != protocol.CodeOK {
 					absent.Copies = append(absent.Copies, ref)
 				}

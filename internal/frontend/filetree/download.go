@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"custody/client"
 	"custody/internal/base/fsutil"
@@ -25,20 +26,31 @@ type DownloadOptions struct {
 	Name    string
 	ViaPeer client.PeerID
 	NoWait  bool
+	// OpenTimeout limits the wait for the reader of a FIFO.
+	OpenTimeout time.Duration
 	// OnProgress, if not nil, receives the number of bytes read and the size of the document.
 	OnProgress func(byteCount, size int64)
 }
 
 // DownloadFile durably replaces a file with a document. After a failure the file is unchanged.
-// A path that names a device or a pipe is written directly.
+// A path that names a device, a pipe or an inherited descriptor is written directly.
 func DownloadFile(ctx context.Context, archive *client.Client, options DownloadOptions, path string) (client.Info, error) {
+	if descriptor, err := fsutil.OpenInheritedDescriptor(path); err != nil {
+		return client.Info{}, err
+	} else if descriptor != nil {
+		return downloadAndClose(ctx, archive, options, descriptor)
+	}
 	status, err := os.Stat(path)
 	switch {
 	case err != nil:
 	case status.IsDir():
 		return client.Info{}, fmt.Errorf("%s is a directory, expected a file name", path)
 	case !status.Mode().IsRegular():
-		return downloadToDevice(ctx, archive, options, path)
+		device, err := fsutil.OpenInterruptibly(ctx, path, os.O_WRONLY, options.OpenTimeout)
+		if err != nil {
+			return client.Info{}, err
+		}
+		return downloadAndClose(ctx, archive, options, device)
 	default:
 		if path, err = filepath.EvalSymlinks(path); err != nil {
 			return client.Info{}, err
@@ -49,13 +61,9 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 	})
 }
 
-func downloadToDevice(ctx context.Context, archive *client.Client, options DownloadOptions, path string) (client.Info, error) {
-	device, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return client.Info{}, err
-	}
-	info, err := DownloadStream(ctx, archive, options, device)
-	return info, errors.Join(err, device.Close())
+func downloadAndClose(ctx context.Context, archive *client.Client, options DownloadOptions, destination *os.File) (client.Info, error) {
+	info, err := DownloadStream(ctx, archive, options, destination)
+	return info, errors.Join(err, destination.Close())
 }
 
 // DownloadStream writes a document to destination. After a failure destination has a prefix of one version.

@@ -3,7 +3,6 @@ package filetree
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +45,10 @@ type exporter struct {
 	paths       *pathClaims // Nil if the file system distinguishes letter case.
 	syncs       *sharedSync // Nil if each file needs its own fsync.
 	directories sync.Map    // The paths below root of the directories that lead to an exported entry.
+	// realDirectories has the paths below root that were found to be directories, and no symbolic links.
+	realDirectories sync.Map
+	// temporaryLookalikes has the paths of the documents that are named like a temporary file.
+	temporaryLookalikes sync.Map
 }
 
 // Export writes each document below a prefix to its relative path in a directory, which it creates if necessary.
@@ -56,6 +58,12 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	if err := fsutil.CreateDirectory(options.Directory, directoryMode); err != nil {
 		return err
 	}
+	var err error
+	if options.Directory, err = resolveDirectory(options.Directory); err != nil {
+		return err
+	}
+	isOnlyExport, release := fsutil.ShareDirectory(options.Directory)
+	defer release()
 	root, err := os.OpenRoot(options.Directory)
 	if err != nil {
 		return err
@@ -80,7 +88,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.Close()
 	job.syncs.drainQueue()
-	return cmp.Or(ctx.Err(), job.syncDirectories(), err)
+	return cmp.Or(ctx.Err(), job.finishDirectories(ctx.Err() == nil && err == nil && isOnlyExport()), err)
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
@@ -124,8 +132,8 @@ func (j *exporter) checkSkipped(ctx context.Context, records []*client.Record) {
 // exportDocument queues the read of a document or records its outcome, unless its file is up to date.
 func (j *exporter) exportDocument(ctx context.Context, record client.Record) (isUpToDate bool) {
 	path, isDirectory, err := getLocalPath(record.Name[len(j.Prefix):], record.Size)
-	if err == nil && !isDirectory && j.paths != nil {
-		err = j.paths.claimPath(path)
+	if err == nil && !isDirectory {
+		err = j.claimPath(path)
 	}
 	switch {
 	case err != nil:
@@ -141,6 +149,34 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 		j.queueDownload(ctx, record, path)
 	}
 	return false
+}
+
+// claimPath fails if another document may have the same file.
+func (j *exporter) claimPath(path string) error {
+	if temporaryNamePattern.MatchString(filepath.Base(path)) {
+		j.temporaryLookalikes.Store(path, nil)
+	}
+	if err := j.checkDirectory(filepath.Dir(path)); err != nil || j.paths == nil {
+		return err
+	}
+	return j.paths.claimPath(path)
+}
+
+// checkDirectory fails if a symbolic link leads to a directory below root, whose files would then have two paths.
+func (j *exporter) checkDirectory(path string) error {
+	if _, isKnown := j.realDirectories.Load(path); isKnown || path == "." {
+		return nil
+	}
+	if err := j.checkDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	status, err := j.root.Lstat(path)
+	if err == nil && status.Mode()&fs.ModeSymlink != 0 {
+		return fmt.Errorf("%s is a symbolic link, which is not followed: replace it by a directory", filepath.Join(j.Directory, path))
+	} else if err == nil {
+		j.realDirectories.Store(path, nil)
+	}
+	return nil
 }
 
 func (j *exporter) hasConflict(path string) bool {
@@ -167,11 +203,17 @@ func (j *exporter) addParents(path string) {
 	}
 }
 
-func (j *exporter) syncDirectories() error {
+// finishDirectories makes the names of the files durable.
+func (j *exporter) finishDirectories(removesLeftovers bool) error {
 	var workers errgroup.Group
 	workers.SetLimit(exportWorkerCount)
 	for path := range j.directories.Range {
-		workers.Go(func() error { return fsutil.SyncDirectory(filepath.Join(j.Directory, path.(string))) })
+		workers.Go(func() error {
+			if removesLeftovers {
+				j.removeLeftovers(path.(string))
+			}
+			return fsutil.SyncDirectory(filepath.Join(j.Directory, path.(string)))
+		})
 	}
 	return workers.Wait()
 }
@@ -191,18 +233,32 @@ func getLocalPath(relative string, size int64) (path string, isDirectory bool, e
 	return path, isDirectory, nil
 }
 
+// isUnchanged reports whether the file durably has the contents of a document. Another program may have written it without an fsync.
 func (j *exporter) isUnchanged(path string, info client.Info) bool {
 	status, err := j.root.Lstat(path)
 	if err != nil || !status.Mode().IsRegular() || status.Size() != info.Size {
 		return false
 	}
 	isEqual, _ := matchFile(j.archive, info, j.root.Open, path)
-	return isEqual
+	return isEqual && j.syncFile(path) == nil
+}
+
+func (j *exporter) syncFile(path string) (err error) {
+	for _, flag := range []int{os.O_RDONLY, os.O_WRONLY} { // Windows synchronizes only a file that is open for writing.
+		var file *os.File
+		if file, err = j.root.OpenFile(path, flag, 0); err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if !errors.Is(err, fs.ErrPermission) {
+			break
+		}
+	}
+	return err
 }
 
 // ignoresLetterCase tests the output directory. If it cannot, the result is true, which at worst refuses a document.
 func (j *exporter) ignoresLetterCase() bool {
-	const probePath = ".custody-case.partial"
+	probePath := drawTemporaryPath(".")
 	probe, err := j.createFile(probePath)
 	if err != nil {
 		return true
@@ -212,19 +268,16 @@ func (j *exporter) ignoresLetterCase() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// queueDownload makes the contents of a file durable before they get their name. syncDirectories makes the name durable.
+// queueDownload makes the contents of a file durable before they get their name. finishDirectories makes the name durable.
 func (j *exporter) queueDownload(ctx context.Context, record client.Record, path string) {
-	// The temporary name depends only on path, so the next run reuses what a killed one left behind.
-	digest := sha256.Sum256([]byte(path))
-	temporaryPath := filepath.Join(filepath.Dir(path), fmt.Sprintf(".custody-%x.partial", digest[:12]))
-	isDurable := false
+	temporaryPath, isDurable := drawTemporaryPath(path), false
 	readListedDocument(ctx, j.archive, j.reader, record, func(reader *client.Reader) (err error) {
 		isDurable, err = j.writeFile(temporaryPath, reader)
 		return err
 	}, func(info client.Info, err error) {
 		finish := func(err error) {
 			if err == nil {
-				err = j.renameFile(temporaryPath, path)
+				err = j.renameFile(temporaryPath, path, info)
 			}
 			if err != nil {
 				_ = j.root.Remove(temporaryPath)
@@ -245,7 +298,7 @@ func (j *exporter) writeFile(path string, reader *client.Reader) (isDurable bool
 		return false, err
 	}
 	if _, err = reader.WriteTo(file); err == nil {
-		err = j.root.Chtimes(path, time.Time{}, getModificationTime(reader.Info))
+		err = fsutil.SetModificationTime(filepath.Join(j.Directory, path), getModificationTime(reader.Info))
 	}
 	if err == nil && !j.syncs.acceptsFile(file, reader.Size) {
 		isDurable, err = true, file.Sync()
@@ -253,8 +306,11 @@ func (j *exporter) writeFile(path string, reader *client.Reader) (isDurable bool
 	return isDurable, errors.Join(err, file.Close())
 }
 
-func (j *exporter) renameFile(temporaryPath, path string) error {
-	if j.hasConflict(path) { // The file was created during the download.
+func (j *exporter) renameFile(temporaryPath, path string, info client.Info) error {
+	if _, err := j.root.Lstat(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if j.hasConflict(path) && !j.isUnchanged(path, info) { // The file was created during the download.
 		return errFileConflict
 	}
 	return j.root.Rename(temporaryPath, path)

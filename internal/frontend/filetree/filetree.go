@@ -5,10 +5,14 @@
 package filetree
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"custody/client"
+	"custody/internal/base/fsutil"
 )
 
 // normalizePrefix makes a prefix denote a directory. The empty prefix denotes the whole archive.
@@ -26,5 +30,46 @@ func matchFile(archive *client.Client, info client.Info, openFile func(string) (
 		return false, err
 	}
 	defer file.Close()
-	return archive.MatchContents(info, file)
+	status, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	isEqual, err := archive.MatchContents(info, file)
+	if err == nil {
+		err = fsutil.CheckUnmodified(file, status)
+	}
+	return isEqual && err == nil, err
+}
+
+// resolveDirectory returns a path without symbolic links. filepath.Join would take "link/.." for ".".
+func resolveDirectory(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	if status, err := os.Stat(resolved); err != nil || status.IsDir() {
+		return resolved, err
+	}
+	return "", fmt.Errorf("%s is not a directory", path)
+}
+
+// openWalkedFile opens a regular file below a result of resolveDirectory. It fails if a symbolic link has since replaced a part of path.
+func openWalkedFile(path string) (*os.File, error) {
+	listed, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
+	errReplaced := fmt.Errorf("%s or a directory above it was replaced during the import, and a symbolic link is not followed", path)
+	if !listed.Mode().IsRegular() {
+		return nil, errReplaced
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := file.Stat()
+	if resolved, _ := filepath.EvalSymlinks(path); err != nil || resolved != path || !os.SameFile(listed, opened) {
+		return nil, errors.Join(errReplaced, err, file.Close())
+	}
+	return file, nil
 }

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 )
 
@@ -59,7 +61,11 @@ type importer struct {
 // Import stores each regular file below a directory under the prefix and its relative path.
 // It reports the failure of a file to tracker and continues. An error means that it stopped early.
 func Import(ctx context.Context, archive *client.Client, options ImportOptions, tracker *Tracker) error {
-	if err := options.Validate(); err != nil {
+	err := options.Validate()
+	if err == nil {
+		options.Directory, err = resolveDirectory(options.Directory)
+	}
+	if err != nil {
 		return err
 	}
 	options.Prefix = normalizePrefix(options.Prefix)
@@ -78,7 +84,7 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 			return err
 		})
 	}
-	err := workers.Wait()
+	err = workers.Wait()
 	job.writer.Flush()
 	return errors.Join(err, ctx.Err())
 }
@@ -165,7 +171,7 @@ func (j *importer) collectRecords(relatives []string, records iter.Seq2[client.R
 
 // importFile queues a file, or records why it is not stored.
 func (j *importer) importFile(ctx context.Context, relative string, stored storedDocuments) error {
-	file, err := os.Open(j.getLocalPath(relative))
+	file, err := openWalkedFile(j.getLocalPath(relative))
 	if err != nil {
 		return err
 	}
@@ -180,7 +186,8 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 	}
 	isEqual := false
 	if record != nil && record.Size == status.Size() {
-		if isEqual, err = j.archive.MatchContents(record.Info, io.NewSectionReader(file, 0, record.Size+1)); err != nil {
+		isEqual, err = j.archive.MatchContents(record.Info, io.NewSectionReader(file, 0, record.Size+1))
+		if err = cmp.Or(err, fsutil.CheckUnmodified(file, status)); err != nil {
 			return err
 		}
 	}
@@ -193,6 +200,7 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	default:
 		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
+		options.Finalize = func(*client.Attributes) error { return fsutil.CheckUnmodified(file, status) }
 		j.writer.Put(name, file, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
 	}
 	return nil
@@ -226,7 +234,7 @@ func (j *importer) compareWithConcurrentStore(ctx context.Context, relative stri
 	record, err := j.archive.Stat(ctx, j.Prefix+relative)
 	isEqual := false
 	if err == nil {
-		isEqual, err = matchFile(j.archive, record.Info, os.Open, j.getLocalPath(relative))
+		isEqual, err = matchFile(j.archive, record.Info, openWalkedFile, j.getLocalPath(relative))
 	}
 	switch {
 	case err != nil:

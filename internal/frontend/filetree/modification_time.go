@@ -1,7 +1,8 @@
 package filetree
 
 import (
-	"fmt"
+	"math/big"
+	"regexp"
 	"time"
 
 	"custody/client"
@@ -11,18 +12,25 @@ import (
 // Attributes.ModifiedAt stays the time of the store, because S3's conditions on dates need it to grow with each version.
 const modificationTimeKey = "mtime"
 
+var (
+	decimalSecondsPattern = regexp.MustCompile(`^[-+]?\d{1,18}(\.\d*)?$`)
+	nanosecondsPerSecond  = big.NewInt(int64(time.Second))
+)
+
+// encodeModificationTime uses no time.Duration, which ends at 292 years.
 func encodeModificationTime(modifiedAt time.Time) map[string]string {
-	sign, elapsed := "", modifiedAt.Sub(time.Unix(0, 0))
-	if elapsed < 0 {
-		sign, elapsed = "-", elapsed.Abs()
-	}
-	return map[string]string{modificationTimeKey: fmt.Sprintf("%s%d.%09d", sign, elapsed/time.Second, elapsed%time.Second)}
+	seconds := big.NewRat(int64(modifiedAt.Nanosecond()), int64(time.Second))
+	return map[string]string{modificationTimeKey: seconds.Add(seconds, big.NewRat(modifiedAt.Unix(), 1)).FloatString(9)}
 }
 
 // getModificationTime returns the time of the store if the document has no other.
 func getModificationTime(info client.Info) time.Time {
-	if elapsed, err := time.ParseDuration(info.Metadata[modificationTimeKey] + "s"); err == nil {
-		return time.Unix(0, 0).Add(elapsed)
+	text := info.Metadata[modificationTimeKey]
+	if !decimalSecondsPattern.MatchString(text) {
+		return info.ModifiedAt
 	}
-	return info.ModifiedAt
+	exact, _ := new(big.Rat).SetString(text)
+	total := new(big.Int).Mul(exact.Num(), nanosecondsPerSecond)
+	seconds, nanoseconds := total.Div(total, exact.Denom()).DivMod(total, nanosecondsPerSecond, new(big.Int))
+	return time.Unix(seconds.Int64(), nanoseconds.Int64())
 }

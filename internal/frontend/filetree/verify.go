@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"custody/client"
 	"custody/internal/protocol"
@@ -32,8 +33,9 @@ type verifier struct {
 // to tracker and continues. An error means that it stopped early or that the listing was incomplete.
 func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, tracker *Tracker) error {
 	if options.Directory != "" {
-		if status, err := os.Stat(options.Directory); err != nil || !status.IsDir() {
-			return cmp.Or(err, fmt.Errorf("%s is not a directory", options.Directory))
+		var err error
+		if options.Directory, err = resolveDirectory(options.Directory); err != nil {
+			return err
 		}
 	}
 	options.Prefix = normalizePrefix(options.Prefix)
@@ -93,7 +95,7 @@ func (j *verifier) compareWithFile(info client.Info) (Outcome, error) {
 		isEqual, err = matchFile(j.archive, info, os.Open, path)
 	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ENAMETOOLONG):
 		return OutcomeExtra, nil
 	case err != nil:
 		return OutcomeFailed, err

@@ -16,7 +16,7 @@ import (
 // RecordedCopy describes a current or a kept copy.
 type RecordedCopy struct {
 	ID         string          `json:"id"`   // The object ID, a dot and the version.
-	Name       string          `json:"name"` // Empty if no record has it.
+	Name       string          `json:"name"` // Empty if no record has a readable name that belongs to the object.
 	Holder     protocol.PeerID `json:"holder"`
 	SealedSize int64           `json:"sealed_size" table:"size"`
 
@@ -26,15 +26,18 @@ type RecordedCopy struct {
 // DescribeRecords decrypts the names of records.
 func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, error) {
 	keys, err := sealing.NewKeys(a.profile.SealingKey)
+	if err != nil {
+		return nil, err
+	}
 	copies := make([]RecordedCopy, len(records))
-	for index := 0; err == nil && index < len(records); index++ {
+	for index := range records {
 		record, label := &records[index], records[index].Label
 		copies[index] = RecordedCopy{ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef()}
-		if len(record.Name) > 0 {
-			copies[index].Name, err = keys.OpenName(record.Name)
+		if name, err := keys.OpenName(record.Name); err == nil && keys.GetObjectID(name) == label.Object {
+			copies[index].Name = name
 		}
 	}
-	return copies, err
+	return copies, nil
 }
 
 func (a *Admin) listRecordedCopies(ctx context.Context, group protocol.GroupID, query protocol.ListRecords, isSelected func(holder protocol.PeerID) bool) ([]RecordedCopy, error) {

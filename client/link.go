@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// The downlink is idle if it has delivered fewer than idleByteCount bytes in the last idleCheckInterval.
+	idleByteCount     = 16 << 10
+	idleCheckInterval = time.Second
+
+	minDownloadWindowSize = 2
+	// A download counts as queued if its first reply takes longer. Much more would make pings and requests time out.
+	minQueuedDownloadDuration = time.Second
+)
+
+// linkMonitor tells when a client has last received anything.
+type linkMonitor struct {
+	getReceivedByteCount func() uint64
+
+	mutex      sync.Mutex
+	byteCount  uint64
+	receivedAt time.Time // When byteCount was first seen.
+}
+
+// sampleSilence returns for how long no byte has arrived. The result is only as precise as the calls are frequent.
+func (m *linkMonitor) sampleSilence() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if count := m.getReceivedByteCount(); count != m.byteCount || m.receivedAt.IsZero() {
+		m.byteCount, m.receivedAt = count, time.Now()
+	}
+	return time.Since(m.receivedAt)
+}
+
+// CheckLink returns an error with CodeUnreachable if failure, the result of a call, may be due to a dead link: no peer has
+// sent anything for Options.Timeout. A caller with many further documents can then stop, instead of waiting for each timeout.
+func (c *Client) CheckLink(failure error) error {
+	if class := getErrorClass(failure); (errors.Is(class, ErrRefused) || errors.Is(class, ErrOutcomeUnknown)) && c.link.sampleSilence() >= c.options.Timeout {
+		return protocol.NewError(CodeUnreachable, "no peer has answered for %s", c.options.Timeout)
+	}
+	return nil
+}
+
+// downloadWindow limits the pages and documents that the listings and BulkReaders of a client request at a time to what
+// its downlink delivers promptly. More would delay the replies to its own pings, and healthy peers would seem unreachable.
+type downloadWindow struct {
+	*transferWindow
+	getReceivedByteCount func() uint64
+}
+
+// startDownload waits for a slot. The caller must call markReply when the first reply has arrived, and finish in any case.
+// A download loses its slot while the link is idle, because it then waits for a peer, and must not delay others.
+func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish func()) {
+	if w.acquireSlot(ctx) != nil {
+		return func() {}, func() {}
+	}
+	startedAt, finished := time.Now(), make(chan struct{})
+	var repliedAt time.Time // May be read once finished is closed.
+	byteCount := w.getReceivedByteCount()
+	go func() {
+		for {
+			select {
+			case <-finished:
+				w.releaseSlot(startedAt, repliedAt)
+				return
+			case <-time.After(idleCheckInterval):
+			}
+			previousCount := byteCount
+			if byteCount = w.getReceivedByteCount(); byteCount-previousCount < idleByteCount {
+				w.releaseIdleSlot()
+				return
+			}
+		}
+	}()
+	markReply = sync.OnceFunc(func() { repliedAt = time.Now() })
+	return markReply, func() { markReply(); close(finished) }
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// downloadPages returns the longest time for one of 200 pages of 256 KiB, which share a link of bytesPerSecond.
+// stalledCount earlier downloads get no reply.
+func downloadPages(t *testing.T, bytesPerSecond int64, stalledCount int) (longest, total time.Duration) {
+	const pageSize, packetSize = 256 << 10, 8 << 10
+	var receivedByteCount atomic.Uint64
+	window := downloadWindow{newTransferWindow(minDownloadWindowSize, minQueuedDownloadDuration), receivedByteCount.Load}
+	for range stalledCount {
+		_, finish := window.startDownload(t.Context())
+		defer finish()
+	}
+	link, durations, begin := make(chan struct{}, 1), make(chan time.Duration, 200), time.Now()
+	var downloads sync.WaitGroup
+	for range cap(durations) {
+		downloads.Go(func() {
+			_, finish := window.startDownload(t.Context())
+			defer finish()
+			startedAt := time.Now()
+			for range pageSize / packetSize {
+				link <- struct{}{}
+				time.Sleep(packetSize * time.Second / time.Duration(bytesPerSecond))
+				receivedByteCount.Add(packetSize)
+				<-link
+			}
+			durations <- time.Since(startedAt)
+		})
+	}
+	downloads.Wait()
+	for range cap(durations) {
+		longest = max(longest, <-durations)
+	}
+	return longest, time.Since(begin)
+}
+
+func TestDownloadsDoNotQueueOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if longest, _ := downloadPages(t, 2e6/8, 0); longest > DefaultTimeout/3 {
+			t.Errorf("a page took %s at 2 Mbit/s, expected at most %s", longest, DefaultTimeout/3)
+		}
+	})
+}
+
+func TestStalledDownloadsDoNotBlockOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, total := downloadPages(t, 100e6, minDownloadWindowSize); total > 3*idleCheckInterval {
+			t.Errorf("the pages took %s beside stalled downloads, expected at most %s", total, 3*idleCheckInterval)
+		}
+	})
+}

@@ -1,0 +1,8 @@
+# `import` stored another directory
+
+- **Found by:** An independent tester of the command line and the Go package.
+- **Symptom:** With `link/../scans` as the directory, `import` and `verify` used an unrelated one and exited with 0.
+- **Cause:** `filepath.Join` removes `link/..` without looking at the link.
+- **Fix:** All three tree commands resolve their directory first.
+- **Cost:** None.
+- **Test:** `TestTreeCommandsResolveALinkBeforeItsParent`.

@@ -1,0 +1,213 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"custody/test/testassert"
+	"custody/test/testcluster"
+	"custody/test/testdisk"
+)
+
+func startSmallCluster(t *testing.T, usesProxy bool) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, UsesProxy: usesProxy})
+}
+
+// startSlowCommand returns once the command has begun to write a file that matches pattern, other than those in known.
+func startSlowCommand(t *testing.T, command *testcluster.Command, pattern string, known ...os.FileInfo) (started os.FileInfo) {
+	testassert.RequireNoError(t, command.Start())
+	testcluster.WaitUntil(t, "the download has begun", func(context.Context) error {
+		for _, path := range testassert.RequireValue(filepath.Glob(pattern)) {
+			if status, err := os.Stat(path); err == nil && status.Size() > 0 && (len(known) == 0 || !os.SameFile(status, known[0])) {
+				started = status
+				return nil
+			}
+		}
+		return errors.New("there is no temporary file")
+	})
+	return started
+}
+
+func TestOverlappingExportsPublishOnlyCompleteFiles(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, true), t.TempDir()
+	documents := testcluster.GenerateDocuments("b", 1, 8<<20)
+	cluster.PutDocuments(documents)
+	cluster.LimitUplink(cluster.GetHolder("b/0"), 2e6)
+	first, second := cluster.NewCommand("export", "b", destination), cluster.NewCommand("export", "b", destination)
+	pattern := filepath.Join(destination, "*.partial")
+	firstFile := startSlowCommand(t, first, pattern)
+	testassert.RequireNoError(t, first.Process.Signal(syscall.SIGSTOP))
+	startSlowCommand(t, second, pattern, firstFile)
+	testassert.RequireNoError(t, second.Process.Kill())
+	second.WaitForOutput()
+	testassert.RequireNoError(t, first.Process.Signal(syscall.SIGCONT))
+	first.WaitForOutput().ExpectExitCode(0)
+	expectFileTree(t, destination, testcluster.Documents{"0": documents["b/0"]}) // The killed run's file is gone too.
+}
+
+func TestExportWritesNoTwoDocumentsToOneFile(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, false), t.TempDir()
+	cluster.PutDocuments(testcluster.Documents{"b/1974/a": []byte("first"), "b/latest/a": []byte("second")})
+	testassert.RequireNoError(t, errors.Join(os.Mkdir(filepath.Join(destination, "1974"), 0o700), os.Symlink("1974", filepath.Join(destination, "latest"))))
+	expectTreeSummary(t, cluster.RunCommand("export", "b", destination, "--overwrite", "--json"), 1, treeSummary{CopiedCount: 1, FailedCount: 1})
+	expectFileTree(t, filepath.Join(destination, "1974"), testcluster.Documents{"a": []byte("first")})
+}
+
+func TestExportKeepsADocumentThatIsNamedLikeATemporaryFile(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, false), t.TempDir()
+	const name = ".custody-ca978112ca1bbdcafac231b3.partial" // Earlier releases used it for the path "a".
+	files := testcluster.Documents{"a": make([]byte, 8<<20), name: []byte("leftover")}
+	cluster.PutDocuments(testcluster.Documents{"b/a": files["a"], "b/" + name: files[name]})
+	cluster.RunCommand("export", "b", destination, "--overwrite").ExpectExitCode(0)
+	expectFileTree(t, destination, files)
+}
+
+func TestExportSynchronizesAnUnchangedFile(t *testing.T) {
+	t.Parallel()
+	strace, cluster := findTool(t, "strace"), startSmallCluster(t, false)
+	destination, tracePath := t.TempDir(), filepath.Join(t.TempDir(), "trace")
+	cluster.PutDocuments(testcluster.Documents{"b/0001.tif": []byte("contents")})
+	writeFileTree(t, destination, testcluster.Documents{"0001.tif": []byte("contents")})
+	command := cluster.NewCommand("export", "b", destination)
+	command.Path, command.Args = strace, append([]string{strace, "-f", "-y", "-o", tracePath, "-e", "trace=fsync"}, command.Args...)
+	command.WaitForOutput().ExpectExitCode(0)
+	if trace := testassert.RequireValue(os.ReadFile(tracePath)); !regexp.MustCompile(`fsync\(\d+<[^>]*0001.tif>`).Match(trace) {
+		t.Errorf("the file got no fsync:\n%s", trace)
+	}
+}
+
+func TestTreeCommandsResolveALinkBeforeItsParent(t *testing.T) {
+	t.Parallel()
+	cluster, root := startSmallCluster(t, false), t.TempDir()
+	expected := testcluster.Documents{"meant": []byte("contents")}
+	writeFileTree(t, root, testcluster.Documents{"disk/tools/script": nil, "disk/scans/meant": expected["meant"], "scans/other": nil})
+	testassert.RequireNoError(t, os.Symlink("disk/tools", filepath.Join(root, "tools")))
+	cluster.RunCommand("import", root+"/tools/../scans", "b").ExpectExitCode(0)
+	cluster.RunCommand("verify", "b", "--against", root+"/tools/../scans").ExpectExitCode(0)
+	cluster.RunCommand("export", "b", root+"/tools/../output").ExpectExitCode(0)
+	expectFileTree(t, filepath.Join(root, "disk/output"), expected)
+}
+
+func TestImportFollowsNoLinkThatReplacesAFileAfterTheWalk(t *testing.T) {
+	t.Parallel()
+	cluster, source, outside := startSmallCluster(t, false), t.TempDir(), t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"file": nil, "directory/file": nil})
+	writeFileTree(t, outside, testcluster.Documents{"file": []byte("secret")})
+	witnesses := cluster.GetWitnesses(0)[:2]
+	cluster.PausePeers(witnesses...)
+	command := cluster.NewCommand("import", source, "b", "--json")
+	testassert.RequireNoError(t, command.Start())
+	time.Sleep(4 * time.Second) // The import has walked the tree, and waits for the records.
+	for name, target := range map[string]string{"file": filepath.Join(outside, "file"), "directory": outside} {
+		testassert.RequireNoError(t, errors.Join(os.RemoveAll(filepath.Join(source, name)), os.Symlink(target, filepath.Join(source, name))))
+	}
+	for _, witness := range witnesses {
+		cluster.ResumePeer(witness)
+	}
+	expectTreeSummary(t, command.WaitForOutput(), 1, treeSummary{FailedCount: 2})
+}
+
+func TestFileThatChangesDuringItsReadIsNotStored(t *testing.T) {
+	t.Parallel()
+	cluster, source := startSmallCluster(t, false), t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"scan": make([]byte, 128<<20)})
+	path := filepath.Join(source, "scan")
+	file := testassert.RequireValue(os.OpenFile(path, os.O_WRONLY, 0))
+	defer file.Close()
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = file.WriteAt([]byte("saved"), 0)
+		}
+	}()
+	for _, arguments := range [][]string{{"import", source, "b"}, {"put", "b/scan", path}} {
+		expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(1).Stderr, "changed while it was read")
+	}
+	cluster.RunCommand("stat", "b/scan").ExpectExitCode(3)
+}
+
+func TestImportRepairsADocumentThatVerifyHasJustReportedAsLost(t *testing.T) {
+	t.Parallel()
+	for _, restartsHolder := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restart=%t", restartsHolder), func(t *testing.T) {
+			t.Parallel()
+			cluster, source := startSmallCluster(t, false), t.TempDir()
+			const size = 200 << 20
+			writeFileTree(t, source, testcluster.Documents{"scan": make([]byte, size)})
+			cluster.RunCommand("import", source, "b").ExpectExitCode(0)
+			holder := cluster.GetHolder("b/scan")
+			stored := listPeerCopies(t, holder)[0]
+			flipFileBit(t, stored.Path, stored.Offset+size-1000)
+			cluster.RunCommand("verify", "b").ExpectExitCode(1)
+			if restartsHolder {
+				cluster.WaitUntil("the holder has saved its suspicion", func(context.Context) error {
+					_, err := os.Stat(filepath.Join(holder.DataDirectory, "damage"))
+					return err
+				})
+				cluster.RestartPeer(holder)
+			}
+			expectTreeSummary(t, cluster.RunCommand("import", source, "b", "--json"), 0, treeSummary{CopiedCount: 1})
+		})
+	}
+}
+
+func TestVerifyCountsANameThatNoFileCanHaveAsExtra(t *testing.T) {
+	t.Parallel()
+	cluster, source := startSmallCluster(t, false), t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"letter": nil})
+	cluster.PutDocuments(testcluster.Documents{"b/letter": nil, "b/letter/note": nil, "b/" + strings.Repeat("x", 256): nil})
+	expectOutputText(t, cluster.RunCommand("verify", "b", "--against", source).ExpectExitCode(0).Stdout, "2 extra")
+}
+
+func TestIncompleteListingDoesNotHideAPermanentFailure(t *testing.T) {
+	t.Parallel()
+	cluster, source := testcluster.Start(t, testcluster.Options{PeerCount: 12, PausesRotation: true}), t.TempDir()
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 100, 10))
+	for index := range 100 {
+		writeFileTree(t, source, testcluster.Documents{fmt.Sprint(index): nil})
+	}
+	cluster.PausePeers(cluster.GetWitnesses(0)[:2]...)
+	expectOutputText(t, cluster.RunCommand("export", "b", source, "--timeout", "6s").ExpectExitCode(1).Stderr, "listing is incomplete", "files failed")
+}
+
+func TestTreeKeepsModificationTimesOfOtherCenturies(t *testing.T) {
+	t.Parallel()
+	cluster, disk := startSmallCluster(t, false), testdisk.MountTmpfs(t, 1<<20)
+	source, destination := filepath.Join(disk.Path, "source"), filepath.Join(disk.Path, "destination")
+	times := map[string]time.Time{"1650": time.Date(1650, 1, 2, 3, 4, 5, 6000, time.UTC), "2300": time.Date(2300, 1, 2, 3, 4, 5, 6000, time.UTC)}
+	for name, modifiedAt := range times {
+		writeFileTree(t, source, testcluster.Documents{name: nil})
+		stamp := syscall.Timespec{Sec: modifiedAt.Unix(), Nsec: int64(modifiedAt.Nanosecond())}
+		testassert.RequireNoError(t, syscall.UtimesNano(filepath.Join(source, name), []syscall.Timespec{stamp, stamp}))
+	}
+	cluster.RunCommand("import", source, "b").ExpectExitCode(0)
+	cluster.RunCommand("export", "b", destination).ExpectExitCode(0)
+	for name, expected := range times {
+		if actual := testassert.RequireValue(os.Stat(filepath.Join(destination, name))).ModTime(); !actual.Equal(expected) {
+			t.Errorf("%s has the modification time %s, expected %s", name, actual, expected)
+		}
+	}
+}
+
+func TestExportEndsSoonAfterItsLinkHasFailed(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, true), t.TempDir()
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1500, 70<<10))
+	for _, peer := range cluster.GetPeers() {
+		cluster.LimitUplink(peer, 2e6)
+	}
+	command := cluster.NewCommand("export", "b", destination, "--timeout", "5s")
+	startSlowCommand(t, command, filepath.Join(destination, "[0-9]*"))
+	cluster.CutOffClients()
+	expectOutputText(t, command.WaitForOutput().ExpectExitCode(4).Stderr, "no peer has answered for 5s")
+}
