@@ -79,7 +79,7 @@ func TestRecoverGroupFromSurvivorThatLacksCommits(t *testing.T) {
 	if !slices.Equal(plan.Survivors, []protocol.PeerID{survivor.ID}) || plan.FoundObjectCount != len(documents) || plan.Generation != 1 {
 		t.Fatalf("the dry run reported %+v, expected survivor %s, %d objects and generation 1", plan, survivor.ID, len(documents))
 	}
-	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if report.IsResumed || report.AdoptedCount != len(documents) || report.UnrecoveredCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected a new generation that adopted %d objects", report, len(documents))
 	}
@@ -91,7 +91,7 @@ func TestRecoverGroupWithoutSurvivors(t *testing.T) {
 	cluster, documents := startRecoveryCluster(t)
 	witnesses := cluster.GetWitnesses(0)
 	destroyPeers(cluster, witnesses...)
-	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if len(report.Survivors) != 0 || report.AdoptedCount != len(documents) || report.NamelessCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected no survivor and %d named objects", report, len(documents))
 	}
@@ -109,7 +109,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			holder.Kill()
 			destroyPeers(cluster, destroyed...)
 
-			report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+			report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 			if report.IsOpen || report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
 				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
 			}
@@ -123,7 +123,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			expectRefusal("papers/absent")
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
-			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss")
+			report = runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount && report.AdoptedCount != 0 {
 				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects, or none if its leader was first", report, absentCount)
 			}
@@ -186,7 +186,7 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	cluster, documents := startRecoveryCluster(t)
 	stale, current, destroyed := loseGroupAfterOverwrite(cluster, documents)
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4)
 	path := writeInputFile(t, "document", "third version")
 	expectUnrecovered(t, cluster, "get", "papers/0", path)
 	expectUnrecovered(t, cluster, "put", "papers/0", path)
@@ -196,14 +196,14 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	stale.Kill()
 	cluster.StartPeer(current)
 	var report admin.RecoveryReport
-	testassert.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--json").Stdout), &report))
+	testassert.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--json").Stdout), &report))
 	if !report.IsOpen || len(report.UnreachablePeers) > 0 {
 		t.Fatalf("the second run reported %+v, expected an open group that has asked every peer", report)
 	}
 	cluster.ExpectDocuments(testcluster.Documents{"papers/0": documents["papers/0"]})
 	cluster.StartPeer(stale)
 	if !report.IsFinished { // The names of the documents on that peer are still unread.
-		cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+		cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	}
 	discardOverwrittenVersion(t, cluster)
 	expectWorkingArchive(t, cluster, documents, destroyed...)
@@ -215,11 +215,11 @@ func TestRecoverGroupThatAcceptsStaleCopiesAdoptsNewerOnesLater(t *testing.T) {
 	original := testcluster.Documents{"papers/0": documents["papers/0"]}
 	stale, current, destroyed := loseGroupAfterOverwrite(cluster, documents)
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0", "--accept-stale").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-stale").ExpectExitCode(4)
 	cluster.ExpectDocuments(original)
 	expectUnrecovered(t, cluster, "stat", "papers/absent")
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	discardOverwrittenVersion(t, cluster)
 	expectWorkingArchive(t, cluster, documents, destroyed...)
 }
@@ -231,7 +231,7 @@ func TestRecoverGroupRefusesDocumentWhoseNewestCopyIsUnreadable(t *testing.T) {
 	testassert.RequireNoError(t, os.Truncate(filepath.Join(current.DataDirectory, "copies", "objects.v1"), 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 }
 
@@ -240,10 +240,10 @@ func TestRecoverGroupFinishesOnceAnAskedHolderIsRevoked(t *testing.T) {
 	cluster, documents := startRecoveryCluster(t)
 	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4)
 	destroyPeers(cluster, current)
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	cluster.RunCommand("get", "papers/0", "-", "--timeout", "2s").ExpectExitCode(4)
 }
 
@@ -259,13 +259,13 @@ func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
 		t.Fatalf("a recovery without a majority that is not revoked has the error code %q, expected unreachable", code)
 	}
 	destroyPeers(cluster, witnesses[1:3]...)
-	report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+	report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 	if report.IsOpen || !slices.Equal(report.UnreachableWitnesses, []protocol.PeerID{witnesses[0].ID}) {
 		t.Fatalf("the recovery reported %+v, expected a closed group that awaits witness %s", report, witnesses[0].ID)
 	}
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.StartPeer(witnesses[0])
-	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-loss", "--json"))
+	report = testcluster.ParseJSON[admin.RecoveryReport](waitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss", "--json"))
 	if report.Generation != 1 || len(report.UnreachableWitnesses) > 0 {
 		t.Fatalf("the recovery reported %+v, expected generation 1 with no awaited witness", report)
 	}
@@ -282,7 +282,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 	exitCodes := make([]int, runCount)
 	for index := range exitCodes {
 		runs.Go(func() {
-			exitCodes[index] = cluster.RunCommand("recover-group", "0", "--accept-loss", "--timeout", "1m").ExitCode
+			exitCodes[index] = cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss", "--timeout", "1m").ExitCode
 		})
 	}
 	runs.Wait()
@@ -298,7 +298,7 @@ func TestConcurrentRecoveriesOfOneGroupFoundEachGenerationOnce(t *testing.T) {
 		}
 	}
 	if !slices.Contains(exitCodes, 0) { // The runs may have split the grants.
-		cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+		cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	} else if len(bootstrapMembers) == 0 {
 		t.Fatalf("no log names a bootstrap member, although the exit codes are %v", exitCodes)
 	}
@@ -320,7 +320,7 @@ func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
 		testassert.RequireNoError(t, errors.Join(os.Remove(directoryPath), os.WriteFile(directoryPath, []byte("damaged"), 0o600)))
 		cluster.StartPeer(peer)
 	}
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.Generation != 2 {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.Generation != 2 {
 		t.Fatalf("the recovery reported %+v, expected generation 2", report)
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)

@@ -249,7 +249,7 @@ func TestFlippedBitInEachWitnessLogLeavesSurvivors(t *testing.T) {
 		return nil
 	})
 	cutPowerAndDamage(cluster, func(witness *testcluster.Peer) { flipFileBit(t, getWitnessLogPath(witness), int64(findEntry(witness))) })
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0"); len(report.Survivors) != 5 {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes"); len(report.Survivors) != 5 {
 		t.Errorf("the recovery had the survivors %v, expected 5", report.Survivors)
 	}
 	cluster.ExpectDocuments(documents)
@@ -301,7 +301,7 @@ func TestDangerEndsAfterARecoveryFindsALabelWithoutBytes(t *testing.T) {
 	lost := listPeerCopies(t, holder)[0]
 	testassert.RequireNoError(t, os.Truncate(lost.Path, 0))
 	destroyPeers(cluster, cluster.GetWitnesses(0)...)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	expectOutputText(t, runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(1).Stdout, lost.Label.Object.String())
 	runOnPeerDirectory(cluster, holder, "danger", "--discard-damaged").ExpectExitCode(0)
 }
@@ -314,13 +314,13 @@ func TestRecoveryWaitsForAPeerWithADamagedLabel(t *testing.T) {
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(current), bytes.Repeat([]byte{0xff}, len(labels)), 0o600))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
-	expectOutputText(t, cluster.RunCommand("recover-group", "0").ExpectExitCode(4).Stderr, current.ID.String(), "damaged labels")
+	expectOutputText(t, cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4).Stderr, current.ID.String(), "damaged labels")
 	cluster.RunCommand("get", "papers/0", "-", "--timeout", "2s").ExpectExitCode(4)
 
 	current.Kill()
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(current), labels, 0o600))
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	cluster.ExpectDocuments(documents)
 }
 

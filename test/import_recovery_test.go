@@ -20,7 +20,7 @@ func TestImportIntoARecoveringGroupReplacesNothing(t *testing.T) {
 			holder := cluster.GetHolder("scans/0001.tif")
 			holder.Kill()
 			destroyPeers(cluster, cluster.GetWitnesses(0)[survivorCount:]...)
-			cluster.RunCommand("recover-group", "0", "--accept-stale").ExpectExitCode(4)
+			cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-stale").ExpectExitCode(4)
 			for _, source := range []string{other, original} {
 				output := cluster.RunCommand("import", source, "scans", "--json")
 				if summary := testcluster.ParseJSON[treeSummary](output); summary.CopiedCount > 0 || output.ExitCode == 0 {
@@ -31,7 +31,7 @@ func TestImportIntoARecoveringGroupReplacesNothing(t *testing.T) {
 
 			// Once the document is known to be lost, its own contents need no flag.
 			destroyPeers(cluster, holder)
-			cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+			cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 			expectTreeSummary(t, cluster.RunCommand("import", original, "scans", "--json"), 0, treeSummary{CopiedCount: 1})
 			cluster.ExpectDocuments(testcluster.Documents{"scans/0001.tif": []byte("first box")})
 		})

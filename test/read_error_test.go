@@ -28,7 +28,7 @@ func TestRecoverGroupAdoptsCopyThatIsListedDuringReadError(t *testing.T) {
 	witnesses := cluster.GetWitnesses(0)
 	destroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.AdoptedCount != len(documents) {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the recovery reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
@@ -46,12 +46,12 @@ func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsUnresponsive(t *testi
 	unresponsive.Kill()
 	destroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
 		t.Fatalf("the recovery reported %+v, expected no adopted object, and the holders as not asked", report)
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
 	cluster.StartPeer(unresponsive)
-	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.AdoptedCount != len(documents) {
+	if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	expectWorkingArchive(t, cluster, documents, witnesses...)

@@ -31,7 +31,7 @@ func TestRevokeAbsentForRefusesPeerThatAClosedGroupAwaits(t *testing.T) {
 	cluster, documents := startPausedGroup(t, 1)
 	stale, current, _ := loseGroupAfterOverwrite(cluster, documents)
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4)
 	waitForListedPeer(cluster, current, "the holder is absent", func(row admin.Peer) bool { return row.State == admin.StateAbsent && !row.AbsentSince.IsZero() })
 	expectOutputText(t, cluster.RunCommand("revoke", "--absent-for", "1ms").ExpectExitCode(4).Stderr, "recovering")
 	previews := testcluster.ParseJSONLines[admin.RevocationPreview](cluster.RunCommand("revoke", "--absent-for", "1ms", "--force", "--dry-run", "--json").ExpectExitCode(0))
@@ -50,7 +50,7 @@ func TestRecoverGroupPrintsChoicesAndWorksWithoutAnAbsentHolder(t *testing.T) {
 	holder := cluster.GetHolder("papers/0")
 	holder.Kill()
 	destroyPeers(cluster, cluster.GetWitnesses(0)[1:]...)
-	choices := runReportCommand[recoveryOutput](t, cluster, 4, "recover-group", "0").Choices
+	choices := runReportCommand[recoveryOutput](t, cluster, 4, "recover-group", "0", "--accept-lost-writes").Choices
 	if len(choices) != 3 {
 		t.Fatalf("the choices are %+v, expected 3", choices)
 	}
@@ -61,7 +61,7 @@ func TestRecoverGroupPrintsChoicesAndWorksWithoutAnAbsentHolder(t *testing.T) {
 	}
 	expectOutputText(t, cluster.RunCommand("revoke", holder.ID.String(), "--dry-run").ExpectExitCode(0).Stdout, "papers/0")
 
-	cluster.RunCommand("recover-group", "0", "--accept-stale", "--accept-loss").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-stale", "--accept-loss").ExpectExitCode(4)
 	if response := startGateway(t, cluster.GetClientProfilePath()).sendRequest("GET", "/papers?list-type=2", ""); response.status != 200 {
 		t.Errorf("ListObjects has status %d: %s", response.status, response.body)
 	}
@@ -90,7 +90,7 @@ func TestRecoverGroupWithSurvivorKeepsTheLastReadableVersion(t *testing.T) {
 	for _, peer := range []*testcluster.Peer{witnesses[0], stale, current} {
 		cluster.StartPeer(peer)
 	}
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	cluster.RunCommand("get", "papers/0", "-").ExpectExitCode(4)
 	expectOrphanedCopy(t, cluster, stale, documents["papers/0"])
 }
@@ -103,7 +103,7 @@ func TestSalvageOfUnreadableCopyKeepsTheLastReadableVersion(t *testing.T) {
 	destroyPeers(cluster, current)
 	testassert.RequireNoError(t, os.Truncate(listPeerCopies(t, current)[0].Path, 0))
 	cluster.StartPeer(stale)
-	cluster.RunCommand("recover-group", "0").ExpectExitCode(4)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4)
 	cluster.StartPeer(current)
 	cluster.RunCommand("salvage", current.ID.String()).ExpectExitCode(1)
 	cluster.RunCommand("get", "papers/0", "-").ExpectExitCode(4)

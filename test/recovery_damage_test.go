@@ -82,7 +82,7 @@ func expectOrphanedCopy(t *testing.T, cluster *testcluster.Cluster, peer *testcl
 	if !slices.ContainsFunc(report.Findings, func(found admin.Finding) bool { return found.Kind == admin.FindingUndecided && found.Peer == peer.ID }) {
 		t.Errorf("the audit has the findings %+v, expected an undecided copy on %s", report.Findings, peer.ID)
 	}
-	kept := runReportCommand[recoveryOutput](t, cluster, 0, "recover-group", "0", "--accept-loss").KeptCopies
+	kept := runReportCommand[recoveryOutput](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss").KeptCopies
 	index := slices.IndexFunc(kept, func(listed admin.RecordedCopy) bool { return listed.Holder == peer.ID })
 	if index < 0 {
 		t.Fatalf("the recovery lists %+v, expected a kept copy on %s", kept, peer.ID)
@@ -119,7 +119,7 @@ func TestRecoverGroupKeepsTheIntactOfTwoCopies(t *testing.T) {
 	corruptCurrentCopy(t, cluster, "papers/0", 150_000)
 	destroyPeers(cluster, witnesses...)
 	cluster.StartPeer(sender)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	expectRescue(t, cluster, documents, witnesses...)
 }
 
@@ -131,7 +131,7 @@ func recoverWithUnmountedHolder(t *testing.T, cluster *testcluster.Cluster, dest
 	copiesPath := filepath.Join(holder.DataDirectory, "copies")
 	testassert.RequireNoError(t, os.Rename(copiesPath, copiesPath+".unmounted"))
 	cluster.StartPeer(holder)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	holder.Kill()
 	testassert.RequireNoError(t, errors.Join(os.RemoveAll(copiesPath), os.Rename(copiesPath+".unmounted", copiesPath)))
 	cluster.StartPeer(holder)
@@ -169,7 +169,7 @@ func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
 	testassert.RequireNoError(t, os.Truncate(listPeerCopies(t, current)[0].Path, 0))
 	cluster.StartPeer(stale)
 	cluster.StartPeer(current)
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	expectOrphanedCopy(t, cluster, stale, first)
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.RunCommand("danger", "--wait", "--data-dir", current.DataDirectory).ExpectExitCode(1)
@@ -187,7 +187,7 @@ func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
 	corruptCurrentCopy(t, cluster, "papers/0", 10)
 	destroyPeers(cluster, cluster.GetWitnesses(0)...)
 	for range 2 {
-		if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-loss"); report.NamelessCount != 1 {
+		if report := runReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.NamelessCount != 1 {
 			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
 		}
 	}
@@ -224,7 +224,7 @@ func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
 	destroyed := slices.DeleteFunc(cluster.GetWitnesses(0), func(peer *testcluster.Peer) bool { return peer == witnesses[0] })
 	destroyPeers(cluster, destroyed...)
 	cluster.StartPeer(witnesses[0])
-	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 
 	if output := cluster.RunCommand("ls", "papers/").ExpectExitCode(4); !strings.Contains(output.Stdout, "unrecovered") {
 		t.Errorf("ls printed %q, expected an unrecovered row", output.Stdout)
@@ -246,7 +246,7 @@ func TestRecoverGroupWithoutSurvivorOrHolderConfirmsNoAbsenceUntilTheLossIsAccep
 	destroyed := append(cluster.GetWitnesses(0), holder)
 	destroyPeers(cluster, destroyed...)
 	for range 2 {
-		report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0")
+		report := runReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 		if !report.IsOpen || len(report.LostHolders) != len(destroyed) || !slices.Contains(report.LostHolders, holder.ID) {
 			t.Fatalf("the recovery reported %+v, expected an open group that lacks holder %s", report, holder.ID)
 		}
@@ -256,6 +256,6 @@ func TestRecoverGroupWithoutSurvivorOrHolderConfirmsNoAbsenceUntilTheLossIsAccep
 	added := testcluster.GenerateDocuments("added", 1, 100)
 	cluster.PutDocuments(added)
 	cluster.ExpectDocuments(added)
-	cluster.RunCommand("recover-group", "--all", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "--all", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	cluster.RunCommand("stat", "papers/0").ExpectExitCode(3)
 }

@@ -111,7 +111,7 @@ func TestRecoverAllGroupsAfterMassLoss(t *testing.T) {
 	}
 	loss.RunCommand(revocation...).ExpectExitCode(0)
 	logProgress("revoke has ended")
-	summary := testcluster.ParseJSON[recoverySummary](loss.RunCommand("recover-group", "--all", "--json"))
+	summary := testcluster.ParseJSON[recoverySummary](loss.RunCommand("recover-group", "--all", "--accept-lost-writes", "--json"))
 	logProgress("recover-group has ended: %d groups healthy, %d rebuilt, %d of them finished, %d blocked",
 		summary.HealthyCount, len(summary.Groups)-summary.BlockedCount, summary.FinishedCount, summary.BlockedCount)
 	if first := summary.Groups[0]; first.Group != 0 || first.State == "blocked" {
@@ -133,7 +133,7 @@ func TestRecoverAllGroupsAfterMassLoss(t *testing.T) {
 	for _, peer := range loss.asleep {
 		loss.ResumePeer(peer)
 	}
-	waitForExitCode(t, loss.Cluster, 0, "recover-group", "--all", "--accept-loss")
+	waitForExitCode(t, loss.Cluster, 0, "recover-group", "--all", "--accept-lost-writes", "--accept-loss")
 	for _, record := range loss.records {
 		if slices.Contains(loss.lost, loss.GetPeer(record.Holder)) {
 			delete(loss.documents, record.Name)
@@ -149,7 +149,7 @@ func TestRecoverAllGroupsRebuildsNothingInASplit(t *testing.T) {
 	documents := storeGeneratedDocuments(cluster, 100)
 	cutOff := cluster.GetWitnesses(0)
 	cluster.PausePeers(cutOff...)
-	summary := runReportCommand[recoverySummary](t, cluster, 4, "recover-group", "--all", "--accept-loss")
+	summary := runReportCommand[recoverySummary](t, cluster, 4, "recover-group", "--all", "--accept-lost-writes", "--accept-loss")
 	if summary.BlockedCount == 0 || summary.BlockedCount != len(summary.Groups) {
 		t.Fatalf("the recovery reported %+v, expected only healthy and blocked groups", summary)
 	}
@@ -157,7 +157,7 @@ func TestRecoverAllGroupsRebuildsNothingInASplit(t *testing.T) {
 		cluster.ResumePeer(peer)
 	}
 	cluster.ExpectDocuments(documents)
-	if summary = testcluster.ParseJSON[recoverySummary](waitForExitCode(t, cluster, 0, "recover-group", "--all", "--json")); summary.HealthyCount != 8 {
+	if summary = testcluster.ParseJSON[recoverySummary](waitForExitCode(t, cluster, 0, "recover-group", "--all", "--accept-lost-writes", "--json")); summary.HealthyCount != 8 {
 		t.Fatalf("the recovery reported %+v, expected 8 healthy groups", summary)
 	}
 	cluster.RunCommand("recover-group").ExpectExitCode(2)

@@ -85,7 +85,7 @@ func TestRevokedPeersThatReturnFormNoSecondArchive(t *testing.T) {
 	killAndRevokePeers(cluster, lost...)
 	for group := range witnesses {
 		if survivors := slices.DeleteFunc(witnesses[group], func(peer *testcluster.Peer) bool { return slices.Contains(lost, peer) }); len(survivors) < 3 {
-			cluster.RunCommand("recover-group", fmt.Sprint(group)) // The exit code tells whether documents were lost.
+			cluster.RunCommand("recover-group", fmt.Sprint(group), "--accept-lost-writes") // The exit code tells whether documents were lost.
 		}
 	}
 	documents := testcluster.Documents{}
@@ -186,7 +186,7 @@ func TestSalvageRescuesCopiesWhoseRecordsWereLost(t *testing.T) {
 	documents := storeGeneratedDocuments(cluster, 20)
 	holder, held := findLargestHolder(cluster, documents)
 	killAndRevokePeers(cluster, append(cluster.GetWitnesses(0), holder)...)
-	cluster.RunCommand("recover-group", "0")
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes")
 	cluster.RunCommand("get", held[0], "-").ExpectExitCode(4)
 	cluster.StartPeer(holder)
 	if result := runReportCommand[admin.SalvageResult](t, cluster, 0, "salvage", holder.ID.String()); result.AdoptedCount != len(held) {
@@ -194,7 +194,7 @@ func TestSalvageRescuesCopiesWhoseRecordsWereLost(t *testing.T) {
 	}
 	waitForCopyCount(cluster, holder, 0)
 	cluster.ExpectDocuments(documents)
-	cluster.RunCommand("recover-group", "--all", "--accept-loss").ExpectExitCode(0)
+	cluster.RunCommand("recover-group", "--all", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	requireText(t, "the listing", cluster.RunCommand("ls").ExpectExitCode(0).Stdout, held[0])
 }
 

@@ -17,14 +17,19 @@ import (
 const (
 	defaultRecoveryTimeout           = 30 * time.Minute
 	errorGroupIsAlive      errorCode = "group_is_alive"
+	errorWritesMayBeLost   errorCode = "writes_may_be_lost"
 )
 
 func newRecoverGroupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover-group ID|--all [--dry-run] [--accept-stale] [--accept-loss]",
+		Use:   "recover-group ID|--all [--dry-run] [--accept-lost-writes] [--accept-stale] [--accept-loss]",
 		Short: "Rebuild groups whose majority is gone for good",
 		Long: `Rebuild a group from its freshest surviving replica and the copies on all disks. Use it only if a majority of
 the group's witnesses will never return, and revoke those first. During a network split, wait instead.
+
+The lost witnesses may have acknowledged writes that no survivor knows, and a recovery can undo those. So the command
+changes nothing, and exits with 4, unless it gets --accept-lost-writes. First make sure that the revoked witnesses are
+switched off: while they are cut off together with a client, they still answer it.
 
 Rotation and evacuation resume at once. The group refuses all reads and writes, and the exit code is 4, until every
 peer has been asked or is revoked. The group asks a returning peer, and opens, by itself. Until then the command
@@ -39,6 +44,8 @@ A copy that is not served, and not known to be refused, deleted or overwritten, 
 	var options recovery.Options
 	selectsAll := command.Flags().Bool("all", false, "rebuild every lost group, and list those that cannot be rebuilt with the reason")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "report what survives, and change nothing")
+	command.Flags().BoolVar(&options.AcceptsLostWrites, "accept-lost-writes", false,
+		"start a recovery, although it may undo the deletes, overwrites and refusals that only the lost witnesses knew")
 	command.Flags().BoolVar(&options.AcceptsStale, "accept-stale", false,
 		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false,
@@ -85,6 +92,11 @@ func describeObstacle(result recovery.Result) error {
 	switch {
 	case errors.Is(result.Err, recovery.ErrGroupIsAlive):
 		return newExitError(exitFailure, errorGroupIsAlive, "%w", result.Err)
+	case errors.Is(result.Err, recovery.ErrWritesMayBeLost):
+		return newExitError(exitRefused, errorWritesMayBeLost,
+			"%w. Nothing was changed. A deleted or overwritten document may return, a refused store may be served, and a retried write may apply twice. "+
+				"Revoked witnesses that still run can answer a client that is cut off with them, so make sure that they are switched off. "+
+				"Then repeat the command with --accept-lost-writes", result.Err)
 	case result.Err != nil || result.IsFinished || result.IsDryRun:
 		return result.Err
 	case len(result.UnreachableWitnesses) > 0:

@@ -152,7 +152,7 @@ func (r *record) findWrittenGroups(period interval) map[client.GroupID]bool {
 // recoverAllGroups repeats the command until a run satisfies isExpected or the grace period ends, and returns the last run.
 func (p *massLossPhase) recoverAllGroups(ctx context.Context, isExpected func(massRecoveryRun) bool, flags ...string) massRecoveryRun {
 	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
-		result := p.runCommand(ctx, nil, append([]string{"recover-group", "--all", "--reply-timeout", "2s"}, flags...)...)
+		result := p.runCommand(ctx, nil, append([]string{"recover-group", "--all", "--accept-lost-writes", "--reply-timeout", "2s"}, flags...)...)
 		run := massRecoveryRun{exitCode: result.exitCode}
 		_ = json.Unmarshal(result.stdout, &run) // A run that fails early has no report.
 		for _, group := range run.Groups {

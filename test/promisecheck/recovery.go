@@ -236,7 +236,7 @@ func (e *experiment) startNeedlessRecoveries(period context.Context, groups []cl
 
 func (e *experiment) recoverGroup(ctx context.Context, group client.GroupID) recoveryRun {
 	run := recoveryRun{Group: group, interval: interval{Start: e.history.getNow()}}
-	result := e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--reply-timeout", "1s")
+	result := e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--accept-lost-writes", "--reply-timeout", "1s")
 	run.End, run.ExitCode, run.IsInterrupted = e.history.getNow(), result.exitCode, result.exitCode == -1 && ctx.Err() != nil
 	for _, output := range [][]byte{result.stdout, result.stderr} {
 		_ = json.Unmarshal(output, &run) // One has the report or the error, and the other the error or nothing.

@@ -21,7 +21,9 @@ type recoveryRun struct {
 }
 
 // startRecovery starts an administrator that has revoked the destroyed hosts, and has tried to pull the directory from contact.
+// It accepts lost writes, unlike startRecoveryOn.
 func (c *cluster) startRecovery(contact *host, options recovery.Options) *recoveryRun {
+	options.AcceptsLostWrites = true
 	return c.startRecoveryOn(c.startClient(protocol.RoleAdministrator), contact, options)
 }
 

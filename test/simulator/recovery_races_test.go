@@ -279,7 +279,7 @@ func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
 		table := c.createTable(c.bootstrapMembers)
 		process := c.startProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleAdministrator}, "", table)
 		administrator := &client{cluster: c, process: process, table: table, router: routing.New(process.Reactor, table)}
-		run := c.startRecoveryOn(administrator, contact, recovery.Options{AcceptsLoss: true})
+		run := c.startRecoveryOn(administrator, contact, recovery.Options{AcceptsLoss: true, AcceptsLostWrites: true})
 		run.requireFinish()
 		c.assertTrue(run.getResult().AdoptedCount == 1, "the result is %+v, expected that the run itself asks the joiner", run.getResult())
 		c.assertFirstObjectIs(1)

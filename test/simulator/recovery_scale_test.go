@@ -108,7 +108,7 @@ func TestRecoveryOfAllGroupsAsksEachPeerOnce(t *testing.T) {
 	process := archive.StartProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleAdministrator}, "")
 	run := recovery.NewRun(recovery.Config{
 		Reactor: process.Reactor, Table: archive.table, Router: routing.New(process.Reactor, archive.table), ReplyTimeout: 6 * time.Second,
-	}, archive.table.GetArchive().ListGroupIDs(), recovery.Options{})
+	}, archive.table.GetArchive().ListGroupIDs(), recovery.Options{AcceptsLostWrites: true})
 	for next := run.GetNextStep(); next != recovery.StepDone; next++ {
 		process.Run(func() { run.RunStep(func() {}) })
 		if !archive.RunUntil(maxStepDuration, func() bool { return run.GetNextStep() > next }) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -145,10 +146,38 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 		g.Survivors = append(g.Survivors, found.peer)
 	}
 	r.findUnreachableWitnesses(g)
-	if !r.upgradedPeers[g.plan.bootstrapMember] && !r.options.IsDryRun {
+	g.findLostWitnesses()
+	if r.options.IsDryRun {
+		return nil
+	}
+	if !r.upgradedPeers[g.plan.bootstrapMember] {
 		return protocol.NewError(protocol.CodeIneligible, "peer %s would start the next generation of group %d, but runs an earlier release: upgrade it", g.plan.bootstrapMember, g.Group)
 	}
-	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale || r.options.IsDryRun {
+	return cmp.Or(r.awaitUnreachableWitnesses(g), r.checkLostWritesAreAccepted(g))
+}
+
+// findLostWitnesses must follow findUnreachableWitnesses.
+func (g *groupRun) findLostWitnesses() {
+	for _, member := range g.poll.route.Members {
+		if !member.IsLearner && !g.poll.isAlive(member) && !slices.Contains(g.UnreachableWitnesses, member.Peer) {
+			g.LostWitnesses = append(g.LostWitnesses, member.Peer)
+		}
+	}
+}
+
+// checkLostWritesAreAccepted refuses to guess. The survivors are the same whether the lost voters acknowledged further writes or were idle.
+// Half of the voters suffice, because the others may not know which of their last entries committed.
+func (r *Run) checkLostWritesAreAccepted(g *groupRun) error {
+	voterCount := g.poll.route.CountVoters()
+	if r.options.AcceptsLostWrites || voterCount-len(g.LostWitnesses) > voterCount/2 {
+		return nil
+	}
+	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked or have lost their log or a part of it: %v",
+		ErrWritesMayBeLost, len(g.LostWitnesses), voterCount, g.Group, g.LostWitnesses)
+}
+
+func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {
+	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale {
 		return nil
 	}
 	if r.isMajorityRevoked(g.poll.route) {

@@ -12,6 +12,9 @@ import (
 // ErrGroupIsAlive is matched by the error for a group that needs no recovery.
 var ErrGroupIsAlive = errors.New("the group needs no recovery")
 
+// ErrWritesMayBeLost is matched by the error for a group whose recovery needs Options.AcceptsLostWrites.
+var ErrWritesMayBeLost = errors.New("a recovery may undo acknowledged writes")
+
 // survivor is a replica that a peer reported. A disqualified one, such as the valid prefix of a damaged log, cannot vote but is a survivor.
 type survivor struct {
 	peer protocol.PeerID
@@ -32,12 +35,17 @@ type generationPlan struct {
 	awaitedWitnesses []protocol.Member
 }
 
+// isAlive reports whether member has answered with a replica that may vote.
+func (p *groupPoll) isAlive(member protocol.Member) bool {
+	return slices.ContainsFunc(p.survivors, func(found survivor) bool { return found.Replica == member.Replica && !found.IsRetired })
+}
+
 // checkMajorityIsLost returns an error if a majority of the voters answered. It matches ErrGroupIsAlive
 // only in generation 0, because a poll does not show whether the recovery of a later generation has finished.
 func (p *groupPoll) checkMajorityIsLost() error {
 	liveCount := 0
-	for _, found := range p.survivors {
-		if member, isMember := p.route.FindReplica(found.Replica); isMember && !member.IsLearner && !found.IsRetired {
+	for _, member := range p.route.Members {
+		if !member.IsLearner && p.isAlive(member) {
 			liveCount++
 		}
 	}

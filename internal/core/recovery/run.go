@@ -37,6 +37,8 @@ type Options struct {
 	// AcceptsLoss finishes a recovery although revoked peers may have held objects that no survivor records.
 	// With AcceptsStale the group confirms absences although some peers were not asked.
 	AcceptsLoss bool
+	// AcceptsLostWrites starts a generation although the lost voters may have acknowledged writes that no survivor knows.
+	AcceptsLostWrites bool
 }
 
 // Report describes what one run did to one group, or for a dry run what it would start from.
@@ -49,6 +51,8 @@ type Report struct {
 	IsFinished bool                `json:"is_finished"` // Every peer was asked, so the group answers "not found" again.
 	// Survivors have a replica of the lost group, the freshest first.
 	Survivors []protocol.PeerID `json:"survivors"`
+	// LostWitnesses are the voters of the lost group that are retired, have no replica, or cannot vouch for theirs.
+	LostWitnesses []protocol.PeerID `json:"lost_witnesses"`
 	// UnreachableWitnesses may have a fresher replica than any survivor, or may form a majority elsewhere.
 	// Once the generation has started, they are those whose ledgers it awaits.
 	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
@@ -144,7 +148,7 @@ func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
 	for _, id := range groups {
 		none := []protocol.PeerID{}
 		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}, acceptsCopies: true}
-		g.Report = Report{Group: id, IsDryRun: options.IsDryRun, Survivors: none, UnreachableWitnesses: none, UnreachablePeers: none, LostHolders: none}
+		g.Report = Report{Group: id, IsDryRun: options.IsDryRun, Survivors: none, LostWitnesses: none, UnreachableWitnesses: none, UnreachablePeers: none, LostHolders: none}
 		r.groups, r.groupsByID[id] = append(r.groups, g), g
 	}
 	return r
