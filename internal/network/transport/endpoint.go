@@ -33,6 +33,8 @@ type Options struct {
 	MinIdlePeriod     time.Duration // The time without traffic from which SetConnectionLimit may close a connection. Default 1 s.
 	DialTimeout       time.Duration // Includes the handshake. Default 10 s.
 	StallTimeout      time.Duration // The initial value of Stream.SetStallTimeout. Default 30 s.
+	// NextPathDelay is the head start of each path to an outbound-only peer, which needs up to five round trips. Default 1.5 s.
+	NextPathDelay time.Duration
 	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
 	IgnoresExpiry bool
 	// Shaper, if not nil, limits the rates of data connections.
@@ -48,6 +50,7 @@ func (o Options) applyDefaults() Options {
 	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
 	o.DialTimeout = cmp.Or(o.DialTimeout, 10*time.Second)
 	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
+	o.NextPathDelay = cmp.Or(o.NextPathDelay, 1500*time.Millisecond)
 	return o
 }
 

@@ -2,14 +2,10 @@ package transport
 
 import (
 	"context"
-	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/protocol"
 )
-
-// nextPathDelay is the head start of each path to an outbound-only peer. A path needs up to five round trips.
-const nextPathDelay = 1500 * time.Millisecond
 
 var errNoAddress = protocol.NewError(protocol.CodeUnreachable, "the directory has no address for the peer")
 
@@ -30,7 +26,7 @@ func (e *Endpoint) connectByAnyPath(ctx context.Context, target identity.Target)
 	}
 	switch {
 	case len(paths) > 0:
-		return raceAttempts(ctx, paths, nextPathDelay, func(c *connection) { _ = c.close(errClosed) })
+		return raceAttempts(ctx, paths, e.config.NextPathDelay, func(c *connection) { _ = c.close(errClosed) })
 	case record.Reachability.IsOutboundOnly:
 		return nil, protocol.NewError(protocol.CodeUnreachable, "the peer cannot be dialled, and no relay can arrange this connection")
 	default:

@@ -69,7 +69,8 @@ func TestClientReachesOutboundOnlyPeerThroughEitherRelay(t *testing.T) {
 	const streamCount = 20
 	archive := newTestArchive(t)
 	first, second := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
-	peer, client := archive.startOutboundOnlyPeer(3, first, second), archive.createClient(Options{})
+	// Only a failure of the first relay may start the second path. After a delay, either relay could carry a stream.
+	peer, client := archive.startOutboundOnlyPeer(3, first, second), archive.createClient(Options{NextPathDelay: time.Hour})
 	for _, relay := range []*testEndpoint{first, second} {
 		testassert.RequireNoError(t, client.exchangeConcurrently(peer.id, streamCount))
 		if count := relay.GetStatistics().RelayedByteCount; count < 2*streamCount*relayedBodySize {
@@ -79,6 +80,17 @@ func TestClientReachesOutboundOnlyPeerThroughEitherRelay(t *testing.T) {
 	}
 	testassert.RequireCode(t, client.callEcho(peer.id), protocol.CodeUnreachable)
 	waitUntil(t, "the peer has closed its legs", func() bool { return peer.getConnectionCount() == 0 })
+}
+
+func TestClientTriesTheSecondRelayWhileTheFirstIsUnresponsive(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	first, second := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
+	peer, client := archive.startOutboundOnlyPeer(3, first, second), archive.createClient(Options{DialTimeout: time.Hour})
+	unresponsive := testassert.RequireValue(Listen("127.0.0.1:0"))
+	defer unresponsive.Close()
+	archive.addresses.Store(first.id, unresponsive.Addr().String())
+	testassert.RequireNoError(t, client.callEcho(peer.id))
 }
 
 func TestSpliceEndsWithItsCaller(t *testing.T) {
