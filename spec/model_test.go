@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"custody/test/testassert"
 )
 
 const (
@@ -79,10 +81,8 @@ func readModel(t *testing.T, modelFileName string) []byte {
 func requireTools(t *testing.T) {
 	t.Helper()
 	for _, tool := range []string{"spin", "cc"} {
-		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") == "true" {
-			t.Fatalf("CI requires %s: %v", tool, err)
-		} else if err != nil {
-			t.Skipf("%s is not installed; on Debian, run: apt-get install spin gcc", tool)
+		if _, err := exec.LookPath(tool); err != nil {
+			testassert.SkipOutsideCI(t, "%s is not installed; on Debian, run: apt-get install spin gcc", tool)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 func TestBenchCutsLinksWithThePacketFilter(t *testing.T) {
 	t.Parallel()
 	if output, err := exec.Command("sh", "-c", testbed.PacketFilterCommand+" nft list tables").CombinedOutput(); err != nil {
-		t.Skipf("this machine has no nft or no user namespaces: %v: %s", err, output)
+		testassert.SkipOutsideCI(t, "this machine has no nft or no user namespaces: %v: %s", err, output)
 	}
 	testcluster.ReservePeers(t, 16)
 	command := testcluster.NewCommand(t, slices.Concat(smallBenchArguments,

@@ -18,7 +18,7 @@ func TestExportNamesNoFileWhoseSharedSyncFailed(t *testing.T) {
 	strace, source, output := findTool(t, "strace"), t.TempDir(), t.TempDir()
 	system, err := fsutil.OpenFileSystem(output)
 	if errors.Is(err, errors.ErrUnsupported) {
-		t.Skip(err)
+		testassert.SkipOutsideCI(t, "the test needs TMPDIR on ext4, XFS or Btrfs, and Linux 5.17: %v", err)
 	}
 	testassert.RequireNoError(t, testassert.RequireValue(system, err).Close())
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})

@@ -63,10 +63,7 @@ func writeServerCertificate(t *testing.T) (certificatePath, keyPath string) {
 // skipForMissingTool skips the test, or fails it if CI is true.
 func skipForMissingTool(t *testing.T, name string, cause error) {
 	t.Helper()
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("%s is required when CI is true: %v", name, cause)
-	}
-	t.Skipf("install %s and put it on PATH to run this test: %v", name, cause)
+	testassert.SkipOutsideCI(t, "install %s and put it on PATH to run this test: %v", name, cause)
 }
 
 func findTool(t *testing.T, name string) string {

@@ -22,7 +22,7 @@ func buildPreviousRelease(t *testing.T) (binaryPath string) {
 	t.Helper()
 	directory := t.TempDir()
 	if output, err := exec.Command("git", "-C", "..", "archive", "-o", filepath.Join(directory, "source.tar"), previousReleaseCommit).CombinedOutput(); err != nil {
-		t.Skipf("commit %s is unavailable: %v: %s", previousReleaseCommit, err, output)
+		testassert.SkipOutsideCI(t, "commit %s is unavailable: %v: %s", previousReleaseCommit, err, output)
 	}
 	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -o previous ./cmd/custody")
 	build.Dir = directory

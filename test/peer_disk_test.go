@@ -199,7 +199,7 @@ func TestPeerOnAFullFileSystemRestartsServesAndEvacuates(t *testing.T) {
 	mountPoint := t.TempDir()
 	size := fmt.Sprintf("size=%d", blobstore.DefaultReserveBytes+32<<20)
 	if output, err := exec.Command("mount", "-t", "tmpfs", "-o", size, "tmpfs", mountPoint).CombinedOutput(); err != nil {
-		t.Skipf("mounting a tmpfs needs root: %v: %s", err, output)
+		testassert.SkipOutsideCI(t, "mounting a tmpfs needs root: %v: %s", err, output)
 	}
 	t.Cleanup(func() { testassert.RequireNoError(t, exec.Command("umount", mountPoint).Run()) })
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {

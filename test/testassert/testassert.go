@@ -3,6 +3,7 @@ package testassert
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -47,6 +48,15 @@ func RequireCode(t testing.TB, err error, expected protocol.Code) {
 	if code := protocol.GetCode(err); code != expected {
 		t.Fatalf("error is %v with code %s, expected code %s", err, code, expected)
 	}
+}
+
+// SkipOutsideCI ends a test for which the machine lacks a tool or a privilege. It fails the test if the variable CI is "true".
+func SkipOutsideCI(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("no test may be skipped when CI is true: "+format, arguments...)
+	}
+	t.Skipf(format, arguments...)
 }
 
 // ExpectKnownIssue ends a test that is expected to fail. The test has run its case, and violation describes the broken

@@ -42,8 +42,8 @@ func RunIsolated(t *testing.T, peerCount int, test func()) {
 		test()
 		return
 	}
-	if err := checkHomeSupport(); err != nil && os.Getenv("CI") == "" {
-		t.Skip(err)
+	if err := checkHomeSupport(); err != nil {
+		testassert.SkipOutsideCI(t, "%v", err)
 	}
 	binary := GetBinary(t)
 	ReservePeers(t, peerCount)

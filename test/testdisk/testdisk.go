@@ -1,4 +1,4 @@
-// Package testdisk mounts small file systems that a test can fill. It skips the test where it cannot mount one.
+// Package testdisk mounts small file systems that a test can fill. Outside CI it skips the test where it cannot mount one.
 package testdisk
 
 import (
@@ -41,7 +41,7 @@ func mountDisk(t testing.TB, arguments ...string) *Disk {
 
 func runOrSkip(t testing.TB, program string, arguments ...string) {
 	if output, err := exec.Command(program, arguments...).CombinedOutput(); err != nil {
-		t.Skipf("the test needs root and the program %s: %v: %s", program, err, output)
+		testassert.SkipOutsideCI(t, "the test needs root and the program %s: %v: %s", program, err, output)
 	}
 }
 

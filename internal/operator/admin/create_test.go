@@ -109,7 +109,7 @@ func TestRenewPathKeepsKeysAtTheTargetOfASymbolicLink(t *testing.T) {
 	layout, _ := createTestBundle(t)
 	linkPath := filepath.Join(t.TempDir(), "link.toml")
 	if err := os.Symlink(layout.GetAdminProfilePath(), linkPath); err != nil {
-		t.Skipf("this account cannot create a symbolic link: %v", err)
+		testassert.SkipOutsideCI(t, "this account cannot create a symbolic link: %v", err)
 	}
 	original, err := profile.Load(linkPath)
 	testassert.RequireNoError(t, err)
