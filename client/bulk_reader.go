@@ -162,7 +162,7 @@ func (b *BulkReader) runAfterPresenceCheck(holder PeerID, reads []*bulkRead, sta
 func (b *BulkReader) startFetch(started *readBatch) {
 	b.runAfterPresenceCheck(started.destination.peer, started.reads, func() {
 		b.fetches.Go(func() error {
-			_, finishDownload := b.client.downloadWindow.startDownload(b.ctx)
+			_, finishDownload := b.client.windows.batches.startDownload(b.ctx)
 			b.fetchPrefixes(started.destination.peer, started.reads)
 			finishDownload()
 			for _, read := range started.reads {
@@ -247,7 +247,7 @@ func (b *BulkReader) consumeReads() {
 	for read := range b.ready {
 		markReply, finishDownload := func() {}, func() {}
 		if read.version == 0 && read.refusal == nil {
-			markReply, finishDownload = b.client.downloadWindow.startDownload(b.ctx)
+			markReply, finishDownload = b.client.windows.documents.startDownload(b.ctx)
 		}
 		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) {
 			defer markReply()

@@ -38,9 +38,9 @@ type Client struct {
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
 
-	readAdmission  readAdmission
-	link           linkMonitor
-	downloadWindow downloadWindow
+	readAdmission readAdmission
+	link          linkMonitor
+	windows       downloadWindows
 
 	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
@@ -117,7 +117,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	groupCount := connection.GetArchive().GroupCount
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
-	c.downloadWindow = downloadWindow{newTransferWindow(minDownloadWindowSize, minQueuedDownloadDuration), c.link.getReceivedByteCount}
+	c.windows = newDownloadWindows(c.link.getReceivedByteCount)
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
 	config.Reactor, config.Table, config.Router = connection.GetCore()
 	c.operations = operation.NewClient(config)

@@ -289,19 +289,13 @@ func (k *CopyChecker) confirmDamage(records []*Record) map[*Record]*Record {
 	return successors
 }
 
-// callResponsivePeer sends an idempotent request, and gives up early if the peer does not answer a ping.
+// callResponsivePeer sends an idempotent request, and gives up early if the peer does not answer a ping on an uncongested link.
 func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, peer PeerID, heldObject ObjectID, request protocol.Message) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pingTimer := time.AfterFunc(checkPingDelay, func() {
-		for ctx.Err() == nil {
-			sentAt := time.Now()
-			if c.checkPresence(ctx, peer, heldObject) == nil {
-				return
-			}
-			if !c.downloadWindow.hasShrunkSince(sentAt) { // Otherwise the reply may wait behind this client's own downloads.
-				cancel()
-			}
+		if c.checkPresence(ctx, peer, heldObject) != nil && !c.windows.isCongested() {
+			cancel()
 		}
 	})
 	defer pingTimer.Stop()

@@ -17,6 +17,8 @@ const (
 	minDownloadWindowSize = 2
 	// A download counts as queued if its first reply takes longer. Much more would make pings and requests time out.
 	minQueuedDownloadDuration = time.Second
+	// congestionPeriod covers the timeout of a ping, and the shorter waits that follow its failure.
+	congestionPeriod = 10 * time.Second
 )
 
 // linkMonitor tells when a client has last received anything.
@@ -47,7 +49,23 @@ func (c *Client) CheckLink(failure error) error {
 	return nil
 }
 
-// downloadWindow limits the pages and documents that the listings and BulkReaders of a client request at a time to what
+// downloadWindows has one window for each kind of download, because quick ones of one kind would admit too many of another.
+type downloadWindows struct{ pages, batches, documents downloadWindow }
+
+func newDownloadWindows(getReceivedByteCount func() uint64) downloadWindows {
+	newWindow := func() downloadWindow {
+		return downloadWindow{newTransferWindow(minDownloadWindowSize, minQueuedDownloadDuration), getReceivedByteCount}
+	}
+	return downloadWindows{newWindow(), newWindow(), newWindow()}
+}
+
+// isCongested reports whether a reply may have waited behind the client's own downloads recently.
+func (w downloadWindows) isCongested() bool {
+	start := time.Now().Add(-congestionPeriod)
+	return w.pages.hasShrunkSince(start) || w.batches.hasShrunkSince(start) || w.documents.hasShrunkSince(start)
+}
+
+// downloadWindow limits the pages or documents that the listings and BulkReaders of a client request at a time to what
 // its downlink delivers promptly. More would delay the replies to its own pings, and healthy peers would seem unreachable.
 type downloadWindow struct {
 	*transferWindow
@@ -57,6 +75,7 @@ type downloadWindow struct {
 // startDownload waits for a slot. The caller must call markReply when the first reply has arrived, and finish in any case.
 // A download loses its slot while the link is idle, because it then waits for a peer, and must not delay others.
 func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish func()) {
+	w.restartAfterPause(idleCheckInterval)
 	if w.acquireSlot(ctx) != nil {
 		return func() {}, func() {}
 	}

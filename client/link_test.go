@@ -13,7 +13,9 @@ import (
 func downloadPages(t *testing.T, bytesPerSecond int64, stalledCount int) (longest, total time.Duration) {
 	const pageSize, packetSize = 256 << 10, 8 << 10
 	var receivedByteCount atomic.Uint64
-	window := downloadWindow{newTransferWindow(minDownloadWindowSize, minQueuedDownloadDuration), receivedByteCount.Load}
+	windows := newDownloadWindows(receivedByteCount.Load)
+	window := windows.pages
+	window.size, windows.documents.size = maxWindowSize, maxWindowSize // Earlier downloads were small.
 	for range stalledCount {
 		_, finish := window.startDownload(t.Context())
 		defer finish()

@@ -157,7 +157,7 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 		return nil, newInterruptedError(group, err)
 	}
 	defer s.capacity.Release(weight)
-	_, finishDownload := s.client.downloadWindow.startDownload(ctx)
+	_, finishDownload := s.client.windows.pages.startDownload(ctx)
 	page, err := callGroup[*protocol.RecordPage](ctx, s.client, group, &query, s.client.options.Timeout)
 	if finishDownload(); err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ type transferWindow struct {
 	size         float64
 	runningCount int
 	fastest      time.Duration
+	releasedAt   time.Time
 	shrunkAt     time.Time // Zero until the first reduction; until then the window doubles every round.
 }
 
@@ -59,7 +60,7 @@ func (w *transferWindow) releaseIdleSlot() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.size = min(w.size+1, maxWindowSize)
-	w.runningCount--
+	w.runningCount, w.releasedAt = w.runningCount-1, time.Now()
 	w.hasRoom.Broadcast()
 }
 
@@ -80,7 +81,7 @@ func (w *transferWindow) releaseSlot(start, end time.Time) {
 	default:
 		w.size = min(w.size+1/w.size, maxWindowSize)
 	}
-	w.runningCount--
+	w.runningCount, w.releasedAt = w.runningCount-1, time.Now()
 	w.hasRoom.Broadcast()
 }
 
@@ -89,4 +90,13 @@ func (w *transferWindow) hasShrunkSince(start time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.shrunkAt.After(start)
+}
+
+// restartAfterPause forgets the size once no transfer has run for pause, because the next ones may be much larger.
+func (w *transferWindow) restartAfterPause(pause time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.runningCount == 0 && time.Since(w.releasedAt) > pause {
+		w.size, w.fastest, w.shrunkAt = w.minSize, 0, time.Time{}
+	}
 }

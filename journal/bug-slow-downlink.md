@@ -3,6 +3,6 @@
 - **Found by:** An independent tester of the command line and the Go package.
 - **Symptom:** At 2 Mbit/s, `ls` never completed and `verify` failed a third of the documents. At 8 Mbit/s a repeated import called healthy holders unreachable.
 - **Cause:** 16 to 256 pages and 64 documents were requested at once, and the pings waited behind them.
-- **Fix:** Pages, batches and documents share one window for each client, which shrinks when a first reply takes over 1 s. A download that leaves the link idle loses its slot. A ping that fails while the window shrinks is repeated. With a limit of 2 s and no such repetition, the import still called 28,074 of 128,000 documents unreadable.
+- **Fix:** Pages, batches and documents each have a window, which shrinks when a first reply takes over 1 s, and starts again after a pause. One window for all failed: 64 nearly empty pages opened it, and 7 of 120 reads then timed out. A download that leaves the link idle loses its slot. For 10 s after a window has shrunk, a failed ping does not end a check. Without that, the import still called 28,074 of 128,000 documents unreadable, because one connection can stall for 5 s on a lossy queue. Repeating the ping instead failed in 6 of 8 runs: after one failure the client waits for a ping only briefly.
 - **Cost:** A client starts with two downloads, and doubles that in each round.
 - **Test:** `TestDownloadsDoNotQueueOnASlowLink`, `TestStalledDownloadsDoNotBlockOthers`.

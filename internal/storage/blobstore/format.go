@@ -105,7 +105,8 @@ type slot struct {
 
 // encodeSlot overwrites the first slotSize bytes of destination.
 func (s *slot) encodeSlot(destination []byte) {
-	buffer := append(destination[:0:slotSize], s.object[:]...)
+	buffer := destination[:0:slotSize]
+	buffer = append(buffer, s.object[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.batch.transfer))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.version))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.size))
