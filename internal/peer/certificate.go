@@ -29,8 +29,8 @@ func (p *Peer) maintainCertificate() {
 		})
 	})
 	reactor.Handle(r, func(request reactor.Request, announcement *protocol.AnnounceRecord) {
-		if id := announcement.Record.ID; id != request.Caller.ID {
-			request.Reply(protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", id, request.Caller.ID))
+		if refusal := checkAnnouncement(p.table, request.Caller, announcement.Record); refusal != nil {
+			request.Reply(refusal)
 			return
 		}
 		p.table.MergePeer(announcement.Record)
@@ -53,6 +53,17 @@ func (p *Peer) maintainCertificate() {
 			p.announceRecord()
 		}
 	})
+}
+
+// checkAnnouncement keeps an expired peer from retiring itself, which would give up its copies, and from returning after it has left.
+func checkAnnouncement(table *directory.Table, caller protocol.Caller, record protocol.PeerRecord) *protocol.Error {
+	switch {
+	case record.ID != caller.ID:
+		return protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", record.ID, caller.ID)
+	case caller.IsRestricted() && (record.State == protocol.PeerLeft) != table.IsRetired(caller.ID):
+		return protocol.NewStandingDenial(caller)
+	}
+	return nil
 }
 
 func (p *Peer) announceRecord() {

@@ -81,13 +81,9 @@ func decodeMessage(buffer []byte, allowsContainer bool) (Message, []byte, error)
 	if length != 2 {
 		return nil, nil, fmt.Errorf("payload has %d elements, expected 2", length)
 	}
-	value, buffer, err := msgp.ReadUint8Bytes(buffer)
+	entry, buffer, err := readKind(buffer)
 	if err != nil {
 		return nil, nil, err
-	}
-	entry, found := registrationsByKind[kind(value)]
-	if !found {
-		return nil, nil, fmt.Errorf("unknown message kind %d", value)
 	}
 	message := entry.create()
 	switch message.(type) {
@@ -98,6 +94,15 @@ func decodeMessage(buffer []byte, allowsContainer bool) (Message, []byte, error)
 	}
 	rest, err := message.UnmarshalMsg(buffer)
 	return message, rest, err
+}
+
+func readKind(buffer []byte) (entry registration, rest []byte, err error) {
+	value, rest, err := msgp.ReadUint8Bytes(buffer)
+	entry, found := registrationsByKind[kind(value)]
+	if err == nil && !found {
+		err = fmt.Errorf("unknown message kind %d", value)
+	}
+	return entry, rest, err
 }
 
 // Encode returns the encoding of a value. It panics if the value contains an unregistered message.
@@ -113,6 +118,11 @@ func Encode(value msgp.MarshalSizer) []byte {
 func Decode(encoded []byte, value msgp.Unmarshaler) error {
 	// Skip proves that every announced array element is present, so allocation is proportional to len(encoded).
 	rest, err := msgp.Skip(encoded)
+	return decodeScanned(encoded, value, rest, err)
+}
+
+// decodeScanned continues after a scan of encoded, whose results are rest and err.
+func decodeScanned(encoded []byte, value msgp.Unmarshaler, rest []byte, err error) error {
 	if err == nil && len(rest) > 0 {
 		err = fmt.Errorf("%d trailing bytes", len(rest))
 	}

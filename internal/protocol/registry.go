@@ -104,7 +104,7 @@ func indexRegistrations(entries []registration) (map[kind]registration, map[refl
 // Authorize returns a CodeDenied error unless the caller's role and standing let it send the message as a request.
 func Authorize(caller Caller, message Message) *Error {
 	entry := registrationsByType[reflect.TypeOf(message)]
-	if caller.Standing&^entry.standings != 0 || caller.Standing == StandingRevoked && caller.Role != RolePeer {
+	if !entry.admitsStanding(caller) {
 		return NewStandingDenial(caller)
 	}
 	if entry.roles&caller.Role == 0 {

@@ -27,6 +27,10 @@ func (r registration) admitRestricted(standings Standing) registration {
 	return r
 }
 
+func (r registration) admitsStanding(caller Caller) bool {
+	return caller.Standing&^r.standings == 0 && (caller.Standing != StandingRevoked || caller.Role == RolePeer)
+}
+
 // NewStandingDenial returns the reply to a request that the standing of a restricted caller does not permit.
 func NewStandingDenial(caller Caller) *Error {
 	if caller.Standing == StandingExpired {

@@ -10,7 +10,12 @@ import (
 	"custody/internal/protocol"
 )
 
-const maxForwardCount = 4096
+const (
+	maxForwardCount = 4096
+	// maxForwardSize is the number of waiting bytes from which a request is refused. Forwarded requests
+	// share a send queue with Raft's messages, and must not fill it.
+	maxForwardSize = protocol.MaxMessageSize
+)
 
 // forwarder passes the requests that followers receive on to their leaders.
 type forwarder struct {
@@ -18,6 +23,7 @@ type forwarder struct {
 	waiting   map[*multiraft.Replica]map[uint64]replyFunc // The unanswered requests of each follower.
 	lastID    uint64
 	callCount int
+	byteCount int
 }
 
 func newForwarder(r *reactor.Reactor) *forwarder {
@@ -26,12 +32,13 @@ func newForwarder(r *reactor.Reactor) *forwarder {
 
 // addRequest makes failRequests call fail. The returned function ends that, and reports whether fail has not been called.
 // It is nil if the request was refused.
-func (f *forwarder) addRequest(follower *multiraft.Replica, fail replyFunc) (removeRequest func() (isWaiting bool)) {
-	if f.callCount == maxForwardCount {
-		fail(protocol.NewError(protocol.CodeOverloaded, "witness %s is forwarding %d requests", f.reactor.Self, f.callCount))
+func (f *forwarder) addRequest(follower *multiraft.Replica, size int, fail replyFunc) (removeRequest func() (isWaiting bool)) {
+	if f.callCount == maxForwardCount || f.byteCount >= maxForwardSize {
+		fail(protocol.NewError(protocol.CodeOverloaded, "witness %s is forwarding %d requests of %d bytes", f.reactor.Self, f.callCount, f.byteCount))
 		return nil
 	}
 	f.callCount++
+	f.byteCount += size
 	f.lastID++
 	id := f.lastID
 	if f.waiting[follower] == nil {
@@ -40,6 +47,7 @@ func (f *forwarder) addRequest(follower *multiraft.Replica, fail replyFunc) (rem
 	f.waiting[follower][id] = fail
 	return func() bool {
 		f.callCount--
+		f.byteCount -= size
 		_, isWaiting := f.waiting[follower][id]
 		if delete(f.waiting[follower], id); len(f.waiting[follower]) == 0 {
 			delete(f.waiting, follower)
@@ -52,7 +60,7 @@ func (f *forwarder) addRequest(follower *multiraft.Replica, fail replyFunc) (rem
 func (f *forwarder) forwardRequest(
 	follower *multiraft.Replica, leader protocol.PeerID, forwarded *protocol.GroupRequest, request reactor.Request, fail replyFunc,
 ) {
-	removeRequest := f.addRequest(follower, fail)
+	removeRequest := f.addRequest(follower, forwarded.Msgsize(), fail)
 	if removeRequest == nil {
 		return
 	}
@@ -67,13 +75,13 @@ func (f *forwarder) forwardRequest(
 	})
 }
 
-// delayRefusal passes an error to fail when follower learns of a leader, or else refusal after maxDelay.
-func (f *forwarder) delayRefusal(follower *multiraft.Replica, maxDelay time.Duration, refusal *protocol.Error, fail replyFunc) {
-	if f.callCount >= maxForwardCount/2 {
+// delayRefusal passes an error to fail when follower learns of a leader, or else refusal after maxDelay. size is that of the request.
+func (f *forwarder) delayRefusal(follower *multiraft.Replica, size int, maxDelay time.Duration, refusal *protocol.Error, fail replyFunc) {
+	if f.callCount >= maxForwardCount/2 || f.byteCount+size >= maxForwardSize/2 {
 		fail(refusal)
 		return
 	}
-	removeRequest := f.addRequest(follower, fail)
+	removeRequest := f.addRequest(follower, size, fail)
 	f.reactor.RunAfter(maxDelay, func() {
 		if removeRequest() {
 			fail(refusal)

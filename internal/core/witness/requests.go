@@ -45,7 +45,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	case s.leaderships[message.Group] != nil:
 		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
 	case leader == 0 && message.AwaitsLeader && !isForwarded:
-		s.forwarder.delayRefusal(replica, limitTimeout(message, timing.LeaderWaitTimeout)*3/4, s.newLeaderlessError(), reply)
+		s.forwarder.delayRefusal(replica, message.Msgsize(), limitTimeout(message, timing.LeaderWaitTimeout)*3/4, s.newLeaderlessError(), reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:
 		reply(s.newLeaderlessError())
 	default:

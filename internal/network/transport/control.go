@@ -46,7 +46,7 @@ func (c *controlConnection) readFrames() error {
 	var envelopes []protocol.Envelope
 	for {
 		envelopes = append(envelopes, protocol.Envelope{})
-		kind, err := readFrame(reader, &envelopes[len(envelopes)-1])
+		kind, err := readRequestFrame(reader, c.remote.Caller, &envelopes[len(envelopes)-1])
 		isMessage := err == nil && kind == frameMessage
 		if !isMessage {
 			envelopes = envelopes[:len(envelopes)-1]

@@ -150,7 +150,8 @@ func TestSilentRetainedConnectionCarriesAKeepalive(t *testing.T) {
 func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 	const messageCount = 64
 	archive := newTestArchive(t)
-	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
+	// Only a peer may send an Error.
+	peer, client := archive.startPeer(1, Options{}), archive.createEndpoint(2, protocol.RolePeer, Options{})
 	testassert.RequireCode(t, client.callEcho(1), protocol.CodeOK)
 	text := strings.Repeat("x", 1<<20)
 	for index := range messageCount {

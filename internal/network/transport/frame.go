@@ -61,6 +61,15 @@ func appendMessage(output []byte, value msgp.Marshaler) ([]byte, error) {
 
 // readFrame reads one frame, and decodes the body of a frameMessage into value.
 func readFrame(reader io.Reader, value msgp.Unmarshaler) (frameKind, error) {
+	return readFrameWith(reader, func(body []byte) error { return protocol.DecodeFrame(body, value) })
+}
+
+// readRequestFrame is readFrame for a connection on which sender may send requests. It does not decode those that Authorize denies.
+func readRequestFrame(reader io.Reader, sender protocol.Caller, value msgp.Unmarshaler) (frameKind, error) {
+	return readFrameWith(reader, func(body []byte) error { return protocol.DecodeRequestFrame(body, sender, value) })
+}
+
+func readFrameWith(reader io.Reader, decode func(body []byte) error) (frameKind, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return 0, err
@@ -78,11 +87,15 @@ func readFrame(reader io.Reader, value msgp.Unmarshaler) (frameKind, error) {
 	}
 	body := smallBuffers.acquireBuffer()
 	defer body.releaseBuffer()
-	body.bytes = slices.Grow(body.bytes, length)[:length]
-	if _, err := io.ReadFull(reader, body.bytes); err != nil {
-		return 0, err
+	// The buffer grows with the bytes that have arrived, because a header proves nothing.
+	for start := 0; start < length; start = len(body.bytes) {
+		end := min(length, max(4*start, maxRecordSize))
+		body.bytes = slices.Grow(body.bytes, end-start)[:end]
+		if _, err := io.ReadFull(reader, body.bytes[start:]); err != nil {
+			return 0, err
+		}
 	}
-	return frameMessage, protocol.Decode(body.bytes, value)
+	return frameMessage, decode(body.bytes)
 }
 
 // hasBufferedFrame reports whether readFrame can return without waiting for the network.

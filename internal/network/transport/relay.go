@@ -64,7 +64,7 @@ func (e *Endpoint) serveAttachment(c *connection, request *protocol.AttachRelay)
 	err := c.transmitMessage(&protocol.Done{})
 	attached.writeMutex.Unlock()
 	for err == nil {
-		if kind, err := readFrame(c.tls, &protocol.Payload{}); err != nil || kind != frameProbe {
+		if kind, err := readRequestFrame(c.tls, c.remote.Caller, &protocol.Payload{}); err != nil || kind != frameProbe {
 			break
 		}
 		attached.writeMutex.Lock()

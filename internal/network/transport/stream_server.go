@@ -49,7 +49,7 @@ func awaitRequest(c *connection) (protocol.Message, error) {
 	c.socket.stallTimeout = c.getIdleTimeout()
 	for {
 		var payload protocol.Payload
-		kind, err := readFrame(c.tls, &payload)
+		kind, err := readRequestFrame(c.tls, c.remote.Caller, &payload)
 		if err == nil {
 			err = c.preventEviction()
 		}
