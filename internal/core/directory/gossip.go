@@ -71,8 +71,13 @@ func (g *Gossip) UpdateSelf(update func(*protocol.PeerRecord)) {
 // publishSelf makes g.self the table's record of this peer.
 func (g *Gossip) publishSelf() {
 	known, found := g.table.GetPeer(g.self.ID)
-	if found && known != g.self {
-		g.self.Revision = max(g.self.Revision, known.Revision+1)
+	if found && known != g.self && known.Revision >= g.self.Revision {
+		unreported := known
+		unreported.AbsentSince = 0
+		isRefutation := unreported == g.self
+		if g.self.Revision = known.Revision + 1; !isRefutation {
+			g.self.Revision++ // The record is from an earlier process, so mayHaveRestarted must hold.
+		}
 	}
 	g.table.MergePeer(g.self)
 }

@@ -178,7 +178,7 @@ func TestRolledBackPeerRaisesItsRevision(t *testing.T) {
 	self.Address = "moved:1"
 	c.peers[0] = c.startPeer(self, createRecords(8))
 	c.waitForConvergence("rollback", 5*time.Second)
-	self.Revision = 52
+	self.Revision = 53 // A step of 1 would pass for the refutation of an absence.
 	if actual, _ := c.peers[5].table.GetPeer(self.ID); actual != self {
 		t.Errorf("record = %+v, expected %+v", actual, self)
 	}

@@ -120,7 +120,7 @@ func (t *Table) MergePeer(record protocol.PeerRecord) bool {
 }
 
 // mayHaveRestarted is false for a report of absence, and for its refutation by a peer that kept running.
-// That adds 1 to the revision, whereas a start takes the revision from the clock.
+// That adds 1 to the revision, whereas a start adds more.
 func mayHaveRestarted(previous, next *protocol.PeerRecord) bool {
 	isRefutation := previous.AbsentSince != 0 && next.Revision == previous.Revision+1
 	return next.Revision > previous.Revision && next.AbsentSince == 0 && !isRefutation

@@ -12,7 +12,7 @@ const (
 	learnerTimeout = 10 * time.Second
 	// learnerStallTimeout is how long a responsive learner may make no progress. A snapshot on a slow link may take any time.
 	learnerStallTimeout = 30 * time.Second
-	maxStalledPeerCount = 8
+	maxStalledPeerCount = 256
 )
 
 // learnerProgress is the best that a learner has reached. A repeated part of a snapshot is
@@ -29,13 +29,15 @@ func (r *repairer) advanceLearner(learner protocol.Member) {
 	r.updateLearnerProgress(learner)
 	switch {
 	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > learnerTimeout:
+		// A peer whose disk is full falls unresponsive when it writes the snapshot, and keeps the fewest replicas.
+		r.markStalled(learner.Peer)
 		r.proposeRemoval(learner)
 	case r.leader.IsResponsive(learner) && r.leader.IsCaughtUp(learner):
 		learner.IsLearner, r.stalledPeers = false, nil
 		r.proposeMember(learner)
 	case r.reactor.GetNow()-r.learner.improvedAt > learnerStallTimeout:
 		r.reactor.Logger.Warn("removing a learner that does not catch up", "group", r.group, "peer", learner.Peer, "lag", r.leader.GetLag(learner))
-		r.stalledPeers = append(r.stalledPeers[max(0, len(r.stalledPeers)+1-maxStalledPeerCount):], learner.Peer)
+		r.markStalled(learner.Peer)
 		r.proposeRemoval(learner)
 	}
 }

@@ -51,7 +51,7 @@ func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
 	case reason == removalReasonGone || reason == removalReasonOverloaded:
 		// The replaced peer becomes a non-witness.
 		return minNonWitnessCount
-	case reason == removalReasonEvacuating && voterCount == protocol.MinVoterCount:
+	case voterCount == protocol.MinVoterCount && r.hasEvacuatingVoter():
 		// The group cannot shrink, and an evacuation matters more than rotation.
 		return minNonWitnessCount
 	default:
@@ -116,6 +116,11 @@ func (r *repairer) canReplicate(candidate replicaCandidate) bool {
 	return candidate.supportsKeptVersions || !r.leader.GetLedger().KeepsVersions()
 }
 
+// markStalled makes the next recruitments try every other candidate before peer.
+func (r *repairer) markStalled(peer protocol.PeerID) {
+	r.stalledPeers = append(r.stalledPeers[max(0, len(r.stalledPeers)+1-maxStalledPeerCount):], peer)
+}
+
 // markOutdated makes the next recruitments prefer other peers. Once a peer recurs, any of them may have been upgraded.
 func (r *repairer) markOutdated(peer protocol.PeerID) {
 	if r.outdatedPeers == nil || r.outdatedPeers[peer] {
@@ -132,6 +137,7 @@ func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Memb
 			return
 		}
 		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 || !r.canReplicate(candidate) {
+			r.markStalled(peer)
 			r.failRecruitment()
 			return
 		}

@@ -28,9 +28,11 @@ const (
 	maxFailedRecruitmentCount = 3
 	// A leader that suspects massFailureSuspectCount witnesses sees a split or a mass failure, in which nearly every group lacks a witness.
 	// The groups then begin their repairs massRepairInterval apart, so that a split that heals has cost few snapshots.
+	// Those that would not survive another failure begin urgentRepairInterval apart.
 	massFailureSuspectCount = 6
 	massRepairSlotCount     = 1024
 	massRepairInterval      = 300 * time.Millisecond
+	urgentRepairInterval    = 30 * time.Millisecond
 )
 
 // repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only, faulty or overloaded.
@@ -53,7 +55,7 @@ type repairer struct {
 	// overloaded is the healthy voter whose replica is being moved to a peer with fewer.
 	overloaded protocol.ReplicaID
 	learner    learnerProgress
-	// stalledPeers have the most recent learners that did not catch up. A promotion clears it.
+	// stalledPeers are the most recent candidates that were chosen and did not become voters. A promotion clears it.
 	stalledPeers  []protocol.PeerID
 	outdatedPeers map[protocol.PeerID]bool // Their release cannot replicate the ledger.
 }
@@ -133,10 +135,8 @@ func (r *repairer) repairGroup() {
 	worst, reason := r.findWorstVoter()
 	r.detectMassFailure(worst, reason)
 	switch voterCount := route.CountVoters(); {
-	case voterCount > targetCount:
-		r.removeVoter(worst)
-	case reason == removalReasonEvacuating && voterCount > protocol.MinVoterCount && r.failedRecruitmentCount >= maxFailedRecruitmentCount:
-		r.removeVoter(worst)
+	case voterCount > targetCount, r.hasEvacuatingVoter() && voterCount > protocol.MinVoterCount && r.failedRecruitmentCount >= maxFailedRecruitmentCount:
+		r.removeVoter(r.chooseRemovedVoter(worst, reason))
 	case reason == removalReasonUnreachable && r.awaitsRepairSlot():
 	case reason > removalReasonOverloaded:
 		r.recruitWitness(worst, reason)
@@ -147,6 +147,24 @@ func (r *repairer) repairGroup() {
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()
 	}
+}
+
+func (r *repairer) isEvacuatingVoter(member protocol.Member) bool {
+	return !member.IsLearner && r.getRemovalReason(member) == removalReasonEvacuating
+}
+
+func (r *repairer) hasEvacuatingVoter() bool {
+	return slices.ContainsFunc(r.leader.GetRoute().Members, r.isEvacuatingVoter)
+}
+
+// chooseRemovedVoter gives the last removal before the smallest group to an evacuating voter, because a successor may never be found.
+func (r *repairer) chooseRemovedVoter(worst protocol.Member, reason removalReason) protocol.Member {
+	route := r.leader.GetRoute()
+	index := slices.IndexFunc(route.Members, r.isEvacuatingVoter)
+	if index >= 0 && reason > removalReasonEvacuating && route.CountVoters() == protocol.MinVoterCount+1 {
+		return route.Members[index]
+	}
+	return worst
 }
 
 // detectMassFailure keeps its result until every voter answers, because suspicions expire.
@@ -161,8 +179,13 @@ func (r *repairer) detectMassFailure(worst protocol.Member, reason removalReason
 
 // awaitsRepairSlot is false while a voter is evacuating, because its replacement follows that of the unreachable ones.
 func (r *repairer) awaitsRepairSlot() bool {
-	return r.isMassFailure && r.reactor.GetNow()-r.unreachableSince < time.Duration(r.group%massRepairSlotCount)*massRepairInterval &&
-		!slices.ContainsFunc(r.leader.GetRoute().Members, func(member protocol.Member) bool { return r.table.IsEvacuating(member.Peer) })
+	members, interval := r.leader.GetRoute().Members, massRepairInterval
+	isUnresponsive := func(member protocol.Member) bool { return !r.leader.IsResponsive(member) }
+	if responsiveCount := len(slices.DeleteFunc(slices.Clone(members), isUnresponsive)); responsiveCount <= len(members)/2+1 {
+		interval = urgentRepairInterval
+	}
+	return r.isMassFailure && r.reactor.GetNow()-r.unreachableSince < time.Duration(r.group%massRepairSlotCount)*interval &&
+		!slices.ContainsFunc(members, func(member protocol.Member) bool { return r.table.IsEvacuating(member.Peer) })
 }
 
 // findSpareVoterInDanger returns a follower that need not keep its log until a successor has the snapshot. Without it the

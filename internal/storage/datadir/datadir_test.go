@@ -85,8 +85,8 @@ func TestRevisionRisesDespiteClockStepAndLostFile(t *testing.T) {
 	testassert.RequireNoError(t, os.Remove(locked.getFilePath(revisionFileName)))
 	third, thirdErr := locked.RaiseRevision(6000)
 	testassert.RequireNoError(t, errors.Join(firstErr, secondErr, thirdErr))
-	if second <= first || third <= second {
-		t.Errorf("revisions are %d, %d and %d, expected them to rise", first, second, third)
+	if second <= first+1 || third <= second {
+		t.Errorf("revisions are %d, %d and %d, expected each to rise by more than 1", first, second, third)
 	}
 }
 

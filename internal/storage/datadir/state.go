@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
@@ -84,7 +85,9 @@ func (l *Locked) RaiseRevision(now protocol.Timestamp) (uint64, error) {
 	// An unreadable file counts as an emptied one.
 	text, _, _ := l.readValue(revisionFileName)
 	previous, _ := strconv.ParseUint(text, 10, 63)
-	revision := max(previous+1, uint64(max(now, 0)))
+	// To other peers a step of 1 is no restart. The random part separates two starts from one backup whose clocks are behind.
+	const minStep, randomStepCount = 2, 512
+	revision := max(previous+minStep+rand.Uint64N(randomStepCount), uint64(max(now, 0)))
 	return revision, l.writeValue(revisionFileName, strconv.FormatUint(revision, 10))
 }
 

@@ -1,0 +1,129 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
+)
+
+func TestEvacuatingWitnessIsReleasedBesideOneThatCannotBeReplaced(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		witnessCount, crashedCount int
+		state                      protocol.PeerState
+	}{
+		"in danger, one of five is down":  {5, 1, protocol.PeerDanger},
+		"leaving, one of five is down":    {5, 1, protocol.PeerLeaving},
+		"in danger, two of five are down": {5, 2, protocol.PeerDanger},
+		"in danger, one of three is down": {3, 1, protocol.PeerDanger},
+	} {
+		for role, index := range map[string]int{"leader": 0, "follower": 1} {
+			t.Run(name+", "+role, func(t *testing.T) {
+				t.Parallel()
+				size := minimalShape
+				size.peerCount, size.witnessCount = testCase.witnessCount+2, testCase.witnessCount
+				runScript(t, size, func(c *cluster) {
+					c.loadObjects(smallObjectSize)
+					leader, followers := c.getRoles()
+					for _, h := range followers[len(followers)-testCase.crashedCount:] {
+						h.crashPeer(true)
+					}
+					c.RunFor(40 * time.Second)
+					evacuating := []*host{leader, followers[0]}[index]
+					evacuating.setState(testCase.state)
+					c.waitForCondition(time.Minute, "the evacuating witness is empty", evacuating.node.IsEmpty)
+					evacuating.crashPeer(true)
+					c.assertResult(c.readFirstObject(), resultOK)
+					c.endFaults()
+					evacuating.setState(protocol.PeerActive)
+					c.checkConvergence()
+				})
+			})
+		}
+	}
+}
+
+func TestPeersWithFullDisksDoNotCrowdOutRecruitment(t *testing.T) {
+	t.Parallel()
+	const fullCount = 20
+	size := shape{peerCount: 12, groupCount: 8, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Hour}
+	runScript(t, size, func(c *cluster) {
+		// These peers have no replica, so leaders prefer them.
+		for range fullCount {
+			joiner := c.joinPeer()
+			joiner.disk.isFull = true
+		}
+		c.RunFor(10 * time.Second)
+		lost := c.listWitnesses()[0]
+		lost.destroyHost()
+		c.waitForCondition(time.Minute+fullCount*15*time.Second, "every group has replaced the lost witness", func() bool {
+			return !slices.ContainsFunc(c.archive.ListGroupIDs(), func(group protocol.GroupID) bool { return c.isWitness(lost, group) })
+		})
+	})
+}
+
+func TestAbsentPeerThatRestartsWithALowerRevisionLearnsOfItsLostCopies(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		holder := c.getHolder(c.objects[0])
+		c.RunFor(5 * time.Minute) // The leader no longer repeats its notifications about the first start.
+		holder.crashPeer(true)
+		c.waitForCondition(2*time.Minute, "every peer lists the holder as absent", func() bool {
+			return !slices.ContainsFunc(c.listRunningHosts(), func(h *host) bool { return !h.table.IsAbsent(holder.record.ID) })
+		})
+		// On an empty disk the revision comes from the clock, which is behind.
+		holder.record.Revision, holder.tableFile = holder.record.Revision-revisionsPerBoot-100, nil
+		holder.restartOnImage(diskImage{})
+		c.waitUntil(time.Minute, c.checkDamageReports)
+		c.assertTrue(isLeader(leader), "the leader has changed")
+	})
+}
+
+// massLoss is an archive that has lost 40% of its peers at once.
+type massLoss struct {
+	*cluster
+	lost []*host
+}
+
+// runMassLoss runs check 75 s after the loss. That is the time to detect an unreachable witness, and 45 s to replace it.
+func runMassLoss(check func(massLoss)) error {
+	size := shape{peerCount: 60, groupCount: 400, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Minute}
+	return runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		lost := c.hosts[size.peerCount*6/10:]
+		for _, h := range lost {
+			h.crashPeer(true)
+		}
+		c.RunFor(75 * time.Second)
+		check(massLoss{c, lost})
+	}).Err
+}
+
+// checkRepairs returns an error if a group still has exactly lostCount lost witnesses.
+func (m massLoss) checkRepairs(lostCount int) error {
+	groups := slices.DeleteFunc(m.archive.ListGroupIDs(), func(group protocol.GroupID) bool {
+		return len(m.listHosts(func(h *host) bool { return slices.Contains(m.lost, h) && m.isWitness(h, group) })) != lostCount
+	})
+	if len(groups) > 0 {
+		return fmt.Errorf("%d groups still have %d lost witnesses", len(groups), lostCount)
+	}
+	return nil
+}
+
+func TestGroupsWithABareMajorityAreRepairedFirstAfterAMassLoss(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, runMassLoss(func(m massLoss) { m.assertNoError(m.checkRepairs(2)) }))
+}
+
+func TestKnownIssueLastRepairsAfterAMassLossAreLate(t *testing.T) {
+	t.Parallel()
+	var violation error
+	testassert.RequireNoError(t, runMassLoss(func(m massLoss) { violation = m.checkRepairs(1) }))
+	testassert.ExpectKnownIssue(t, violation)
+}
