@@ -3479,8 +3479,9 @@ func (z GetPeerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z GetPlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.ReceivedTransfer))
 	return
 }
 
@@ -3493,6 +3494,18 @@ func (z *GetPlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReceivedTransfer")
+				return
+			}
+			z.ReceivedTransfer = TransferID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3507,7 +3520,7 @@ func (z *GetPlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GetPlacementHints) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -7075,8 +7088,8 @@ func (z *ObjectReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -7088,6 +7101,7 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ShareLimit.ByteCount)
 	o = msgp.AppendDuration(o, z.ShareLimit.UploadDuration)
 	o = msgp.AppendDuration(o, z.SenderLatency)
+	o = msgp.AppendBool(o, z.ChecksGroup)
 	return
 }
 
@@ -7198,6 +7212,14 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChecksGroup, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksGroup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7212,7 +7234,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

@@ -28,6 +28,8 @@ type Offer struct {
 	ShareLimit ShareLimit
 	// SenderLatency is the typical time of the replies that the sender gets, or zero.
 	SenderLatency time.Duration
+	// ChecksGroup makes the peer accept only once the group's leader has answered it.
+	ChecksGroup bool
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.

@@ -137,7 +137,10 @@ type CopyStatuses struct {
 }
 
 // GetPlacementHints asks the leader for PlacementHints.
-type GetPlacementHints struct{}
+type GetPlacementHints struct {
+	// ReceivedTransfer, if not zero, is a transfer whose bytes the caller is receiving. If it has ended, the reply is CodeSuperseded.
+	ReceivedTransfer TransferID
+}
 
 // PlacementHints holds values that keep batches large and load even.
 type PlacementHints struct {

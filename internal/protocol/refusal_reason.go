@@ -12,7 +12,7 @@ const (
 	RefusalHungDisk        RefusalReason = "hung_disk"
 	RefusalUnwritableDisk  RefusalReason = "unwritable_disk"
 	RefusalCannotDial      RefusalReason = "cannot_dial"
-	RefusalFailingHandoffs RefusalReason = "failing_handoffs" // Only the previous release announces it.
+	RefusalFailingHandoffs RefusalReason = "failing_handoffs"
 )
 
 var faultDescriptions = map[RefusalReason]string{

@@ -123,10 +123,8 @@ func TestSlowPeerSendsLargerDocumentsWithoutRestarts(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.2), func(c *cluster) {
 		c.setUplinks(0.2, 1, 1, 1)
-		objects := c.objects
-		c.objects = objects[:len(objects)-40]
 		c.importDocuments()
-		c.storeLargeDocuments(objects[len(c.objects):], 8_000_000)
+		c.storeLargeDocuments(c.objects[:40], 8_000_000)
 		figures := c.assertTimelyRotation(t, 4*c.epoch)
 		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 	})

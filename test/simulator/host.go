@@ -35,6 +35,8 @@ type host struct {
 	// hasFixedAddress holds for every second host, so that peers that move can still find each other.
 	hasFixedAddress bool
 	isDestroyed     bool
+	dropsStreams    bool // Its data connections stall, while its messages arrive.
+	failsStreams    bool // It accepts offers and passes its health checks, but stores no transfer.
 	// isGivenUp is set once a recovery has gone ahead without the host, which may then still run the superseded generation.
 	isGivenUp bool
 

@@ -46,7 +46,7 @@ func TestEstimateFollowsABriefSlowdownAndItsEnd(t *testing.T) {
 func TestOnlyALoadThatNeedsItCausesAMeasurement(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.2), func(c *cluster) {
-		c.loadObjects(4096)
+		c.loadObjects(1 << 20 / int64(len(c.objects)))
 		c.RunFor(c.epoch)
 		c.assertTrue(c.links.paddingStreamCount == 0, "a small load caused %d streams of padding, expected 0", c.links.paddingStreamCount)
 		c.importDocuments()

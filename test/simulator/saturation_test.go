@@ -74,7 +74,7 @@ func TestSlowRepliesSpreadAnEvacuationWithinItsLimit(t *testing.T) {
 					}
 					return isDelayed
 				}
-				holder.setState(protocol.PeerDanger)
+				holder.setState(protocol.PeerLeaving)
 				c.waitForCondition(time.Minute, "the holder is empty", holder.node.Holder.IsEmpty)
 				period := (lastStartAt - startedAt) * fairLoad / time.Duration(copyCount)
 				c.assertTrue(period >= test.minPeriod && period <= test.maxPeriod,

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A peer needs no measurement to hold what assumedUplink sends in an epoch, or minUnmeasuredLimit bytes.
-	assumedUplink      = 1e6 / 8
-	minUnmeasuredLimit = 8 << 20
+	// A peer needs no measurement to hold maxUnmeasuredSize bytes, which even 150 kbit/s send within the grace period.
+	maxUnmeasuredSize = 1 << 20
+	// During its first measurement it accepts what assumedUplink sends in an epoch, or minProvisionalLimit bytes.
+	assumedUplink       = 1e6 / 8
+	minProvisionalLimit = 8 << 20
 	// A measurement sends trialSize bytes to each of paddingStreamCount peers. Only if the network limits one of
 	// those streams, or has done so before, does it go on, for measurementDuration or protocol.MaxPaddingSize bytes in all.
 	paddingStreamCount  = 4
@@ -52,6 +54,7 @@ type estimator struct {
 	allowedAt, dueAt reactor.Instant
 	repeatCount      int
 	isSettled        bool    // The estimate needs no confirmation.
+	hasFailed        bool    // The last measurement found a limit of the network, but no rate.
 	usualRate        float64 // The highest result since the last confirmed one.
 }
 
@@ -70,12 +73,16 @@ func getRateOrInfinity(uplink int64) float64 {
 	return float64(uplink)
 }
 
-func (l *Link) getUnmeasuredLimit() int64 {
-	return max(int64(assumedUplink*l.epoch.Seconds()), minUnmeasuredLimit)
+// getProvisionalLimit returns the bytes that a peer without an estimate may hold.
+func (l *Link) getProvisionalLimit() int64 {
+	if l.estimator.hasFailed {
+		return maxUnmeasuredSize
+	}
+	return max(int64(assumedUplink*l.epoch.Seconds()), minProvisionalLimit)
 }
 
 func (l *Link) needsMeasurement(byteCount int64) bool {
-	return byteCount > l.getUnmeasuredLimit() && (l.ceiling == 0 || l.ceiling > assumedUplink)
+	return byteCount > maxUnmeasuredSize && (l.ceiling == 0 || l.ceiling > assumedUplink)
 }
 
 // ScheduleStore runs receive when a store of size bytes may arrive. That waits briefly for the first
@@ -237,6 +244,7 @@ func (m *measurement) finishMeasurement(result Estimate) {
 			timer.Reset(0)
 		}
 	}
+	m.link.estimator.hasFailed = m.isPastTrial && !result.IsMeasured
 	m.link.estimator.recordResult(result)
 }
 

@@ -16,11 +16,13 @@ const (
 	// The uplink is measured again after the network has held most streams, and their sum, below slowShare of the expected rate for slowDuration.
 	slowShare    = 0.6
 	slowDuration = 4 * time.Second
+	// The link counts as congested for congestionLifetime after a late or evacuating stream has waited for the network.
+	congestionLifetime = 10 * time.Second
 )
 
 // meter holds the rates of the peer's traffic.
 type meter struct {
-	sendRate                      float64 // In the last window.
+	sendRate, deliveryRate        float64 // In the last window. The latter omits served bytes.
 	relayRate                     float64 // A moving average.
 	peakSendRate, peakReceiveRate float64
 
@@ -28,6 +30,7 @@ type meter struct {
 	startCounts         ByteCounts
 	startDeliveredBytes int64
 	slowTickCount       int
+	congestedUntil      reactor.Instant // See congestionLifetime.
 }
 
 // closeWindow updates the rates if windowDuration has passed. A rate above the estimate of the uplink replaces it.
@@ -40,7 +43,7 @@ func (l *Link) closeWindow() {
 	counts, seconds := l.config.Shaper.GetByteCounts(), (now - m.windowStart).Seconds()
 	// Served bytes may still be in the kernel's buffers, so they prove no rate.
 	deliveryRate, peakDecay := float64(l.deliveredBytes-m.startDeliveredBytes)/seconds, math.Exp2(-seconds/peakHalfLife.Seconds())
-	m.sendRate = deliveryRate + float64(counts.Served-m.startCounts.Served)/seconds
+	m.deliveryRate, m.sendRate = deliveryRate, deliveryRate+float64(counts.Served-m.startCounts.Served)/seconds
 	m.relayRate += (float64(counts.Relayed-m.startCounts.Relayed)/seconds - m.relayRate) * (1 - math.Exp2(-seconds/relayHalfLife.Seconds()))
 	m.peakSendRate = max(m.peakSendRate*peakDecay, deliveryRate)
 	m.peakReceiveRate = max(m.peakReceiveRate*peakDecay, float64(counts.Received-m.startCounts.Received)/seconds)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/protocol"
 )
 
 const (
@@ -21,9 +22,20 @@ func (h *Holder) enqueueGroupCall(g *group, send func(done func())) {
 	switch {
 	case g.isBlocked:
 		h.dialQueue.EnqueueCall(reactor.PriorityLow, send)
-	case g.answeredAt == 0 || h.reactor.GetNow()-g.answeredAt >= connectedPeriod:
+	case (g.answeredAt == 0 || h.reactor.GetNow()-g.answeredAt >= connectedPeriod) && (!h.isEvacuating() || !h.isMajorityConnected(g.id)):
 		h.dialQueue.EnqueueCall(reactor.PriorityHigh, send)
 	default:
 		send(func() {})
 	}
+}
+
+// isMajorityConnected reports whether most witnesses of a group have a connection and are not suspect.
+func (h *Holder) isMajorityConnected(id protocol.GroupID) bool {
+	members, connectedCount := h.table.GetRoute(id).Members, 0
+	for _, member := range members {
+		if h.reactor.IsConnected(member.Peer) && !h.reactor.IsSuspect(member.Peer) {
+			connectedCount++
+		}
+	}
+	return connectedCount > len(members)/2
 }

@@ -13,7 +13,7 @@ const maxPaddingStreamCount = 32
 func (h *Holder) sendPadding(count int, size int64, done func(error)) (streams []bandwidth.Stream) {
 	self, _ := h.table.GetPeer(h.reactor.Self)
 	receivers := placement.ChoosePeers(h.reactor, h.table, protocol.Route{}, count, h.getPathFilter(), func(record protocol.PeerRecord) (penalty int) {
-		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || h.link.IsSlowReceiver(record.ID) {
+		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || h.hasFailedStream(record.ID) {
 			penalty++
 		}
 		return penalty

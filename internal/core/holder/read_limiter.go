@@ -30,6 +30,8 @@ type readLimiter struct {
 	slotCounts [len(readSlotLimits)]int
 	total      int64 // Bytes per second, as are the values of byObject.
 	byObject   map[protocol.ObjectID]int64
+	// unusedRate is the part of total that slow readers did not use in the last period. Further reads may have it.
+	unusedRate, periodStartTotal int64
 }
 
 // acquireSlot returns the reason for a refusal, or else the caller must call releaseSlot.
@@ -43,15 +45,21 @@ func (l *readLimiter) acquireSlot(slot readSlot) error {
 
 func (l *readLimiter) releaseSlot(slot readSlot) { l.slotCounts[slot]-- }
 
+// endPeriod takes the rate at which the bodies were sent since the last call.
+func (l *readLimiter) endPeriod(servedRate int64) {
+	const tolerance = 2 // The pacer gives one document less than the whole rate.
+	l.unusedRate, l.periodStartTotal = max(min(l.total, l.periodStartTotal)-tolerance*servedRate, 0), l.total
+}
+
 // checkRate returns the reason for which a further read of object must be refused, or nil. A readRate of 0 is unlimited.
 func (l *readLimiter) checkRate(object protocol.ObjectID, readRate int64) error {
 	switch budget := max(readRate, minReadBudget); {
 	case readRate == 0:
 		return nil
-	case l.byObject[object] >= min(budget, int64(readSlotLimits[slotLargeBody].count)*minReadRate)/2:
+	case l.byObject[object]-l.unusedRate >= min(budget, int64(readSlotLimits[slotLargeBody].count)*minReadRate)/2:
 		return protocol.NewError(protocol.CodeObjectBusy,
 			"other reads of this document use its share of the %d bytes per second that the holder's uplink has for reads", readRate)
-	case l.total >= budget:
+	case l.total-l.unusedRate >= budget:
 		return protocol.NewError(protocol.CodeOverloaded, "other reads use the %d bytes per second that the holder's uplink has for reads", readRate)
 	default:
 		return nil

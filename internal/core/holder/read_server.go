@@ -9,6 +9,9 @@ import (
 // maxConfirmationCount bounds how often one read follows a copy that is wiped after its confirmation.
 const maxConfirmationCount = 3
 
+// usagePeriod is the time over which the server compares the bytes that readers take with what it has reserved for them.
+const usagePeriod = 2 * time.Second
+
 // ReadResponder sends one answer on a reader's connection, and runs done as a later event.
 type ReadResponder func(answer ReadAnswer, done func(ReadDelivery))
 
@@ -40,10 +43,11 @@ type ReadCounters struct {
 
 // ReadServer admits the requests of readers, and decides on each answer.
 type ReadServer struct {
-	holder    *Holder
-	counters  ReadCounters
-	announced map[protocol.ReadAnnouncement]*announcedRead
-	limiter   readLimiter
+	holder      *Holder
+	counters    ReadCounters
+	announced   map[protocol.ReadAnnouncement]*announcedRead
+	limiter     readLimiter
+	isMeasuring bool // See measureUsage.
 }
 
 // confirmation is the group's answer about one object.
@@ -159,6 +163,9 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		done(ReadDelivery{CopyErr: err, NeedsAnswer: true})
 		return
 	}
+	if !s.isMeasuring && length > smallReadSize {
+		s.measureUsage()
+	}
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
 	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate()}, func(delivery ReadDelivery) {
 		releaseBody()
@@ -168,6 +175,19 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 			s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})
 		}
 		done(delivery)
+	})
+}
+
+// measureUsage tells the limiter the served rate of each usagePeriod, for as long as it has bodies.
+func (s *ReadServer) measureUsage() {
+	start := s.holder.streamer.GetByteCounts()
+	s.isMeasuring = true
+	s.holder.reactor.RunAfter(usagePeriod, func() {
+		end := s.holder.streamer.GetByteCounts()
+		s.limiter.endPeriod(int64(float64(end.Served-end.Relayed-start.Served+start.Relayed) / usagePeriod.Seconds()))
+		if s.isMeasuring = false; s.limiter.total > 0 {
+			s.measureUsage()
+		}
 	})
 }
 

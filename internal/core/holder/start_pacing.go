@@ -7,17 +7,15 @@ import (
 )
 
 // In a saturated archive more handoffs at a time finish no sooner, and delay reads and heartbeats. Even one for each
-// peer can be too many. A holder therefore spreads its load over latencyGain times the latency of replies beyond
+// peer can be too many. A holder therefore spreads its load over a multiple of the latency of replies beyond
 // toleratedLatency. The limits bound the delay on a slow path. journal/start-pacing.md has the measurements.
 const (
 	toleratedLatency = 50 * time.Millisecond
-	latencyGain      = 150
+	evacuationGain   = 150
+	rotationGain     = 400
 
-	// Rotation has the higher rotationGain for as long as a whole overdue load would still leave within the grace period.
-	rotationGain = 400
-	timelyPeriod = protocol.GracePeriod * 5 / 6
-
-	maxRotationPeriod   = 2 * time.Minute
+	// With maxRotationPeriod a whole overdue load still leaves within the grace period.
+	maxRotationPeriod   = protocol.GracePeriod * 3 / 4
 	maxEvacuationPeriod = 10 * time.Second
 	// maxAlertPeriod is longer, because an alert may evacuate more peers at once than their machines can serve.
 	maxAlertPeriod = 25 * time.Second
@@ -30,15 +28,17 @@ const (
 
 // getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
 func (h *Holder) getPacingPeriod() time.Duration {
-	excess := max(h.reactor.GetLatency()-toleratedLatency, 0)
-	period := latencyGain * excess
-	switch {
+	// A path that was slow before an evacuation is no sign that the evacuation saturates anything.
+	period := max(evacuationGain*(h.reactor.GetLatency()-max(toleratedLatency, h.scheduler.usualLatency)), minEvacuationPeriod)
+	switch self, _ := h.table.GetPeer(h.reactor.Self); {
+	case self.State == protocol.PeerDanger:
+		return 0
 	case h.table.IsAlerted(h.reactor.Self):
-		return min(max(period, minEvacuationPeriod), maxAlertPeriod)
+		return min(period, maxAlertPeriod)
 	case h.isEvacuating():
-		return min(max(period, minEvacuationPeriod), maxEvacuationPeriod)
+		return min(period, maxEvacuationPeriod)
 	default:
-		return max(min(rotationGain*excess, timelyPeriod), min(period, maxRotationPeriod))
+		return min(rotationGain*max(h.reactor.GetLatency()-toleratedLatency, 0), maxRotationPeriod)
 	}
 }
 

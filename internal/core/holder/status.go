@@ -104,7 +104,7 @@ func (h *Holder) IsDrained() bool {
 	}
 	for _, b := range h.inventory.batches {
 		for _, held := range b.copies {
-			isWaitingForReceiver := h.counters.LacksReceiver && (held.state == stateCurrent || held.state == stateSending)
+			isWaitingForReceiver := b.lacksReceiver && (held.state == stateCurrent || held.state == stateSending)
 			if held.state == stateWiping || held.state != stateDamaged && !b.group.isBlocked && !isWaitingForReceiver {
 				return false
 			}

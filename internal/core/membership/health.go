@@ -28,7 +28,7 @@ const (
 
 // faultPriority lists the faults in the order in which they are announced.
 var faultPriority = []protocol.RefusalReason{
-	protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial, protocol.RefusalDamagedDisk,
+	protocol.RefusalHungDisk, protocol.RefusalUnwritableDisk, protocol.RefusalCannotDial, protocol.RefusalDamagedDisk, protocol.RefusalFailingHandoffs,
 }
 
 // DiskProber checks the local disk. Its method must not block, and its callback runs at most once, as a later event.

@@ -16,7 +16,7 @@ const sampleSize = 16
 
 // ChoosePeers returns up to count eligible peers that are not witnesses of route and that
 // isAllowed accepts. It draws a uniform sample, and orders it with suspect peers last and
-// otherwise by ascending getPenalty, so a preference never excludes the only candidate.
+// otherwise by ascending getPenalty. A count below sampleSize omits the end of that order.
 func ChoosePeers(
 	r *reactor.Reactor, table *directory.Table, route protocol.Route, count int,
 	isAllowed func(protocol.PeerID) bool, getPenalty func(protocol.PeerRecord) int,

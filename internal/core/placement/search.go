@@ -24,19 +24,24 @@ const (
 	limitedDuration = time.Second
 	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
 	minComparisonDelay = 250 * time.Millisecond
-	// While the size of a transfer would make every candidate late by more than toleratedLateness, a search
+	// While no candidate has room, or the size of a transfer would make each late by more than toleratedLateness, a search
 	// goes on to maxExtendedOfferCount peers, extendedConcurrency at a time.
 	toleratedLateness     = 5 * time.Second
 	maxExtendedOfferCount = 96
 	extendedConcurrency   = 4
 )
 
+// DrawFunc returns up to count eligible candidates that isAllowed accepts, in order of preference.
+type DrawFunc func(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID
+
 // Search describes how to find the receiver of one transfer.
 type Search struct {
 	Offer      protocol.Offer
 	Candidates []protocol.PeerID // In order of preference.
-	// DrawCandidates, if not nil, returns further candidates that isNew accepts.
-	DrawCandidates func(isNew func(protocol.PeerID) bool) []protocol.PeerID
+	// DrawCandidates returns further candidates.
+	DrawCandidates DrawFunc
+	// History is shared with the peer's other searches.
+	History *History
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
 	Scale       Scale
@@ -65,6 +70,7 @@ type runningSearch struct {
 
 	pendingCount, acceptedCount int
 	asked                       []protocol.PeerID
+	isSweeping                  bool
 	best                        Receiver
 	declined                    []Receiver // In ascending order of load.
 }
@@ -91,9 +97,19 @@ func (s *runningSearch) widenSearch() {
 
 // needsFasterPeer reports whether the transfer is too large for the uplink of every peer that has answered, and time remains to find another.
 func (s *runningSearch) needsFasterPeer() bool {
-	hasTime := s.reactor.GetNow()-s.startedAt < cmp.Or(s.TimeLimit/2, 2*searchTimeout)
-	return hasTime && s.DrawCandidates != nil && len(s.declined) > 0 && len(s.asked) < maxExtendedOfferCount &&
-		s.Scale.getAddedLateness(s.declined[0].Load) > toleratedLateness.Seconds()
+	return s.mayExtend() && len(s.declined) > 0 && s.Scale.getAddedLateness(s.declined[0].Load) > toleratedLateness.Seconds()
+}
+
+// mayExtend reports whether the search may ask more than its first candidates.
+func (s *runningSearch) mayExtend() bool {
+	return s.reactor.GetNow()-s.startedAt < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount
+}
+
+func (s *runningSearch) isNew(id protocol.PeerID) bool { return !slices.Contains(s.asked, id) }
+
+// isAwaited reports whether a suspect peer has yet to answer another offer. One search that waits for it is enough.
+func (s *runningSearch) isAwaited(id protocol.PeerID) bool {
+	return s.History.pendingCounts[id] > 0 && s.reactor.IsSuspect(id)
 }
 
 // isLimitLifted reports whether the least loaded peer that declined is a better choice than the next candidate.
@@ -120,8 +136,13 @@ func (s *runningSearch) isLimitLifted() bool {
 // takeCandidate returns the next peer to ask, or zero, and its offer.
 func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protocol.Offer) {
 	offer = s.Offer
+	s.Candidates = slices.DeleteFunc(slices.Clone(s.Candidates), s.isAwaited)
+	if len(s.Candidates) == 0 && len(s.declined) == 0 && s.mayExtend() {
+		isAllowed := func(id protocol.PeerID) bool { return s.isNew(id) && !s.isAwaited(id) }
+		s.Candidates, s.isSweeping = s.History.continueSweep(s.reactor.GetNow(), s.DrawCandidates, isAllowed), true
+	}
 	if len(s.Candidates) == 0 && s.needsFasterPeer() {
-		s.Candidates = s.DrawCandidates(func(id protocol.PeerID) bool { return !slices.Contains(s.asked, id) })
+		s.Candidates = s.DrawCandidates(CandidateCount, s.isNew)
 		if len(s.Candidates) == 0 && s.pendingCount > 0 {
 			return 0, offer
 		}
@@ -154,7 +175,9 @@ func (s *runningSearch) sendNextOffer() {
 	s.pendingCount++
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
 	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
+	recordAnswer := s.History.recordOffer(candidate)
 	reactor.Call(s.reactor, candidate, &offer, timeout, func(report *protocol.LoadReport, err error) {
+		recordAnswer()
 		s.pendingCount--
 		switch {
 		case s.done == nil:
@@ -167,7 +190,7 @@ func (s *runningSearch) sendNextOffer() {
 		}
 		if s.acceptedCount == 0 {
 			s.sendNextOffer()
-			if len(s.asked) > CandidateCount && s.pendingCount < extendedConcurrency && len(s.Candidates) > 0 && s.needsFasterPeer() {
+			if len(s.asked) > CandidateCount && s.pendingCount < extendedConcurrency && len(s.Candidates) > 0 && (s.isSweeping || s.needsFasterPeer()) {
 				s.sendNextOffer()
 			}
 		} else if s.acceptedCount == s.ChoiceCount || s.pendingCount == 0 {
@@ -187,6 +210,9 @@ func (s *runningSearch) recordAnswer(answer Receiver) {
 	}
 	if s.acceptedCount++; s.acceptedCount == 1 || s.Scale.compareLoads(answer.Load, s.best.Load) < 0 {
 		s.best = answer
+	}
+	if s.isSweeping {
+		s.History.sweepResult = answer.ID
 	}
 	s.timer.RunWithin(max(s.reactor.GetNow()-s.startedAt, minComparisonDelay))
 }

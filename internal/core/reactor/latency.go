@@ -38,17 +38,16 @@ type peerLatency struct {
 	expiresAt Instant
 }
 
-// isLatencySample excludes a witness's reply that its group has no leader or no majority. Such a reply
+// isLatencySample excludes a reply that a group has no leader or no majority. Such a reply
 // waits for an election timeout, so it would delay the caller's retries just as a new leader takes over.
 func isLatencySample(reply protocol.Message) bool {
-	response, isResponse := reply.(*protocol.GroupResponse)
-	if !isResponse {
-		return true
+	if response, isResponse := reply.(*protocol.GroupResponse); isResponse {
+		reply = response.Body.Message
 	}
-	if _, isReport := response.Body.Message.(*protocol.ReplicaReport); isReport {
+	if _, isReport := reply.(*protocol.ReplicaReport); isReport {
 		return false // It costs its receiver as little as a ping.
 	}
-	failure, isError := response.Body.Message.(*protocol.Error)
+	failure, isError := reply.(*protocol.Error)
 	return !isError || failure.Code != protocol.CodeNoMajority
 }
 

@@ -37,3 +37,6 @@ const (
 	// A handoff ends within the grace period although each of its three group requests meets a timeout and two elections.
 	_ = uint64(protocol.GracePeriod - 3*(GroupRequestTimeout+4*ElectionTimeout))
 )
+
+// TransferReportInterval is the pause between a receiver's reports to the group that a handoff is still arriving.
+const TransferReportInterval = 4 * time.Second

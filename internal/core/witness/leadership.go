@@ -55,7 +55,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		leaderContext: shared,
 		unregister:    func() { delete(s.leaderships, shared.group) },
 		reader:        newReader(shared),
-		placer:        &placer{leaderContext: shared},
+		placer:        &placer{leaderContext: shared, history: s.searchHistory},
 		checker:       &copyChecker{leaderContext: shared},
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
@@ -106,7 +106,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.CheckCopies:
 		l.checker.checkCopies(request, reply)
 	case *protocol.GetPlacementHints:
-		reply(l.placer.getHints())
+		reply(selectReply(l.placer.getHints(), l.supervisor.recordTransferReport(request.ReceivedTransfer)))
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:

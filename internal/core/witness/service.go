@@ -11,6 +11,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/core/multiraft"
+	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -22,6 +23,7 @@ type Service struct {
 	host      *multiraft.Host
 	forwarder *forwarder
 
+	searchHistory      *placement.History
 	leaderships        map[protocol.GroupID]*leadership
 	restarts           restartTimes
 	expiryTimer        *reactor.Timer // Runs expireRestarts.
@@ -39,7 +41,7 @@ type Status struct {
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
-		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{},
+		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{}, searchHistory: placement.NewHistory(),
 	}
 	s.expiryTimer = r.NewTimer(s.expireRestarts)
 	var err error

@@ -31,6 +31,7 @@ const (
 // placer chooses the first holders of stores, and gives holders their placement hints.
 type placer struct {
 	leaderContext
+	history     *placement.History
 	collector   collector
 	searchCount int // Stores that wait for a receiver.
 }
@@ -70,7 +71,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 // findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
 func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudget, done func(protocol.PeerID)) {
 	search, collector := p.planSearch(request)
-	search.TimeLimit = budget.deadline - p.reactor.GetNow()
+	search.TimeLimit, search.History = budget.deadline-p.reactor.GetNow(), p.history
 	if len(search.Candidates) == 0 {
 		done(0)
 		return
@@ -148,8 +149,8 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	} else if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
 		collector = hints.Collector
 	}
-	search.DrawCandidates = func(isNew func(protocol.PeerID) bool) []protocol.PeerID {
-		return placement.ChoosePeers(p.reactor, p.table, route, placement.CandidateCount, isNew,
+	search.DrawCandidates = func(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
+		return placement.ChoosePeers(p.reactor, p.table, route, count, isAllowed,
 			func(record protocol.PeerRecord) int {
 				// An import to outbound-only peers would fill the uplinks of their relays.
 				if isLarge && len(request.Items) > 1 && record.Reachability.IsOutboundOnly {
@@ -158,10 +159,11 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 				return 2 * getPenalty(record.ID)
 			})
 	}
-	search.Candidates = search.DrawCandidates(func(peer protocol.PeerID) bool { return peer != collector })
+	search.Candidates = search.DrawCandidates(placement.CandidateCount, func(peer protocol.PeerID) bool { return peer != collector })
 	if len(holders) == 1 {
-		// Even a suspect peer gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
+		// Even a suspect peer, or one that declined, gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
 		slices.SortStableFunc(search.Candidates, func(left, right protocol.PeerID) int { return getPenalty(left) - getPenalty(right) })
+		search.IsSlow = func(peer protocol.PeerID) bool { return peer == holders[0] }
 	}
 	search.ChoiceCount = 1
 	if collector != 0 {

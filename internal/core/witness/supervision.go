@@ -80,6 +80,17 @@ func (s *supervisor) sendWipeNotices() {
 	})
 }
 
+// recordTransferReport postpones the probe of a transfer that is being received, or returns an error if it has ended. id may be zero.
+func (s *supervisor) recordTransferReport(id protocol.TransferID) *protocol.Error {
+	if applied := s.leader.GetLedger(); id != 0 && applied.GetApplied() >= protocol.Position(id) && !applied.IsPending(id) {
+		return protocol.NewError(protocol.CodeSuperseded, "transfer %d of group %d has ended", id, s.group)
+	}
+	if _, isKnown := s.lastProbeTimes[id]; isKnown {
+		s.lastProbeTimes[id] = s.reactor.GetNow()
+	}
+	return nil
+}
+
 // probeTransfers aborts each old transfer that its receiver is not working on.
 func (s *supervisor) probeTransfers() {
 	now, previous := s.reactor.GetNow(), s.lastProbeTimes
@@ -92,7 +103,8 @@ func (s *supervisor) probeTransfers() {
 		if isDue {
 			probe := &protocol.ProbeTransfer{Group: s.group, Transfer: id}
 			reactor.Call(s.reactor, pending.Receiver, probe, s.reactor.ScalePeerTimeout(pending.Receiver, transferProbeTimeout), func(_ *protocol.Done, err error) {
-				if err != nil {
+				// A receiver that this peer cannot reach may have reported through another witness meanwhile.
+				if err != nil && (protocol.GetCode(err) == protocol.CodeMissing || s.lastProbeTimes[id] <= now) {
 					s.proposeOwnCommand(&protocol.Abort{Transfer: id})
 				}
 			})

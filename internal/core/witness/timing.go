@@ -9,6 +9,8 @@ const (
 	_ = uint64(leaderTransferBackoff - 2*changeTimeout)
 	// A store leaves a tenth of its timeout for its entry.
 	_ = uint64(100 * (0.9 - searchTimeShare - assignmentTimeShare))
+	// A receiver's report arrives before a probe is due, even if its first witness does not answer.
+	_ = uint64(transferProbeInterval - 2*timing.TransferReportInterval)
 	// A transfer has at most one probe in flight.
 	_ = uint64(transferProbeInterval - transferProbeTimeout)
 )

@@ -12,6 +12,7 @@ type Pacer struct {
 	// Where the kernel reports no deliveries, writtenCount and isWriting stand in for them.
 	writtenCount, deliveredBase int64
 	isWriting                   bool
+	lastDelivery                *Delivery // Nil unless the kernel has reported one.
 }
 
 // Delivery is the progress of a stream's output.
@@ -50,8 +51,12 @@ func (p *Pacer) GetDelivery() Delivery {
 	defer p.mutex.Unlock()
 	if p.socket != nil {
 		if delivery, isKnown := p.socket.getDelivery(); isKnown {
-			delivery.ByteCount -= p.deliveredBase
-			return delivery
+			p.lastDelivery = &Delivery{ByteCount: delivery.ByteCount - p.deliveredBase}
+			return Delivery{ByteCount: p.lastDelivery.ByteCount, IsNetworkLimited: delivery.IsNetworkLimited}
+		}
+		// The socket is closed, and the bytes that it had buffered were never delivered.
+		if p.lastDelivery != nil {
+			return *p.lastDelivery
 		}
 	}
 	return Delivery{ByteCount: p.writtenCount, IsNetworkLimited: p.isWriting}
@@ -73,7 +78,10 @@ func (p *Pacer) setSocket(next *socket) {
 	if p.socket = next; next == nil {
 		return
 	}
-	delivery, _ := next.getDelivery()
+	delivery, isKnown := next.getDelivery()
+	if isKnown {
+		p.lastDelivery = &Delivery{ByteCount: p.writtenCount}
+	}
 	if p.deliveredBase = delivery.ByteCount - p.writtenCount; p.rate != 0 {
 		p.applyRateLocked()
 	}

@@ -45,3 +45,22 @@ func TestDrainedStreamHasNoUnsentBytes(t *testing.T) {
 	}
 	testassert.RequireValue(protocol.CastReply[*protocol.Done](stream.ReadMessage()))
 }
+
+func TestClosedStreamCountsNoBufferedBytesAsDelivered(t *testing.T) {
+	t.Parallel()
+	const size = 256 << 10
+	archive := newTestArchive(t)
+	archive.startPeer(1, Options{})
+	stream := testassert.RequireValue(archive.createClient(Options{}).OpenStream(t.Context(), 1))
+	var pacer Pacer
+	stream.SetPacer(&pacer)
+	testassert.RequireNoError(t, stream.WriteMessage(&protocol.ReadRequest{Length: 2 * size}))
+	testassert.RequireValue(stream.Write(make([]byte, size)))
+	// These bytes stand for those in the kernel's buffer.
+	pacer.recordWrite(false, 100*size)
+	expected := pacer.GetDelivery().ByteCount
+	stream.Close()
+	if actual := pacer.GetDelivery().ByteCount; actual < expected || actual > 2*size {
+		t.Errorf("%d bytes count as delivered after Close, expected %d to %d", actual, expected, 2*size)
+	}
+}

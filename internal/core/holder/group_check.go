@@ -1,0 +1,63 @@
+package holder
+
+import (
+	"time"
+
+	"custody/internal/core/routing"
+	"custody/internal/core/timing"
+	"custody/internal/protocol"
+)
+
+// A sender may reach both sides of a split. A receiver that cannot reach the group could neither commit its copy
+// nor learn that it is obsolete, so it writes no key of a handoff unless the group's leader has just answered it.
+// It repeats that check while the bytes arrive, which also keeps a leader that cannot dial it from aborting the transfer.
+
+const (
+	// repeatedCheckTimeout lets a long stream outlast an election.
+	repeatedCheckTimeout = 30 * time.Second
+	// For offerCheckPeriod after a failed stream, the sender's offers for that group ask for the check too.
+	offerCheckPeriod = time.Minute
+)
+
+// groupCheck is the state of that check for one incoming handoff.
+type groupCheck struct {
+	isRunning bool
+	err       error
+	onResult  func(error) // Set if the bytes arrive during a check.
+}
+
+// askGroupLeader passes nil to done if the leader of a group answers within timeout, and transfer, which may be zero, has not ended.
+func (h *Holder) askGroupLeader(id protocol.GroupID, transfer protocol.TransferID, timeout time.Duration, done func(error)) {
+	query := &protocol.GetPlacementHints{ReceivedTransfer: transfer}
+	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, timeout), func(_ *protocol.PlacementHints, err error) { done(err) })
+}
+
+// runGroupChecks runs beside the stream, which it ends on failure. It also opens the connection for the Commit.
+func (h *Holder) runGroupChecks(incoming *incomingTransfer, timeout time.Duration) {
+	check := &incoming.groupCheck
+	check.isRunning = true
+	h.askGroupLeader(incoming.group, incoming.transfer, timeout, func(err error) {
+		switch check.isRunning, check.err = false, err; {
+		case check.onResult != nil:
+			check.onResult(err)
+		case !h.isReceiving(incoming):
+		case err != nil:
+			incoming.stream.Interrupt()
+		default:
+			h.reactor.RunAfter(timing.TransferReportInterval, func() {
+				if h.isReceiving(incoming) {
+					h.runGroupChecks(incoming, repeatedCheckTimeout)
+				}
+			})
+		}
+	})
+}
+
+// awaitResult passes the result of the last check to done. A store has none, because its leader has just reached this peer.
+func (c *groupCheck) awaitResult(done func(error)) {
+	if c.isRunning {
+		c.onResult = done
+	} else {
+		done(c.err)
+	}
+}

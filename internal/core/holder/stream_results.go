@@ -1,0 +1,82 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// The receiver of a failed stream goes last for an epoch, and at least for minDemotionPeriod.
+	minDemotionPeriod      = 2 * time.Minute
+	maxFailedReceiverCount = 64
+	// A wrong digest may be the sender's fault, so mismatchDemotionPeriod only covers the next attempt.
+	mismatchDemotionPeriod = 5 * time.Second
+	// The sender has a fault if all its streams have broken for minBreakPeriod, to minBrokenReceiverCount peers that had just accepted its offers.
+	minBreakPeriod         = 2 * time.Minute
+	minBrokenReceiverCount = 3
+	// The fault and its evidence expire breakLifetime after the last broken stream.
+	breakLifetime = 90 * time.Second
+	// Overload breaks streams too, so none counts while replies take longer than overloadLatency.
+	overloadLatency = time.Second
+)
+
+// streamResults has what the recent outgoing streams show about their receivers, and about this peer.
+type streamResults struct {
+	failedReceivers []failedReceiver // In the order of the failures.
+
+	brokenReceivers []protocol.PeerID // Since firstBreakAt, at most minBrokenReceiverCount.
+	firstBreakAt    reactor.Instant
+	breakTimer      *reactor.Timer // Runs forgetBrokenStreams.
+}
+
+// failedReceiver is a peer that accepted an offer, and whose stream failed. Unlike a suspicion, no message ends that.
+type failedReceiver struct {
+	id        protocol.PeerID
+	expiresAt reactor.Instant
+}
+
+// recordStreamResult takes the end of a stream to receiver. cause is empty if err is nil.
+func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) {
+	s, now := &h.streamResults, h.reactor.GetNow()
+	others := slices.DeleteFunc(s.failedReceivers, func(failed failedReceiver) bool { return failed.id == receiver || failed.expiresAt <= now })
+	if s.failedReceivers = others; err != nil {
+		added := failedReceiver{receiver, now + max(h.scheduler.epoch, minDemotionPeriod)}
+		if protocol.GetCode(err) == protocol.CodeCorrupt {
+			added.expiresAt = now + h.reactor.ScaleTimeout(mismatchDemotionPeriod)
+		}
+		s.failedReceivers = append(others[max(len(others)+1-maxFailedReceiverCount, 0):], added)
+	}
+	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
+	if !isBroken || h.reactor.GetLatency() > overloadLatency {
+		h.forgetBrokenStreams()
+		return
+	}
+	if len(s.brokenReceivers) == 0 {
+		s.firstBreakAt = now
+	}
+	if len(s.brokenReceivers) < minBrokenReceiverCount && !slices.Contains(s.brokenReceivers, receiver) {
+		s.brokenReceivers = append(s.brokenReceivers, receiver)
+	}
+	s.breakTimer.Reset(breakLifetime)
+	if period := now - s.firstBreakAt; period >= minBreakPeriod && len(s.brokenReceivers) == minBrokenReceiverCount {
+		h.health.SetFault(protocol.RefusalFailingHandoffs, fmt.Errorf("every stream has broken for %s", period.Round(time.Second)))
+	}
+}
+
+func (h *Holder) forgetBrokenStreams() {
+	h.streamResults.brokenReceivers = nil
+	h.health.SetFault(protocol.RefusalFailingHandoffs, nil)
+}
+
+// getFailureRank returns 0 unless the last stream to peer failed recently. A later failure has a higher rank.
+func (h *Holder) getFailureRank(peer protocol.PeerID) int {
+	return 1 + slices.IndexFunc(h.streamResults.failedReceivers, func(failed failedReceiver) bool {
+		return failed.id == peer && h.reactor.GetNow() < failed.expiresAt
+	})
+}
+
+func (h *Holder) hasFailedStream(peer protocol.PeerID) bool { return h.getFailureRank(peer) > 0 }

@@ -1,0 +1,251 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// findStreamReceiver returns the receiver of the only running stream, or nil if there are several or it is nearly complete.
+func (c *cluster) findStreamReceiver() *host {
+	if len(c.links.flows) != 1 || c.links.flows[0].remainingBytes <= protocol.MaxPaddingSize {
+		return nil
+	}
+	return c.listHosts(func(h *host) bool { return &h.downlink == c.links.flows[0].downlink })[0]
+}
+
+// startPacedHandoff stores one large document, and returns 20 s after its second handoff has begun.
+func (c *cluster) startPacedHandoff(size int64) (sender, receiver *host) {
+	c.loadLargeObjects(size)
+	c.waitForRotation()
+	c.waitForCondition(c.epoch, "a stream runs", func() bool { return c.findStreamReceiver() != nil })
+	c.RunFor(20 * time.Second)
+	c.waitForCondition(time.Minute, "only that stream runs", func() bool { return c.findStreamReceiver() != nil })
+	return c.getHolder(c.objects[0]), c.findStreamReceiver()
+}
+
+// waitForHandoff checks that the first object leaves its holder within P5's limit, counted from start.
+func (c *cluster) waitForHandoff(start time.Duration) {
+	holder := c.getHolder(c.objects[0])
+	c.waitForCondition(start+c.epoch+protocol.GracePeriod-c.GetNow(), "the object has changed holder", func() bool { return c.getHolder(c.objects[0]) != holder })
+}
+
+func createEpochShape(epoch time.Duration) shape {
+	size := spareShape
+	size.epoch = epoch
+	return size
+}
+
+func TestDangerLeavesASlowReceiverOfAPacedHandoff(t *testing.T) {
+	t.Parallel()
+	const documentSize = 128 << 20
+	runScript(t, createEpochShape(5*time.Minute), func(c *cluster) {
+		_, receiver := c.startPacedHandoff(documentSize)
+		receiver.downlink.rate = 5e6 / 8
+		c.evacuateHolder(documentSize/defaultLinkRate*time.Second + 25*time.Second)
+	})
+}
+
+func TestDangerKeepsAFastReceiverOfAPacedHandoff(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(5*time.Minute), func(c *cluster) {
+		sender, receiver := c.startPacedHandoff(128 << 20)
+		c.evacuateHolder(time.Minute)
+		c.assertTrue(c.getHolder(c.objects[0]) == receiver && sender.node.Holder.GetStatus().FailedHandoffCount == 0, "the sender cancelled its stream")
+	})
+}
+
+func TestPaceLeavesTimeForASecondAttempt(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(10*time.Minute), func(c *cluster) {
+		_, receiver := c.startPacedHandoff(protocol.MaxDocumentSize)
+		paced := c.links.flows[0]
+		c.waitForCondition(c.epoch, "99% have arrived", func() bool { return paced.remainingBytes < protocol.MaxDocumentSize/100 })
+		receiver.crashPeer(false)
+		c.waitForHandoff(c.oracle.objects[c.objects[0]].heldSince)
+	})
+}
+
+func TestShorterEpochSpeedsUpARunningHandoff(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(10*time.Minute), func(c *cluster) {
+		c.startPacedHandoff(protocol.MaxDocumentSize * 3 / 4)
+		c.epoch = time.Minute
+		c.setRotationPaused(false)
+		c.waitForHandoff(c.GetNow())
+	})
+}
+
+func TestLeaderThatCannotReachTheReceiverAbortsNoLiveHandoff(t *testing.T) {
+	t.Parallel()
+	size := minimalShape
+	size.epoch = time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.loadLargeObjects(64 << 20)
+		leader, _ := c.getRoles()
+		leaderID, receiverID := leader.record.ID, c.listReceivers()[0].record.ID
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return from == leaderID && to == receiverID || from == receiverID && to == leaderID
+		})
+		c.waitForRotation()
+	})
+}
+
+func TestReceiverEndsTheStreamOfAnAbortedHandoff(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(10*time.Minute), func(c *cluster) {
+		_, receiver := c.startPacedHandoff(protocol.MaxDocumentSize)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.waitForCondition(10*time.Second, "the receiver has ended the stream", receiver.node.Holder.IsEmpty)
+	})
+}
+
+func TestOverwritesDoNotKeepADocumentOnTheOnlyFastPeer(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Minute}
+	runScript(t, size, func(c *cluster) {
+		for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[1:] {
+			h.maxUploadRate = 600_000
+			h.restartPeer()
+		}
+		for range 30 {
+			c.storeLargeDocuments(c.objects, 20_000_000)
+			longest := c.measureRotation(2 * time.Second).longestHoldDuration
+			c.assertTrue(longest <= c.epoch+protocol.GracePeriod, "the document has been on one peer for %s", longest)
+			c.RunFor(3 * time.Second)
+		}
+	})
+}
+
+func TestSlowUplinkIsMeasuredBeforeItHoldsTooMuch(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 8, groupCount: 1, witnessCount: 3, objectCount: 250, clientCount: 1, epoch: 2 * time.Minute}
+	for name, uplink := range map[string]float64{"256 kbit/s": 256e3 / 8, "1.2 Mbit/s": 1.2e6 / 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, size, func(c *cluster) {
+				slow := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[0]
+				slow.uplink.rate = uplink
+				slow.crashPeer(true)
+				c.storeLargeDocuments(c.objects, 200_000)
+				slow.startPeer()
+				longest := c.measureRotation(3 * c.epoch).longestHoldDuration
+				c.assertTrue(longest <= c.epoch+protocol.GracePeriod, "the longest hold duration is %s", longest)
+				c.assertTrue(slow.node.Holder.GetStatus().SentCount > 0, "the slow peer has sent nothing")
+			})
+		})
+	}
+}
+
+func TestLongStreamsDoNotBlockSmallBatches(t *testing.T) {
+	t.Parallel()
+	const largeCount = 18
+	size := shape{peerCount: 5, groupCount: 1, witnessCount: 3, objectCount: largeCount + 1, clientCount: 1, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		holders := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })
+		c.setRotationPaused(true)
+		holders[1].crashPeer(true)
+		c.links.isUnlimited = true
+		c.storeLargeDocuments(c.objects[1:], 100<<20)
+		c.links.isUnlimited = false
+		holders[1].startPeer()
+		c.setRotationPaused(false)
+		c.RunFor(30 * time.Second)
+		holders[1].disk.quota = 1
+		c.storeLargeDocuments(c.objects[:1], smallObjectSize)
+		holders[1].disk.quota = 0
+		c.assertTrue(c.getHolder(c.objects[0]) == holders[0], "the small document is not beside the large ones")
+		c.waitForHandoff(c.GetNow())
+	})
+}
+
+// loadFullPeers stores objectCount small objects while rotation is paused, and returns the fullest peer, whose replies then take replyDelay.
+func (c *cluster) loadFullPeers(replyDelay time.Duration) *host {
+	c.setRotationPaused(true)
+	for objects := range slices.Chunk(c.objects, protocol.MaxBatchCount) {
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, 1, false, done) })
+	}
+	c.Conditions.MaxLatency = time.Millisecond
+	holder := c.findFullestHolder()
+	c.Intercept = func(_, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+		isDelayed := envelope.IsReply && to == holder.record.ID
+		if isDelayed {
+			c.Schedule(replyDelay, deliver)
+		}
+		return isDelayed
+	}
+	return holder
+}
+
+func TestSlowPathDelaysNeitherABacklogNorAnEvacuation(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 6, groupCount: 1, witnessCount: 3, objectCount: 10_200, clientCount: 1, epoch: time.Minute}
+	for name, testCase := range map[string]struct {
+		startHandoffs func(*cluster, *host)
+		timeout       time.Duration
+	}{
+		"rotation": {func(c *cluster, _ *host) { c.setRotationPaused(false) }, protocol.GracePeriod},
+		"danger":   {func(_ *cluster, h *host) { h.setState(protocol.PeerDanger) }, 11 * time.Second},
+		"alert": {func(c *cluster, h *host) {
+			c.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Domain: h.record.Domain})
+		}, 15 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, size, func(c *cluster) {
+				holder := c.loadFullPeers(700 * time.Millisecond)
+				c.RunFor(time.Minute)
+				keys := holder.disk.listCopyKeys()
+				testCase.startHandoffs(c, holder)
+				c.waitForCondition(testCase.timeout, "the copies have left", func() bool {
+					return !slices.ContainsFunc(keys, func(key copyKey) bool { return c.oracle.objects[key.object].getCopyKey() == key })
+				})
+			})
+		})
+	}
+}
+
+func TestGroupsWithoutAMajorityDoNotDelayAnEvacuation(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 15, groupCount: 400, witnessCount: 5, objectCount: 400, clientCount: 2, epoch: time.Hour}
+	runScript(t, size, func(c *cluster) {
+		holder, side := c.hosts[0], c.hosts[:6]
+		c.setRotationPaused(true)
+		for _, h := range c.hosts[1:] {
+			h.disk.quota = 1
+		}
+		for _, object := range c.objects {
+			if !c.isWitness(holder, c.getGroup(object)) {
+				c.clients[0].process.Run(func() { c.clients[0].storeObjects([]protocol.ObjectID{object}, smallObjectSize, false, func() {}) })
+			}
+		}
+		c.RunFor(5 * time.Second)
+		for _, h := range c.hosts {
+			h.disk.quota = 0
+		}
+		c.isolateHosts(side...)
+		c.RunFor(30 * time.Second)
+		movable := c.listMovableObjects(side)
+		c.assertTrue(len(movable) > 20 && len(holder.disk.copies) > 200, "%d of %d copies can move", len(movable), len(holder.disk.copies))
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(4*time.Second, "the copies with a majority have left", func() bool {
+			return !slices.ContainsFunc(movable, func(object *objectState) bool { return object.record.GetHolder() == holder.record.ID })
+		})
+	})
+}
+
+func TestPeerWhoseStreamsAlwaysFailAnnouncesAFault(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		sender := c.getHolder(c.objects[0])
+		sender.dropsStreams = true
+		hasFault := func() bool { return sender.node.Holder.GetRefusalReason() == protocol.RefusalFailingHandoffs }
+		c.waitForCondition(5*time.Minute, "the sender has announced a fault", hasFault)
+		sender.dropsStreams = false
+		c.waitForRotation()
+		c.waitForCondition(time.Second, "the fault has ended", func() bool { return !hasFault() })
+	})
+}

@@ -1,0 +1,159 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// listReceivers returns the peers that are neither a witness nor the holder of the first object.
+func (c *cluster) listReceivers() []*host {
+	return c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != c.getHolder(c.objects[0]) })
+}
+
+// evacuateHolder puts the holder of the first object in danger until its copies have left.
+func (c *cluster) evacuateHolder(timeout time.Duration) {
+	holder := c.getHolder(c.objects[0])
+	holder.setState(protocol.PeerDanger)
+	c.waitForCondition(timeout, "the holder in danger has no copy", func() bool { return len(holder.disk.copies) == 0 })
+	holder.setState(protocol.PeerActive)
+}
+
+func TestOnlyPeerWithSpaceIsOfferedTheDocument(t *testing.T) {
+	t.Parallel()
+	for _, peerCount := range []int{20, 250} {
+		t.Run(fmt.Sprint(peerCount), func(t *testing.T) {
+			t.Parallel()
+			size := spareShape
+			size.peerCount = peerCount
+			runScript(t, size, func(c *cluster) {
+				c.loadObjects(smallObjectSize)
+				for _, h := range c.listReceivers()[1:] {
+					h.disk.quota = smallObjectSize / 2
+				}
+				for range 3 {
+					c.waitForRotation()
+				}
+				c.evacuateHolder(10 * time.Second)
+			})
+		})
+	}
+}
+
+func TestSearchesAmongFullPeersStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.peerCount = 150
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		for _, h := range c.hosts {
+			h.disk.quota = smallObjectSize / 2
+		}
+		c.RunFor(time.Minute)
+		offerCount := 0
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			if _, isOffer := message.(*protocol.Offer); isOffer {
+				offerCount++
+			}
+			return false
+		})
+		c.RunFor(time.Minute)
+		c.assertTrue(offerCount > 150 && offerCount <= 30*60, "the holder sent %d offers in a minute, expected 150 to 1800", offerCount)
+	})
+}
+
+func TestSlowUploadsBlockNeitherRotationNorEvacuation(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		for _, receiver := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) }) {
+			for index := range 100 {
+				transfer := protocol.TransferID(1000 + index)
+				header := protocol.StreamHeader{
+					Transfer: transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{{Object: c.objects[0], Transfer: transfer, Size: 1 << 20}},
+				}
+				c.openStream(c.clients[0].process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {}).SetRate(2000)
+			}
+		}
+		c.RunFor(time.Second)
+		c.waitForRotation()
+		c.evacuateHolder(5 * time.Second)
+		c.assertTrue(len(c.links.flows) >= 100, "%d uploads run, expected at least 100", len(c.links.flows))
+	})
+}
+
+func TestHolderOnBothSidesOfASplitHandsOffAndLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 30, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+	for name, assertHandoff := range map[string]func(*cluster){
+		"rotation": (*cluster).waitForRotation,
+		"danger":   func(c *cluster) { c.evacuateHolder(30 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, size, func(c *cluster) {
+				c.setRotationPaused(true)
+				c.loadObjects(smallObjectSize)
+				holder := c.getHolder(c.objects[0])
+				// The preference for another failure domain selects the peers that cannot reach the group.
+				minority := slices.DeleteFunc(c.listReceivers(), func(h *host) bool { return h.record.Domain == holder.record.Domain })
+				c.setRotationPaused(false)
+				c.addCut(func(from, to protocol.PeerID) bool {
+					sender, receiver := c.hostsByID[from], c.hostsByID[to]
+					return sender != holder && receiver != holder && slices.Contains(minority, sender) != slices.Contains(minority, receiver)
+				})
+				assertHandoff(c)
+				for _, h := range minority {
+					c.assertTrue(len(h.disk.copies) == 0, "peer %s cannot reach the group, and has %d copies", h, len(h.disk.copies))
+				}
+			})
+		})
+	}
+}
+
+func TestReceiverThatAcceptsAndThenFailsGoesLast(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 8, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		failing := c.listReceivers()[0]
+		failing.failsStreams = true
+		// Any message ends the suspicion of its sender, as the heartbeats of other groups do.
+		var pingPeers func()
+		pingPeers = func() {
+			for _, h := range c.hosts {
+				failing.process.Reactor.Notify(h.record.ID, &protocol.Ping{})
+			}
+			failing.process.Post(50*time.Millisecond, pingPeers)
+		}
+		failing.process.Run(pingPeers)
+		for range 4 {
+			c.waitForRotation()
+		}
+	})
+}
+
+func TestBatchesWithoutAReceiverDoNotDelayTheOthers(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 5, groupCount: 60, witnessCount: 3, objectCount: 3000, clientCount: 2, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		silent := c.hosts[0]
+		c.isolateHosts(silent)
+		isMovable := func(id protocol.ObjectID) bool { return c.isWitness(silent, c.getGroup(id)) }
+		c.RunFor(40 * time.Second)
+		start := c.GetNow()
+		c.waitForCondition(2*size.epoch, "every object that has a receiver has moved", func() bool {
+			return !slices.ContainsFunc(c.objects, func(id protocol.ObjectID) bool { return isMovable(id) && c.oracle.objects[id].heldSince <= start })
+		})
+		holder := c.hosts[1]
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "every copy that has a receiver has left the peer in danger", func() bool {
+			return !slices.ContainsFunc(holder.disk.listCopyKeys(), func(key copyKey) bool { return isMovable(key.object) })
+		})
+		c.assertTrue(len(holder.disk.copies) > 0, "the peer in danger has no copy without a receiver")
+	})
+}
