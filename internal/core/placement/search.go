@@ -155,6 +155,9 @@ func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protoc
 		// Concurrent searches choose the same peer, which must decline again once they have raised its load.
 		if utilization := s.Scale.getUtilization(s.declined[0].Load); utilization < 1 {
 			offer.ShareLimit.UploadDuration = time.Duration(min(utilization+loadTolerance/2, 1) * float64(s.Scale.GetUploadBudget()))
+		} else if load := s.declined[0].Load; load.Uplink > 0 && len(s.declined) > 1 {
+			// A peer that is behind declines any UploadDuration.
+			offer.ShareLimit.ByteCount = max(load.ByteCount+s.Scale.TransferSize+load.Uplink, int64(float64(load.Uplink)*s.Scale.GetUploadBudget().Seconds()))
 		}
 		candidate, s.declined = s.declined[0].ID, s.declined[1:]
 	} else if len(s.Candidates) > 0 {
