@@ -48,7 +48,7 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 		if protocol.GetCode(err) == protocol.CodeCorrupt {
 			added.expiresAt = now + h.reactor.ScaleTimeout(mismatchDemotionPeriod)
 		}
-		s.failedReceivers = append(others[max(len(others)+1-maxFailedReceiverCount, 0):], added)
+		s.failedReceivers = append(s.failedReceivers[max(len(others)+1-maxFailedReceiverCount, 0):], added)
 	}
 	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
 	if !isBroken || h.reactor.GetLatency() > overloadLatency {
