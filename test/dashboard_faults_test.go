@@ -125,3 +125,15 @@ func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
 	page.waitForText("#status", "n alert has put 1 peer in danger")
 	page.waitForText("#evacuations .unknown", "nothing recorded")
 }
+
+func TestDashboardExplainsAnOverlongNameAndARevokedProfile(t *testing.T) {
+	t.Parallel()
+	cluster, page := startDashboard(t, testcluster.Options{})
+	page.submitForm("#object-form", strings.Repeat("n", 100_000))
+	page.waitForText("#object-summary", "longer than any document")
+
+	deputy, first := inviteProfile(t, cluster, "admin"), cluster.Admin.GetSession().GetSelf().ID
+	waitForCredential(cluster, deputy.Path, first, false)
+	cluster.RunCommand("revoke", first.String(), "--profile", deputy.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
+	page.waitForText("#next-step", "neither revoked nor expired")
+}

@@ -249,6 +249,7 @@ func TestDashboardSharesItsTokenWithATabAndClearsThePageWithoutIt(t *testing.T) 
 	page.runActions(chromedp.Navigate("about:blank"))
 	testassert.RequireValue(chromedp.Run(ctx, chromedp.Evaluate[string](`sessionStorage.token = "outdated"`)))
 	second.waitForExpression(`document.body.textContent.includes("needs its access token") && !/40,000,000|town-/.test(document.body.textContent)`)
+	second.waitForText("#token-error", "incorrect")
 }
 
 func TestDashboardExplainsLookupsAndAPeerThatEmptiedUnobserved(t *testing.T) {

@@ -98,6 +98,9 @@ func waitForAlertedPeers(ctx context.Context, app *application, archive *admin.A
 			noticeTime = time.Now()
 			app.printNotice("Waiting for %d of %d peers: %d copies and %d witness replicas remain, and %d peers are unreachable.",
 				len(progress.RemainingPeers), len(progress.Peers), progress.CopyCount, progress.ReplicaCount, progress.UnreachablePeerCount)
+		} else if progress.UncheckedGroupCount > 0 && time.Since(noticeTime) >= alertNoticeInterval {
+			noticeTime = time.Now()
+			app.printNotice("Every known peer is empty. Waiting for %d groups, which may have documents on further peers of the domain.", progress.UncheckedGroupCount)
 		}
 	})
 	report.Evacuation, report.Peers, report.PeerCount = &progress, progress.Peers, len(progress.Peers)

@@ -115,6 +115,9 @@ func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role
 func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, volunteers []roster.Volunteer, options *inviteOptions) error {
 	defer issuer.Register.SerializeAccess()()
 	inviter, err := issuer.NewRosterInviter(options.outputDirectory)
+	if err == nil {
+		err = inviter.CheckAdoptions(volunteers)
+	}
 	var unnamedCount, skippedCount int
 	if err == nil && !options.hasNewNames {
 		unnamedCount, err = inviter.CountUnnamedPeers()
@@ -130,7 +133,7 @@ func inviteRoster(ctx context.Context, app *application, issuer *admin.Issuer, v
 		if report, err = inviter.InviteVolunteer(index+1, volunteer); err == nil {
 			err = cmp.Or(printer.printRow(report), ctx.Err())
 		}
-		if report.Path != "" && report.Domain != volunteer.Domain {
+		if report.IsDomainKnown && report.Domain != volunteer.Domain {
 			app.printNotice("warning: %s keeps the failure domain %q of the earlier invitation, not %q", report.Name, report.Domain, volunteer.Domain)
 		}
 	}

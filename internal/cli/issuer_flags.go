@@ -60,7 +60,7 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	}
 	defer archive.Close()
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
-	issuer.ListUnnamedPeers = archive.ListUnnamedPeers
+	issuer.ListUnnamedPeers, issuer.HasCurrentContacts = archive.ListUnnamedPeers, true
 	runErr := run(issuer) // An incomplete command has issued credentials too.
 	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()

@@ -36,6 +36,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		IsEmpty:           p.isSafe(),
 		RefusalReason:     p.node.Holder.GetRefusalReason(),
 		StateSince:        p.stateSince,
+		Time:              p.host.Reactor.Clock.GetWallTime(),
 		StartedAt:         p.startedAt,
 		CertificateExpiry: protocol.NewTimestamp(p.disk.Identity.GetExpiry()),
 		Witness: protocol.WitnessCounters{

@@ -7977,8 +7977,8 @@ func (z PeerState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -8019,6 +8019,7 @@ func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Overlap.Sum)
 	o = msgp.AppendString(o, string(z.RefusalReason))
 	o = msgp.AppendInt64(o, int64(z.StateSince))
+	o = msgp.AppendInt64(o, int64(z.Time))
 	return
 }
 
@@ -8221,6 +8222,18 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+			z.Time = Timestamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8235,7 +8248,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerStatus) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason)) + msgp.Int64Size
+	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason)) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

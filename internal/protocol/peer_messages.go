@@ -40,6 +40,7 @@ type PeerStatus struct {
 	// RefusalReason is RefusalNone while the peer accepts transfers.
 	RefusalReason RefusalReason
 	StateSince    Timestamp // When the volunteer set Record.State. Zero is unknown.
+	Time          Timestamp // The peer's clock. Zero is unknown.
 }
 
 // IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.

@@ -73,6 +73,7 @@ func publishFile(path string, mode fs.FileMode, writeContents func(*os.File) err
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
+	preserveOwner(temporary, path)
 	err = errors.Join(fillFile(temporary, mode, writeContents), temporary.Close())
 	if err == nil {
 		err = rename(temporary.Name(), path)

@@ -5,6 +5,7 @@ package fsutil
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -52,4 +53,16 @@ func lockFile(file *os.File) error {
 		return ErrLocked
 	}
 	return err
+}
+
+// preserveOwner gives replacement the owner of path if the process runs as root, because that owner could otherwise
+// not read its file any more. The owner must also own the directory: anyone can create a file in a shared one.
+func preserveOwner(replacement *os.File, path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	var file, directory unix.Stat_t
+	if unix.Lstat(path, &file) == nil && unix.Stat(filepath.Dir(path), &directory) == nil && file.Uid == directory.Uid {
+		_ = replacement.Chown(int(file.Uid), int(file.Gid)) // Some file systems have no owners.
+	}
 }

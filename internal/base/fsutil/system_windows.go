@@ -55,3 +55,6 @@ func lockFile(file *os.File) error {
 	}
 	return err
 }
+
+// preserveOwner does nothing, because a new file inherits the access rights of its directory.
+func preserveOwner(*os.File, string) {}

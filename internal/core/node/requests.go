@@ -87,6 +87,7 @@ func (s *requestServer) handleVerifyCopies(request reactor.Request, query *proto
 				codes[index] = cmp.Or(codes[index], damage)
 				if codes[index] != protocol.CodeOK {
 					absent.Copies = append(absent.Copies, ref)
+					s.Holder.ReportFailedProbe(ref, codes[index])
 				}
 				if codes[index] == protocol.CodeCorrupt {
 					absent.Corrupt = append(absent.Corrupt, ref)

@@ -18,6 +18,7 @@ import (
 	"custody/client"
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
+	"custody/internal/protocol"
 )
 
 //go:embed assets
@@ -114,6 +115,8 @@ func getErrorStatus(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, client.ErrInvalid):
 		return http.StatusBadRequest
+	case protocol.GetCode(err) == protocol.CodeDenied:
+		return http.StatusForbidden
 	}
 	return http.StatusServiceUnavailable
 }

@@ -95,9 +95,13 @@ func (s *snapshot) copyWithAge(staleCause error) *snapshot {
 	aged := *s
 	aged.overview.AgeSeconds = time.Since(s.overview.Status.Time).Seconds()
 	if staleCause != nil {
+		nextStep := "check the connection of the machine that runs 'custody dashboard', and that the peers are running"
+		if protocol.GetCode(staleCause) == protocol.CodeDenied {
+			nextStep = "restart 'custody dashboard' with an administrator's profile that is neither revoked nor expired"
+		}
 		aged.overview.IsStale = true
 		aged.overview.Status.Verdict = health.Verdict{Finding: health.NewFinding(health.LevelUnknown, "survey_stale", "no current figures: %v", staleCause).
-			WithNextStep("check the connection of the machine that runs 'custody dashboard', and that the peers are running")}
+			WithNextStep("%s", nextStep)}
 	}
 	return &aged
 }

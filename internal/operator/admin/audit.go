@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
 	"custody/internal/network/session"
 	"custody/internal/protocol"
@@ -112,7 +113,7 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 	retrying := a.copyWithTimeoutFactor(auditTimeoutFactor)
 	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
 		period: retrying.replyTimeout, maxPingCount: limitToCores(peerConcurrency),
-		isTransient: func(err error) bool { return err != nil },
+		isTransient: func(err error) bool { return err != nil && !isReadError(err) },
 		sendPing: func(ctx context.Context, peer protocol.PeerID) error {
 			_, err := session.Call[*protocol.Done](ctx, a.session, peer, &protocol.Ping{})
 			return err
@@ -136,6 +137,9 @@ func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer proto
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, ref := range copies {
+		if sealing.IsBucketMarker(ref.Object) && kind != FindingDuplicate && kind != FindingUndecided {
+			continue // A bucket needs only its record.
+		}
 		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
 			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer})
 		}
@@ -170,14 +174,34 @@ func (r *audit) finishReport() *AuditReport {
 	return report
 }
 
-// findAbsentCopies returns those of the copies that are not on a peer's disk. isAnswered is false if the peer does not reply.
-func (r *audit) findAbsentCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (absent []protocol.CopyRef, isAnswered bool) {
-	for chunk := range slices.Chunk(copies, protocol.MaxCopyRefCount) {
-		reply, err := callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
-		if err != nil {
-			return nil, false
-		}
-		absent = append(absent, reply.Copies...)
-	}
-	return absent, true
+// copyProbe sorts the copies that a peer could not read.
+type copyProbe struct {
+	absent     []protocol.CopyRef // Missing or corrupt.
+	corrupt    []protocol.CopyRef
+	unanswered []protocol.CopyRef // The peer did not reply, or the read of this copy failed.
 }
+
+func (r *audit) probeCopies(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) copyProbe {
+	return probeInChunks(copies, func(chunk []protocol.CopyRef) (*protocol.AbsentCopies, error) {
+		return callPeer[*protocol.AbsentCopies](ctx, r.admin, peer, &protocol.VerifyCopies{Copies: chunk})
+	})
+}
+
+// probeInChunks bisects a chunk with a read error, so that the error hides no other copy.
+func probeInChunks(copies []protocol.CopyRef, verify func([]protocol.CopyRef) (*protocol.AbsentCopies, error)) (probe copyProbe) {
+	for chunks := slices.Collect(slices.Chunk(copies, protocol.MaxCopyRefCount)); len(chunks) > 0; chunks = chunks[1:] {
+		chunk := chunks[0]
+		switch reply, err := verify(chunk); {
+		case err == nil:
+			probe.absent, probe.corrupt = append(probe.absent, reply.Copies...), append(probe.corrupt, reply.Corrupt...)
+		case isReadError(err) && len(chunk) > 1:
+			chunks = append(chunks, chunk[:len(chunk)/2], chunk[len(chunk)/2:])
+		default:
+			probe.unanswered = append(probe.unanswered, chunk...)
+		}
+	}
+	return probe
+}
+
+// isReadError reports whether a peer has answered that its disk failed a read, which fails a whole request.
+func isReadError(err error) bool { return protocol.GetCode(err) == protocol.CodeCorrupt }

@@ -54,12 +54,12 @@ func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies 
 		if err != nil {
 			return false, err
 		}
-		absent, isAnswered := r.findAbsentCopies(ctx, peer, slices.Collect(maps.Keys(suspects)))
-		if !isAnswered {
+		probe := r.probeCopies(ctx, peer, slices.Collect(maps.Keys(suspects)))
+		if len(probe.unanswered) > 0 {
 			r.unlistedPeers.addElement(peer)
 			return true, nil
 		}
-		for _, ref := range absent {
+		for _, ref := range probe.absent {
 			delete(suspects, ref)
 		}
 		remaining = slices.Collect(maps.Keys(suspects))

@@ -27,8 +27,10 @@ const (
 type recordWindow map[protocol.PeerID]*expectedCopies
 
 type expectedCopies struct {
-	all     []protocol.CopyRef
-	overdue []protocol.CopyRef
+	all                 []protocol.CopyRef
+	overdue             []protocol.CopyRef
+	hasOverdueOverwrite bool
+	isMarkedMissing     map[protocol.CopyRef]bool
 }
 
 // checkGroups compares the records of the groups with their holders' disks.
@@ -91,12 +93,15 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 		r.addFindings(FindingMissing, group, holder, ref)
 	default:
 		if window[holder] == nil {
-			window[holder] = &expectedCopies{}
+			window[holder] = &expectedCopies{isMarkedMissing: map[protocol.CopyRef]bool{}}
 		}
 		expected := window[holder]
 		expected.all = append(expected.all, ref)
 		if isOverdue && record.Damage == protocol.CodeOK {
 			expected.overdue = append(expected.overdue, ref)
+			expected.hasOverdueOverwrite = expected.hasOverdueOverwrite || record.History[0].CommittedAt != record.HeldSince
+		} else if record.Damage == protocol.CodeMissing {
+			expected.isMarkedMissing[ref] = true
 		}
 	}
 }
@@ -105,22 +110,33 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 	holders := slices.Collect(maps.Keys(window))
 	return concurrency.VisitItems(ctx, holders, holderConcurrency, func(ctx context.Context, _ int, holder protocol.PeerID) error {
 		expected := window[holder]
-		absent, isAnswered := r.findAbsentCopies(ctx, holder, expected.all)
-		if !isAnswered {
-			r.addFindings(FindingStranded, group, holder, expected.all...)
-			return nil
+		probe := r.probeCopies(ctx, holder, expected.all)
+		isUnanswered := map[protocol.CopyRef]bool{}
+		for _, ref := range probe.unanswered {
+			isUnanswered[ref] = true
+			if expected.isMarkedMissing[ref] && !r.admin.isRetiredPeer(holder) {
+				r.addFindings(FindingMissing, group, holder, ref)
+			} else {
+				r.addFindings(FindingStranded, group, holder, ref)
+			}
 		}
-		r.addFindings(FindingOverdue, group, holder, expected.overdue...)
-		return r.followAbsentCopies(ctx, group, holder, absent, maxFollowCount)
+		if overdue := slices.DeleteFunc(expected.overdue, func(ref protocol.CopyRef) bool { return isUnanswered[ref] }); len(overdue) > 0 {
+			// An overwrite on the same holder restarts the holder's measurement, but not the record's.
+			if status, err := r.admin.GetPeerStatus(ctx, holder, protocol.GetPeerStatus{}); err != nil || expected.hasOverdueOverwrite || !r.admin.GetSettings().deniesOverdue(status) {
+				r.addFindings(FindingOverdue, group, holder, overdue...)
+			}
+		}
+		return r.followAbsentCopies(ctx, group, holder, probe, maxFollowCount)
 	})
 }
 
 // followAbsentCopies rereads the records of copies that were current and then absent from holder's disk.
-// A copy that is still current was current throughout, because no copy becomes current twice, and so it is missing.
+// A copy that is still current was current throughout, because no copy becomes current twice, and so it is missing or corrupt.
 // For the others it checks the copy that replaced them.
 func (r *audit) followAbsentCopies(
-	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, absent []protocol.CopyRef, remainingFollowCount int,
+	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, probe copyProbe, remainingFollowCount int,
 ) error {
+	absent := probe.absent
 	records := make([]*protocol.Record, len(absent))
 	err := concurrency.VisitItems(ctx, absent, holderConcurrency, func(ctx context.Context, index int, ref protocol.CopyRef) (err error) {
 		records[index], err = r.findRecord(ctx, group, ref.Object)
@@ -133,6 +149,8 @@ func (r *audit) followAbsentCopies(
 	for index, record := range records {
 		switch {
 		case record == nil:
+		case record.Label.Transfer == absent[index].Transfer && slices.Contains(probe.corrupt, absent[index]):
+			r.addFindings(FindingCorrupt, group, holder, absent[index])
 		case record.Label.Transfer == absent[index].Transfer:
 			r.addFindings(FindingMissing, group, holder, absent[index])
 		case remainingFollowCount > 0:
@@ -140,9 +158,9 @@ func (r *audit) followAbsentCopies(
 		}
 	}
 	for successor, copies := range successors {
-		if absent, isAnswered := r.findAbsentCopies(ctx, successor, copies); !isAnswered {
-			r.addFindings(FindingStranded, group, successor, copies...)
-		} else if err := r.followAbsentCopies(ctx, group, successor, absent, remainingFollowCount-1); err != nil {
+		probe := r.probeCopies(ctx, successor, copies)
+		r.addFindings(FindingStranded, group, successor, probe.unanswered...)
+		if err := r.followAbsentCopies(ctx, group, successor, probe, remainingFollowCount-1); err != nil {
 			return err
 		}
 	}

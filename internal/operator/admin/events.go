@@ -12,6 +12,9 @@ import (
 // eventPollInterval is the pause after a poll that returned no event.
 const eventPollInterval = 500 * time.Millisecond
 
+// maxEventDelay is the time before the end of FollowEvents within which a group must have answered, or else has a gap.
+const maxEventDelay = 4 * eventPollInterval
+
 // Event is one committed epoch. If IsGap is set, it instead says that epochs of Group may have been missed.
 type Event struct {
 	CommittedAt time.Time         `json:"committed_at,omitzero"`
@@ -45,18 +48,26 @@ func (a *Admin) FollowEvents(ctx context.Context, groups []protocol.GroupID, han
 
 func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle func([]Event) error) error {
 	var after protocol.Position
-	hasMissedStart := false
-	for ctx.Err() == nil {
+	gap, answeredAt, hasMissedStart, isInOutage := []Event{{Group: group, IsGap: true}}, time.Time{}, false, false
+	for {
 		page, err := callGroup[*protocol.EventPage](ctx, a, group, &protocol.GetEvents{After: after})
-		if protocol.GetCode(err) == protocol.CodeNoMajority {
-			hasMissedStart = after == 0
+		if isEnding := ctx.Err() != nil; err != nil && (isEnding || protocol.GetCode(err) == protocol.CodeNoMajority) {
+			// The group may never answer again, so the gap cannot wait for its next page.
+			if !isInOutage && (!isEnding || time.Since(answeredAt) > maxEventDelay) {
+				if err := handle(gap); err != nil {
+					return err
+				}
+			}
+			if hasMissedStart, isInOutage = after == 0, true; isEnding {
+				return ctx.Err()
+			}
 			continue
 		} else if err != nil {
 			return err
 		}
 		var events []Event
-		if page.HasGap || hasMissedStart {
-			events = append(events, Event{Group: group, IsGap: true})
+		if answeredAt, isInOutage = time.Now(), false; page.HasGap || hasMissedStart {
+			events = append(events, gap...)
 		}
 		for _, event := range page.Events {
 			events = append(events, Event{
@@ -72,5 +83,4 @@ func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle 
 			return err
 		}
 	}
-	return ctx.Err()
 }

@@ -47,6 +47,10 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		peer := s.getPeer(id)
 		peer.ObjectCount, peer.ByteCount = load.objectCount, load.byteCount
 		peer.OverdueCount, peer.DamagedCount, peer.LostCount = load.overdueCount, load.damagedCount, load.lostCount
+		if peer.deniesOverdue {
+			s.Status.OverdueCount -= peer.GetMovableOverdueCount()
+			peer.OverdueCount -= peer.GetMovableOverdueCount()
+		}
 		switch {
 		case peer.IsReachable || peer.isUnpolled:
 		case peer.State.IsRetired():

@@ -25,6 +25,8 @@ const contactCount = 32
 type Issuer struct {
 	// Contacts go into each file that the Issuer writes. They are initially those of the administrator's profile.
 	Contacts []profile.Contact
+	// HasCurrentContacts means that Contacts come from the running archive, and so may replace those of a renewed profile.
+	HasCurrentContacts bool
 	// Lifetime is the validity of each certificate. It is initially identity.DefaultLifetime.
 	Lifetime time.Duration
 	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
@@ -100,7 +102,7 @@ func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID,
 	if err := createProfile(path, &invited); err != nil {
 		return 0, err
 	}
-	return id, i.recordFile(path, credentials)
+	return id, i.recordFile(path, credentials, nil)
 }
 
 func createProfile(path string, created *profile.Profile) error {
@@ -119,8 +121,10 @@ func (i *Issuer) CopyWithName(name string) *Issuer {
 }
 
 // recordFile removes the new file at path unless it can be recorded, so that every credential in use can be found.
-func (i *Issuer) recordFile(path string, credentials identity.Credentials) error {
-	if err := i.Register.RecordCredentials(DescribeCredential(credentials.Certificate, cmp.Or(i.name, filepath.Base(path)))); err != nil {
+func (i *Issuer) recordFile(path string, credentials identity.Credentials, domain *string) error {
+	credential := DescribeCredential(credentials.Certificate, cmp.Or(i.name, filepath.Base(path)))
+	credential.domain = domain
+	if err := i.Register.RecordCredentials(credential); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
@@ -145,7 +149,7 @@ func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
 	if err := datadir.CreateInvitation(path, invitation); err != nil {
 		return 0, err
 	}
-	return id, i.recordFile(path, credentials)
+	return id, i.recordFile(path, credentials, &domain)
 }
 
 func (i *Issuer) createMembership(credentials identity.Credentials) profile.Membership {

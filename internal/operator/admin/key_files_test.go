@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -58,5 +59,16 @@ func TestKeyBackupRefusesWhatCannotBeRestored(t *testing.T) {
 	testassert.RequireErrorText(t, issuer.WriteKeyBackup("keys.age", testPassphrase), "cannot be restored")
 	if IsPathUsed("keys.age") {
 		t.Error("the failed backup has left its file")
+	}
+}
+
+func TestOfflineRenewalKeepsTheContactsOfAProfile(t *testing.T) {
+	issuer, path := createTestIssuer(t), filepath.Join(t.TempDir(), "reader.toml")
+	testassert.RequireValue(issuer.InviteClient(path, protocol.RoleReader))
+	expected := issuer.Contacts
+	issuer.Contacts = []profile.Contact{{ID: 1, Address: "departed:1"}}
+	testassert.RequireNoError(t, issuer.RenewPath(path))
+	if actual := testassert.RequireValue(profile.Load(path)).Contacts; !slices.Equal(actual, expected) {
+		t.Errorf("the contacts are %v, expected %v", actual, expected)
 	}
 }

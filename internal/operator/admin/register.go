@@ -22,6 +22,8 @@ type Credential struct {
 	Role   string          `json:"role"` // The result of protocol.Role.String.
 	Name   string          `json:"name"`
 	Expiry time.Time       `json:"expiry"`
+
+	domain *string // Of a peer's invitation, if the register has it.
 }
 
 // HasRole reports whether the certificate grants role.
@@ -64,6 +66,7 @@ type Register struct {
 type registerLine struct {
 	Credential
 	OrderKey profile.Key `json:"order_key"`
+	Domain   *string     `json:"domain,omitempty"`
 }
 
 // GetRegister returns the register of an administrator whose profile is in the directory.
@@ -85,7 +88,7 @@ func (r Register) RecordCredentials(credentials ...Credential) error {
 	}
 	var lines []byte
 	for _, credential := range credentials {
-		line, err := json.Marshal(registerLine{Credential: credential, OrderKey: r.operator.Archive.OrderKey})
+		line, err := json.Marshal(registerLine{Credential: credential, OrderKey: r.operator.Archive.OrderKey, Domain: credential.domain})
 		if err != nil {
 			return err
 		}
@@ -117,6 +120,7 @@ func (r Register) ListCredentials() ([]Credential, error) {
 	for encoded := range bytes.Lines(text) {
 		// A malformed line belongs to a write that was never confirmed.
 		if line := (registerLine{}); json.Unmarshal(encoded, &line) == nil && bytes.Equal(line.OrderKey, orderKey) {
+			line.domain = line.Domain
 			credentials = append(credentials, line.Credential)
 		}
 	}

@@ -87,7 +87,7 @@ func (i *Issuer) RenewPath(path string) error {
 	return nil
 }
 
-// renewProfile also replaces the contacts. It follows a symbolic link, so that the keys stay on the target's file system.
+// renewProfile also replaces the contacts by current ones. It follows a symbolic link, so that the keys stay on the target's file system.
 func (i *Issuer) renewProfile(path string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -100,7 +100,9 @@ func (i *Issuer) renewProfile(path string) error {
 	if renewed.Credentials.Certificate, err = i.renewCertificate(renewed.Credentials.Certificate); err != nil {
 		return err
 	}
-	renewed.Contacts = i.Contacts
+	if i.HasCurrentContacts {
+		renewed.Contacts = i.Contacts
+	}
 	return renewed.Save(path)
 }
 

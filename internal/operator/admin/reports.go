@@ -68,6 +68,8 @@ type Group struct {
 	LongestHoldDurationSeconds float64             `json:"longest_tenure_seconds" table:"-"`
 	Witnesses                  []protocol.PeerID   `json:"witnesses"` // The voters.
 	Learners                   []protocol.PeerID   `json:"learners,omitempty" table:"-"`
+
+	leaderTime protocol.Timestamp
 }
 
 // Outage tells what would restore the majority of a group.
@@ -126,8 +128,9 @@ type Peer struct {
 
 	reportBasis        ReportBasis
 	name               string // From the local register. Set only for a peer in danger.
-	startedAt          time.Time
-	sentCount          uint64 // Copies handed off since startedAt.
+	uptime             time.Duration
+	deniesOverdue      bool   // See Settings.deniesOverdue.
+	sentCount          uint64 // Copies handed off during uptime.
 	isUnpolled         bool
 	isUplinkMeasured   bool
 	availableByteCount int64

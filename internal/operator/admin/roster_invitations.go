@@ -23,8 +23,10 @@ type Invitation struct {
 	Role   string          `json:"role" table:"-"`
 	Name   string          `json:"name,omitempty"`
 	Domain string          `json:"domain,omitempty"`
-	Path   string          `json:"path"` // Empty, like Domain, for an earlier invitation whose file is not in the output directory.
+	Path   string          `json:"path"` // Empty for an earlier invitation whose file is not in the output directory.
 	IsNew  bool            `json:"is_new"`
+	// IsDomainKnown is false for such an invitation if the register lacks its domain.
+	IsDomainKnown bool `json:"-" table:"-"`
 }
 
 // RosterInviter gives each volunteer one identity, however often a roster is processed.
@@ -56,6 +58,9 @@ func (i *Issuer) NewRosterInviter(outputDirectory string) (*RosterInviter, error
 		if credential.HasRole(protocol.RolePeer) && credential.Name != "" {
 			r.recordedIDs[roster.GetNameKey(credential.Name)], isRecorded[credential.ID] = credential.ID, true
 		}
+		if credential.domain != nil {
+			r.files[credential.ID] = Invitation{Domain: *credential.domain, IsDomainKnown: true}
+		}
 	}
 	entries, err := os.ReadDir(outputDirectory)
 	for _, entry := range entries {
@@ -67,7 +72,7 @@ func (i *Issuer) NewRosterInviter(outputDirectory string) (*RosterInviter, error
 		if err != nil || !slices.Equal(invitation.Archive.OrderKey, i.operator.Archive.OrderKey) {
 			continue
 		}
-		r.files[subject.ID] = Invitation{Domain: invitation.Domain, Path: path}
+		r.files[subject.ID] = Invitation{Domain: invitation.Domain, IsDomainKnown: true, Path: path}
 		if _, suffix, _ := strings.Cut(roster.GetNameKey(entry.Name()), "-"); !isRecorded[subject.ID] {
 			r.unrecordedFiles[suffix] = append(r.unrecordedFiles[suffix], invitation.Credentials.Certificate)
 		}
@@ -78,6 +83,23 @@ func (i *Issuer) NewRosterInviter(outputDirectory string) (*RosterInviter, error
 // IsInvited reports whether InviteVolunteer would return an earlier invitation.
 func (r *RosterInviter) IsInvited(name string) bool {
 	return r.recordedIDs[roster.GetNameKey(name)] != 0 || len(r.unrecordedFiles[getFileSuffix(name)]) > 0
+}
+
+// CheckAdoptions fails if the name of an unrecorded file does not tell which of the volunteers it belongs to.
+func (r *RosterInviter) CheckAdoptions(volunteers []roster.Volunteer) error {
+	names := map[string]string{}
+	for _, volunteer := range volunteers {
+		suffix := getFileSuffix(volunteer.Name)
+		if r.recordedIDs[roster.GetNameKey(volunteer.Name)] != 0 || len(r.unrecordedFiles[suffix]) == 0 {
+			continue
+		}
+		if other, isShared := names[suffix]; isShared {
+			return protocol.NewError(protocol.CodeInvalid, "the earlier invitation *-%s may belong to %q or to %q: "+
+				"invite each of them alone first, with only that volunteer's file in the output directory", suffix, other, volunteer.Name)
+		}
+		names[suffix] = volunteer.Name
+	}
+	return nil
 }
 
 func getFileSuffix(name string) string { return convertToFileStem(name) + ".toml" }

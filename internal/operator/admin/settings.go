@@ -38,6 +38,12 @@ func (s Settings) isOverdue(holdDuration time.Duration) bool {
 	return s.Rotation == RotationOn && holdDuration > s.GetEpoch()+protocol.GracePeriod
 }
 
+// deniesOverdue reports whether a holder's own clock shows that it has no overdue copy.
+// A record compares the clocks of two leaders, so it can be overdue only because they differ.
+func (s Settings) deniesOverdue(status *protocol.PeerStatus) bool {
+	return status.Holder.OldestHoldDuration <= s.GetEpoch()+protocol.GracePeriod
+}
+
 // ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".
 func (s *Settings) ApplyAssignment(assignment string) error {
 	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
@@ -61,7 +60,9 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	var peers []Peer
 	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) (err error) {
-			groups, err = a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true})
+			if groups, err = a.sweepPeerUse(ctx); err == nil {
+				a.subtractBucketMarkers(ctx, groups)
+			}
 			return err
 		},
 		func(ctx context.Context) (err error) {
@@ -80,13 +81,12 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
 		},
 	}
+	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
 	a.addNamesOfPeersInDanger(survey)
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
-	survey.Status.ObjectCount -= a.countBucketMarkers(ctx, groups.groups[0])
-	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
 	survey.AddVerdict()
 	return survey, nil
 }
@@ -134,22 +134,6 @@ func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
 			peer.name = credential.Name
 		}
 	}
-}
-
-// countBucketMarkers returns the number of records that are not documents. They are the first ones of the first group.
-func (a *Admin) countBucketMarkers(ctx context.Context, firstGroup Group) (count int64) {
-	if firstGroup.ObjectCount == 0 {
-		return 0
-	}
-	for page, err := range a.listRecords(ctx, firstGroup.ID, protocol.ListRecords{OmitDetails: true}) {
-		for index := 0; err == nil && index < len(page.Records); index++ {
-			if !sealing.IsBucketMarker(page.Records[index].Label.Object) {
-				return count
-			}
-			count++
-		}
-	}
-	return count
 }
 
 // ListKnownPeers returns the peers of the local directory whose records have not expired, in ID order and without contacting any.
@@ -258,7 +242,8 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
 			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
 			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
-			peer.startedAt, peer.sentCount = status.StartedAt.GetTime(), status.Holder.SentCount
+			peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
+			peer.deniesOverdue = a.GetSettings().deniesOverdue(status)
 			if peer.HasReportedDanger && status.StateSince != 0 {
 				peer.DangerSince = status.StateSince.GetTime()
 			}

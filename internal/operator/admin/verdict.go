@@ -188,7 +188,7 @@ func findPausedRotation(s *Survey) health.Finding {
 // It omits a peer that started less than an epoch ago and has handed off since: its documents became overdue while it was off.
 func (s *Survey) ListSlowHolders() []*Peer {
 	return s.listPeers(func(peer *Peer) bool {
-		isCatchingUp := peer.sentCount > 0 && s.Status.Time.Sub(peer.startedAt) < s.Status.GetEpoch()
+		isCatchingUp := peer.sentCount > 0 && peer.uptime < s.Status.GetEpoch()
 		return peer.IsReachable && peer.GetMovableOverdueCount() > 0 && s.Status.Rotation != RotationPaused && !isCatchingUp
 	})
 }

@@ -3,7 +3,9 @@ package admin
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"custody/internal/access/profile"
 	"custody/internal/base/health"
 	"custody/internal/protocol"
 )
@@ -40,7 +42,7 @@ func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
 		"absent, empty":     {Peer{ID: 1, State: StateAbsent}, protocol.HolderLoad{}, Status{UnreachablePeerCount: 1}, 0, 0, []health.Code{"healthy"}},
 		"alerted, empty":    {Peer{ID: 1, State: StateDanger, IsAlerted: true, IsEmpty: true}, protocol.HolderLoad{}, Status{}, 0, 0, []health.Code{"peers_alerted"}},
 		"danger, corrupt":   {Peer{ID: 1, HasReportedDanger: true, IsReachable: true}, damaged, Status{}, 2, 0, []health.Code{"peers_in_danger", "documents_lost"}},
-		"catching up":       {Peer{ID: 1, State: StateActive, IsReachable: true, sentCount: 1}, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"healthy"}},
+		"catching up":       {Peer{ID: 1, State: StateActive, IsReachable: true, sentCount: 1}, overdue, Status{Time: time.Now(), Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"healthy"}},
 		"restart loop":      {reachable, overdue, Status{Settings: Settings{Epoch: 1}}, 0, 0, []health.Code{"holders_slow"}},
 		"unpolled":          {Peer{ID: 1, isUnpolled: true}, overdue, Status{UnpolledPeerCount: 1}, 0, 0, []health.Code{"peers_unpolled"}},
 	} {
@@ -78,6 +80,18 @@ func TestGroupIsDegradedIfItSurvivesFewerFailures(t *testing.T) {
 		group := Group{Witnesses: make([]protocol.PeerID, testCase.voterCount), ReachableVoterCount: testCase.reachableCount}
 		if group.setFailureTolerance(testCase.impairedCount, 5); group.IsDegraded != testCase.expectsDegraded {
 			t.Errorf("%+v: group is %+v", testCase, group)
+		}
+	}
+}
+
+func TestOverdueRecordNeedsTheClockOfItsHolder(t *testing.T) {
+	settings := Settings{Epoch: profile.Duration(10 * time.Minute)}
+	for holdDuration, expectedCount := range map[time.Duration]int64{5 * time.Second: 0, time.Hour: 5} {
+		status := &protocol.PeerStatus{Holder: protocol.HolderCounters{OldestHoldDuration: holdDuration}}
+		survey := Survey{Status: Status{OverdueCount: 5, Settings: settings}, Peers: []Peer{{ID: 1, IsReachable: true, deniesOverdue: settings.deniesOverdue(status)}}}
+		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: {objectCount: 5, overdueCount: 5}})
+		if count := survey.Status.OverdueCount; count != expectedCount || len(survey.ListSlowHolders()) != countIf(expectedCount > 0) {
+			t.Errorf("%d documents are overdue after %s on the holder, expected %d", count, holdDuration, expectedCount)
 		}
 	}
 }

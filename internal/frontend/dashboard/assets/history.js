@@ -13,6 +13,7 @@ const damageDescriptions = {
 // The keys are HTTP statuses.
 const lookupFailures = {
   400: "Not a valid name. Enter bucket/key, such as letters/june.txt.",
+  431: "This name is longer than any document's.",
   404: "No document has this name.",
   503: "Its witnesses have not answered, or are recovering. The lookup is repeated.",
 };

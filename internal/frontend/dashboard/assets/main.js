@@ -8,11 +8,15 @@ import { createUnknownVerdict, hasFigures, showFailure, showSurvey, silentServer
 
 const refreshIntervalMilliseconds = 1000;
 const unauthorizedStatus = 401;
+const forbiddenStatus = 403;
 
 function describeFailure(error) {
   if (!(error instanceof RequestError)) return silentServerVerdict;
   if (error.status === unauthorizedStatus) {
     return createUnknownVerdict("this page needs its access token", "open the whole URL that 'custody dashboard' or 'custody dev' printed, or enter its token");
+  }
+  if (error.status === forbiddenStatus) {
+    return createUnknownVerdict(`no current figures: ${error.message}`, "restart 'custody dashboard' with an administrator's profile that is neither revoked nor expired");
   }
   return createUnknownVerdict(`no current figures: ${error.message}`, "check the profile and the connection of 'custody dashboard', and that the peers are running");
 }

@@ -5,6 +5,7 @@ export const getToken = () => sessionStorage.getItem("token");
 // saveToken refuses a token that cannot be sent in a header.
 function saveToken(token) {
   const isValid = /^[!-~]+$/.test(token);
+  sessionStorage.removeItem("token-error");
   if (isValid) sessionStorage.setItem("token", token);
   setText("token-error", isValid ? "" : "A token has only Latin letters, digits and punctuation. Check the keyboard layout.");
 }
@@ -13,8 +14,12 @@ function saveToken(token) {
 export function rejectToken(token) {
   if (!token || token !== getToken()) return;
   sessionStorage.removeItem("token");
-  setText("token-error", "That token is incorrect. It changes at each start, unless --token-file is given.");
+  sessionStorage.setItem("token-error", "That token is incorrect. It changes at each start, unless --token-file is given.");
+  showRejection();
 }
+
+// showRejection reads its message from session storage, because a rejection can reload the page.
+const showRejection = () => setText("token-error", sessionStorage.getItem("token-error") ?? "");
 
 // readTokenFromURL moves the token from the URL to session storage.
 function readTokenFromURL() {
@@ -30,6 +35,7 @@ getElement("token-form").addEventListener("submit", (event) => {
   event.target.reset();
 });
 addEventListener("hashchange", readTokenFromURL);
+showRejection();
 readTokenFromURL();
 
 // A tab without a token gets it from the open tabs, so that the token need not outlast them in local storage.

@@ -1,0 +1,135 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"custody/internal/access/profile"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/test/breakpoint"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// expectAgreedDamage compares the lost and stranded documents of status, audit and ls --stranded.
+func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount, strandedCount int64) {
+	t.Helper()
+	status := runReportCommand[admin.Status](t, cluster, 0, "status", "--reply-timeout", "2s")
+	audit := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--json", "--reply-timeout", "1s"))
+	listedCount := int64(strings.Count(cluster.RunCommand("ls", "--stranded", "--json").ExpectExitCode(0).Stdout, "\n"))
+	actual := []int64{status.LostCount, status.StrandedCount, audit.LostCount + audit.MissingCount + audit.CorruptCount, audit.StrandedCount, listedCount}
+	if expected := []int64{lostCount, strandedCount, lostCount, strandedCount, lostCount + strandedCount}; !slices.Equal(actual, expected) {
+		t.Errorf("lost and stranded by status, by audit, and their sum by ls are %v, expected %v", actual, expected)
+	}
+}
+
+func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), "letters"))
+	_, status, err := cluster.Admin.GetGroupStatus(t.Context(), 0, protocol.GetGroupStatus{IncludeHolders: true})
+	testassert.RequireNoError(t, err)
+	holder := cluster.GetPeer(status.Holders[0].Holder)
+	holder.Kill()
+	expectAgreedDamage(t, cluster, 0, 0)
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	expectAgreedDamage(t, cluster, 0, 0)
+	testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters"))
+}
+
+func TestStatusCountsACorruptCopyThatStatHasSeen(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	corruptCurrentCopy(t, cluster, "papers/0", 50)
+	if report := runReportCommand[admin.AuditReport](t, cluster, 1, "audit"); report.CorruptCount != 1 {
+		t.Errorf("the audit reported %+v, expected 1 corrupt copy", report)
+	}
+	cluster.WaitForSurvey("the document is lost", func(survey *admin.Survey) bool {
+		cluster.RunCommand("stat", "papers/0")
+		return survey.Status.LostCount == 1
+	})
+	expectAgreedDamage(t, cluster, 1, 0)
+	holder.Kill()
+	expectAgreedDamage(t, cluster, 1, 0)
+}
+
+// status reads no copy, and a check reports no damage for an I/O error, which may be transient.
+func TestKnownIssueStatusOmitsACopyWithAReadError(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesBreakpoints: true})
+	storeGeneratedDocuments(cluster, 1)
+	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderReadsCopy))
+	audit, status := runReportCommand[admin.AuditReport](t, cluster, 4, "audit"), runReportCommand[admin.Status](t, cluster, 0, "status")
+	var violation error
+	if status.StrandedCount != audit.StrandedCount {
+		violation = fmt.Errorf("status counts %d stranded documents, and audit %d", status.StrandedCount, audit.StrandedCount)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// An Issuer without a register records nothing, as release 0.1.0 did.
+func TestKnownIssueCredentialsOmitsAProfileOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
+	issuer := testassert.RequireValue(admin.LoadIssuer(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())), cluster.GetAuthorityPath()))
+	path := filepath.Join(t.TempDir(), "reader.toml")
+	id := testassert.RequireValue(issuer.InviteClient(path, protocol.RoleReader))
+	cluster.RunCommand("ls", "--profile", path).ExpectExitCode(0)
+	var violation error
+	if !strings.Contains(cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, id.String()) {
+		violation = errors.New("credentials lacks a reader that has access")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestEventsReportsAGapForAGroupThatNeverAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	killEachPeer(cluster.GetWitnesses(0))
+	for _, replyTimeout := range []string{"1s", "1m"} {
+		output := cluster.RunCommand("events", "--timeout", "5s", "--reply-timeout", replyTimeout, "--json").ExpectExitCode(0)
+		if events := testcluster.ParseJSONLines[admin.Event](output); len(events) != 1 || !events[0].IsGap {
+			t.Errorf("the events are %+v with a reply timeout of %s, expected one gap", events, replyTimeout)
+		}
+	}
+}
+
+func TestIncompleteRenewPublishesCredentials(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	deputy, operator := inviteProfile(t, cluster, "admin"), testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath()))
+	offline := testassert.RequireValue(admin.LoadIssuer(operator, cluster.GetAuthorityPath()))
+	offline.Register = cluster.GetRegister(operator)
+	id := testassert.RequireValue(offline.InviteClient(filepath.Join(t.TempDir(), "writer.toml"), protocol.RoleWriter))
+	listNonWitnesses(cluster)[0].Kill()
+	cluster.RunCommand("renew").ExpectExitCode(4)
+	waitForCredential(cluster, deputy.Path, id, false)
+}
+
+func TestConcurrentRostersGiveEachNameOneID(t *testing.T) {
+	t.Parallel()
+	const nameCount = 50
+	cluster, names := testcluster.Start(t, testcluster.Options{PeerCount: 5}), "name\n"
+	for index := range nameCount {
+		names += fmt.Sprintln("volunteer", index)
+	}
+	rosterPath, outputDirectory := writeInputFile(t, "roster.csv", names), t.TempDir()
+	var commands sync.WaitGroup
+	for range 2 {
+		commands.Go(func() {
+			cluster.RunCommand("invite", "--role", "peer", "--roster", rosterPath, "--out-dir", outputDirectory)
+		})
+	}
+	commands.Wait()
+	if count := strings.Count(cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, "volunteer"); count != nameCount {
+		t.Errorf("%d names have %d IDs, expected one each", nameCount, count)
+	}
+}
