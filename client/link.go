@@ -79,7 +79,7 @@ func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish fu
 	if w.acquireSlot(ctx) != nil {
 		return func() {}, func() {}
 	}
-	startedAt, finished := time.Now(), make(chan struct{})
+	startedAt, replied, finished := time.Now(), make(chan struct{}), make(chan struct{})
 	var repliedAt time.Time // May be read once finished is closed.
 	byteCount := w.getReceivedByteCount()
 	go func() {
@@ -93,10 +93,17 @@ func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish fu
 			previousCount := byteCount
 			if byteCount = w.getReceivedByteCount(); byteCount-previousCount < idleByteCount {
 				w.releaseIdleSlot()
-				return
+				select {
+				case <-replied:
+					return
+				default:
+					<-replied
+					w.reacquireSlot()
+					byteCount = w.getReceivedByteCount()
+				}
 			}
 		}
 	}()
-	markReply = sync.OnceFunc(func() { repliedAt = time.Now() })
+	markReply = sync.OnceFunc(func() { repliedAt = time.Now(); close(replied) })
 	return markReply, func() { markReply(); close(finished) }
 }

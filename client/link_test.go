@@ -58,3 +58,18 @@ func TestStalledDownloadsDoNotBlockOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageDoesNotMultiplyTheDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageSeconds = 5
+		window := newDownloadWindows(func() uint64 { return 0 }).batches
+		startedCount := 0
+		for begin := time.Now(); time.Since(begin) < outageSeconds*idleCheckInterval; startedCount++ {
+			_, finish := window.startDownload(t.Context())
+			defer finish()
+		}
+		if limit := outageSeconds*minDownloadWindowSize + 1; startedCount > limit {
+			t.Errorf("%d downloads began during the outage, expected at most %d", startedCount, limit)
+		}
+	})
+}

@@ -55,11 +55,17 @@ func (w *transferWindow) acquireSlot(ctx context.Context) error {
 	return nil
 }
 
-// releaseIdleSlot gives up the slot of a transfer that has left the link idle.
+// reacquireSlot counts a transfer again that continues after releaseIdleSlot, even if the window is full.
+func (w *transferWindow) reacquireSlot() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.runningCount++
+}
+
+// releaseIdleSlot gives up the slot of a transfer that has left the link idle. The window does not grow, because the link may be down.
 func (w *transferWindow) releaseIdleSlot() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.size = min(w.size+1, maxWindowSize)
 	w.runningCount, w.releasedAt = w.runningCount-1, time.Now()
 	w.hasRoom.Broadcast()
 }

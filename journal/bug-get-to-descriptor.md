@@ -6,3 +6,4 @@
 - **Fix:** A path that names an inherited descriptor is written through that descriptor, and stdout gets no report if it has the document.
 - **Cost:** None.
 - **Test:** `TestGetWritesOnlyTheDocumentToADescriptor`.
+- **Found in the first fix** by an independent tester: `/dev/stderr` still got the report. It is now treated like stdout. `TestGetWritesNoReportIntoTheFileOfStderr`.

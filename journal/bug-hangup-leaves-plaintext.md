@@ -6,3 +6,4 @@
 - **Fix:** SIGHUP does too, unless it is ignored, as under `nohup`.
 - **Cost:** None.
 - **Test:** `TestGetLeavesNoFileAfterAHangup`.
+- **Found in the first fix** by an independent tester: A `get` that was blocked on a pipe survived every SIGHUP. Its writes now end with the context. `TestHangupEndsAGetThatIsBlockedOnAPipe`.

@@ -6,3 +6,4 @@
 - **Fix:** All three tree commands resolve their directory first.
 - **Cost:** None.
 - **Test:** `TestTreeCommandsResolveALinkBeforeItsParent`.
+- **Found in the first fix** by an independent tester: `/proc/PID/root/PATH` resolved to the PATH of this mount namespace. A resolved path must now be the same file. `TestLinkWhoseTextNamesAnotherDirectoryIsRefused`.

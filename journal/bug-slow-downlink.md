@@ -6,3 +6,4 @@
 - **Fix:** Pages, batches and documents each have a window, which shrinks when a first reply takes over 1 s, and starts again after a pause. One window for all failed: 64 nearly empty pages opened it, and 7 of 120 reads then timed out. A download that leaves the link idle loses its slot. For 10 s after a window has shrunk, a failed ping does not end a check. Without that, the import still called 28,074 of 128,000 documents unreadable, because one connection can stall for 5 s on a lossy queue. Repeating the ping instead failed in 6 of 8 runs: after one failure the client waits for a ping only briefly.
 - **Cost:** A client starts with two downloads, and doubles that in each round.
 - **Test:** `TestDownloadsDoNotQueueOnASlowLink`, `TestStalledDownloadsDoNotBlockOthers`.
+- **Found in the first fix** by an independent tester: Each idle second doubled the window, so an outage of 4 s flooded the link. An idle slot no longer grows it, and a download counts again from its first reply. `TestOutageDoesNotMultiplyTheDownloads`.

@@ -24,7 +24,7 @@ func TestUnreadableRecordHidesNoOtherDocument(t *testing.T) {
 	text = regexp.MustCompile(`(?m)^sealing_key = .*`).ReplaceAll(text, fmt.Appendf(nil, "sealing_key = '%064d'", 1))
 	cluster.RunCommand("get", "b/0", "-", "--profile", writeInputFile(t, "changed.toml", string(text))).ExpectExitCode(2)
 
-	released := regexp.MustCompile(`(?m)^sealing_key_check = .*`).ReplaceAll(text, nil)
+	released := regexp.MustCompile(`(?m)^# sealing_key_check: .*`).ReplaceAll(text, nil)
 	output := cluster.RunCommand("put", "b/new", os.DevNull, "--json", "--profile", writeInputFile(t, "released.toml", string(released)))
 	id := testcluster.ParseJSON[struct {
 		ObjectID string `json:"object_id"`

@@ -106,3 +106,24 @@ func TestDiscardDoesNotLockAnIntactStoppedDisk(t *testing.T) {
 		t.Errorf("the command erased an intact copy:\n%s", output.Stdout)
 	}
 }
+
+func TestOfflineStartKeepsBytesWhoseLabelsReadAsZeros(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 1)
+	holder, witnesses := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
+	holder.Kill()
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), make([]byte, len(labels)), 0o600))
+	cluster.PausePeers(witnesses...)
+	cluster.StartPeer(holder)
+	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "15s").ExpectExitCode(4)
+	holder.Kill()
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), labels, 0o600))
+	for _, witness := range witnesses {
+		cluster.ResumePeer(witness)
+	}
+	cluster.StartPeer(holder)
+	runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}

@@ -133,6 +133,10 @@ func TestFileThatChangesDuringItsReadIsNotStored(t *testing.T) {
 	for _, arguments := range [][]string{{"import", source, "b"}, {"put", "b/scan", path}} {
 		expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(1).Stderr, "changed while it was read")
 	}
+	redirected, input := cluster.NewCommand("put", "b/scan", "-"), testassert.RequireValue(os.Open(path))
+	defer input.Close()
+	redirected.Stdin = input
+	expectOutputText(t, redirected.WaitForOutput().ExpectExitCode(1).Stderr, "changed while it was read")
 	cluster.RunCommand("stat", "b/scan").ExpectExitCode(3)
 }
 
@@ -210,4 +214,57 @@ func TestExportEndsSoonAfterItsLinkHasFailed(t *testing.T) {
 	startSlowCommand(t, command, filepath.Join(destination, "[0-9]*"))
 	cluster.CutOffClients()
 	expectOutputText(t, command.WaitForOutput().ExpectExitCode(4).Stderr, "no peer has answered for 5s")
+}
+
+func TestExportKeepsTheTemporaryFilesOfARunningExportBelowIt(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, true), t.TempDir()
+	documents := testcluster.GenerateDocuments("b", 1, 8<<20)
+	cluster.PutDocuments(documents)
+	cluster.PutDocuments(testcluster.Documents{"outer/scans/index": []byte("index")})
+	cluster.LimitUplink(cluster.GetHolder("b/0"), 2e6)
+	inner := cluster.NewCommand("export", "b", filepath.Join(destination, "scans"))
+	startSlowCommand(t, inner, filepath.Join(destination, "scans", "*.partial"))
+	testassert.RequireNoError(t, inner.Process.Signal(syscall.SIGSTOP))
+	cluster.RunCommand("export", "outer", destination).ExpectExitCode(0)
+	testassert.RequireNoError(t, inner.Process.Signal(syscall.SIGCONT))
+	inner.WaitForOutput().ExpectExitCode(0)
+	expectFileTree(t, destination, testcluster.Documents{"scans/0": documents["b/0"], "scans/index": []byte("index")})
+}
+
+func TestExportRemovesLeftoversBesideADocumentThatFails(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, false), t.TempDir()
+	cluster.PutDocuments(testcluster.Documents{"b/box/a": []byte("stored")})
+	writeFileTree(t, destination, testcluster.Documents{"box/a": []byte("local"), "box/.custody-0123456789abcdef01234567.partial": []byte("leftover")})
+	expectTreeSummary(t, cluster.RunCommand("export", "b", destination, "--json"), 1, treeSummary{ConflictCount: 1})
+	expectFileTree(t, destination, testcluster.Documents{"box/a": []byte("local")})
+}
+
+func TestGetWritesNoReportIntoTheFileOfStderr(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	cluster.PutDocuments(testcluster.Documents{"b/a": []byte("contents")})
+	if actual := cluster.RunCommand("get", "b/a", "/dev/stderr").ExpectExitCode(0).Stderr; actual != "contents" {
+		t.Errorf("stderr is %q, expected only the document", actual)
+	}
+}
+
+func TestHangupEndsAGetThatIsBlockedOnAPipe(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 4<<20))
+	reader, writer, err := os.Pipe()
+	testassert.RequireNoError(t, err)
+	defer reader.Close()
+	command := cluster.NewCommand("get", "b/0", "-")
+	command.Stdout = writer
+	testassert.RequireNoError(t, errors.Join(command.Start(), writer.Close()))
+	testassert.RequireValue(reader.Read(make([]byte, 1)))
+	time.Sleep(time.Second) // The pipe fills.
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGHUP))
+	killTimer := time.AfterFunc(30*time.Second, func() { _ = command.Process.Kill() })
+	if command.WaitForOutput(); !killTimer.Stop() {
+		t.Error("the command still ran 30 s after SIGHUP")
+	}
 }

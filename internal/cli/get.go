@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -41,9 +42,12 @@ func runGet(ctx context.Context, app *application, options filetree.DownloadOpti
 		return err
 	}
 	return client.OpenAndRun(ctx, profilePath, client.Options{Timeout: app.getTimeout(client.DefaultTimeout)}, func(archive *client.Client) (err error) {
-		if path == standardStream || app.isStdoutFile(path) {
-			err = runGetToStdout(ctx, app, archive, options)
-		} else {
+		switch {
+		case path == standardStream || isFileOfStream(path, app.stdout.Writer):
+			err = runGetToStream(ctx, app, archive, options, app.stdout, app.stderr)
+		case isFileOfStream(path, app.stderr):
+			err = runGetToStream(ctx, app, archive, options, app.stderr, app.stdout)
+		default:
 			err = runGetToFile(ctx, app, archive, options, path)
 		}
 		if options.NoWait && errors.Is(err, client.ErrRefused) {
@@ -53,14 +57,14 @@ func runGet(ctx context.Context, app *application, options filetree.DownloadOpti
 	})
 }
 
-// isStdoutFile reports whether path, such as /dev/stdout, is the file or pipe of stdout, which must then get no report.
+// isFileOfStream reports whether path, such as /dev/stdout, is the file or pipe of stream, which must then get no report.
 // Replacing such a file would also discard what was written to it before and after the command.
-func (a *application) isStdoutFile(path string) bool {
-	stdout, isFile := a.stdout.Writer.(*os.File)
+func isFileOfStream(path string, stream io.Writer) bool {
+	file, isFile := stream.(*os.File)
 	if !isFile {
 		return false
 	}
-	opened, openedErr := stdout.Stat()
+	opened, openedErr := file.Stat()
 	named, namedErr := os.Stat(path)
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
@@ -85,12 +89,12 @@ func runGetToFile(ctx context.Context, app *application, archive *client.Client,
 	return nil
 }
 
-func runGetToStdout(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions) error {
-	info, err := filetree.DownloadStream(ctx, archive, options, app.stdout)
+func runGetToStream(ctx context.Context, app *application, archive *client.Client, options filetree.DownloadOptions, stream, reportStream io.Writer) error {
+	info, err := filetree.DownloadStream(ctx, archive, options, stream)
 	if err != nil || !app.isJSON {
 		return err
 	}
-	return newJSONEncoder(app.stderr).Encode(newVersionReport(info))
+	return newJSONEncoder(reportStream).Encode(newVersionReport(info))
 }
 
 // newPeerIDParser returns the parser of a flag whose value is a peer ID.

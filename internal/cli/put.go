@@ -86,7 +86,13 @@ func guardEmptyStore(ctx context.Context, archive *client.Client, name string, r
 // openDocument refuses an oversized file before any byte is read. checkSource fails if the file has changed since.
 func (a *application) openDocument(ctx context.Context, name, path string) (source io.ReadCloser, checkSource func() error, err error) {
 	if path == standardStream {
-		return newInterruptibleReader(ctx, a.stdin), func() error { return nil }, nil
+		checkSource = func() error { return nil }
+		if file, isFile := a.stdin.(*os.File); isFile {
+			if status, err := file.Stat(); err == nil {
+				checkSource = func() error { return fsutil.CheckUnmodified(file, status) }
+			}
+		}
+		return newInterruptibleReader(ctx, a.stdin), checkSource, nil
 	}
 	status, err := os.Stat(path)
 	if err != nil {

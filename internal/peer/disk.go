@@ -179,6 +179,8 @@ func (s copyStore) ReloadLabels(done func([]holder.StoredBatch)) {
 	}, func(error) { done(convertBatches(found)) })
 }
 
+func (s copyStore) HasUnlabelledBytes() bool { return s.peer.disk.store.GetUsage().HasUnlabelledBytes }
+
 func (s copyStore) RetainUnlabelledSpace(isRetained bool) {
 	s.peer.disk.store.RetainUnlabelledSpace(isRetained)
 }

@@ -93,7 +93,10 @@ func (d *disk) ReloadLabels(done func([]holder.StoredBatch)) {
 	d.host.process.Post(0, func() { done(d.readLabels(slices.Concat(d.setAside, d.readAsFree))) })
 }
 
-// RetainUnlabelledSpace implements holder.Store. A simulated disk has no bytes without a label.
+// HasUnlabelledBytes implements holder.Store. A simulated disk has no bytes without a label.
+func (d *disk) HasUnlabelledBytes() bool { return false }
+
+// RetainUnlabelledSpace implements holder.Store.
 func (d *disk) RetainUnlabelledSpace(bool) {}
 
 // ReleaseUnlabelledSpace implements holder.Store.

@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
+	"custody/internal/base/textfile"
 	"custody/internal/protocol"
 )
 
@@ -33,9 +35,10 @@ type Profile struct {
 type document struct {
 	Version int `toml:"version"`
 	Profile
-	// SealingKeyCheck is the result of computeKeyCheck. Profiles of earlier releases lack it.
-	SealingKeyCheck Key `toml:"sealing_key_check,omitempty"`
 }
+
+// keyCheckPattern captures the result of computeKeyCheck. It is in a comment, because earlier releases refuse unknown keys.
+var keyCheckPattern = regexp.MustCompile(`# sealing_key_check: (\S+)`)
 
 // Load reads and validates a profile file.
 func Load(path string) (*Profile, error) {
@@ -59,17 +62,18 @@ func Parse(text []byte) (*Profile, error) {
 	if err := decoded.validateFields(); err != nil {
 		return nil, err
 	}
-	if len(decoded.SealingKeyCheck) > 0 && !bytes.Equal(decoded.SealingKeyCheck, decoded.computeKeyCheck()) {
+	text, _ = textfile.DecodeText(text) // DecodeTOML has reported its error.
+	if match := keyCheckPattern.FindSubmatch(text); match != nil && !bytes.EqualFold(match[1], decoded.computeKeyCheck()) {
 		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
 	}
 	return &decoded.Profile, nil
 }
 
 // computeKeyCheck covers what decides the object ID and the group of a name. With a wrong value, every name would seem absent.
-func (p *Profile) computeKeyCheck() Key {
+func (p *Profile) computeKeyCheck() []byte {
 	mac := hmac.New(sha256.New, p.SealingKey)
 	fmt.Fprintf(mac, "custody v1 profile check %d", p.Archive.GroupCount)
-	return mac.Sum(nil)[:8]
+	return fmt.Appendf(nil, "%.8x", mac.Sum(nil))
 }
 
 // Encode validates the profile and returns the contents of its file.
@@ -77,7 +81,8 @@ func (p *Profile) Encode() ([]byte, error) {
 	if err := p.validateFields(); err != nil {
 		return nil, err
 	}
-	return toml.Marshal(document{Version: formatVersion, SealingKeyCheck: p.computeKeyCheck(), Profile: *p})
+	text, err := toml.Marshal(document{Version: formatVersion, Profile: *p})
+	return fmt.Appendf(text, "\n# sealing_key_check: %s\n", p.computeKeyCheck()), err
 }
 
 // Save durably replaces the file at path, with mode 0600.

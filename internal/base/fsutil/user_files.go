@@ -43,3 +43,6 @@ func CheckUnmodified(file *os.File, before fs.FileInfo) error {
 	}
 	return err
 }
+
+// TryLockFile locks file until it is closed, or returns ErrLocked.
+func TryLockFile(file *os.File) error { return lockFile(file) }

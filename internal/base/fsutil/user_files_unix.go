@@ -3,7 +3,6 @@
 package fsutil
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,15 +53,4 @@ func SetModificationTime(path string, modifiedAt time.Time) error {
 		return &os.PathError{Op: "utimensat", Path: path, Err: err}
 	}
 	return nil
-}
-
-// ShareDirectory registers the caller as a user of directory until release is called.
-// isOnlyUser reports whether no other process is registered, and is true where that cannot be told.
-func ShareDirectory(directory string) (isOnlyUser func() bool, release func()) {
-	file, err := os.Open(directory)
-	if err != nil {
-		return func() bool { return true }, func() {}
-	}
-	_ = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB)
-	return func() bool { return !errors.Is(lockFile(file), ErrLocked) }, func() { _ = file.Close() }
 }

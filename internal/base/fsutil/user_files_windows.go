@@ -16,8 +16,3 @@ func SetModificationTime(path string, modifiedAt time.Time) error {
 	}
 	return os.Chtimes(path, time.Time{}, modifiedAt)
 }
-
-// ShareDirectory cannot tell of other users on this platform, which removes no file that another process has open.
-func ShareDirectory(string) (isOnlyUser func() bool, release func()) {
-	return func() bool { return true }, func() {}
-}

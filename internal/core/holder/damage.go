@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxEvacuationVerificationDelay = 4 * time.Second
 )
 
-// startNotificationDelay is how long after its start a peer expects each group to have named the copies that it lists there.
+// startNotificationDelay is how long after its first connection a peer expects each group to have named the copies that it lists there.
 const startNotificationDelay = 10 * time.Second
 
 // damageState follows the copies and labels that the disk could not read.
@@ -36,7 +37,7 @@ type damageState struct {
 	awaitsNotifications bool // For startNotificationDelay.
 }
 
-func (h *Holder) startDamageTracking() {
+func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	h.damage = damageState{
 		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
@@ -44,6 +45,29 @@ func (h *Holder) startDamageTracking() {
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.awaitsNotifications = true
 	h.updateUnlabelledSpace()
+	switch {
+	case !h.store.HasUnlabelledBytes():
+		h.awaitNotifications(nil)
+	case len(stored) > 0: // Gaps between copies are normal, so one answer shows that the peer is connected.
+		h.awaitNotifications([]protocol.GroupID{stored[0].Group})
+	default: // An emptied store has no bytes, so all of its labels may have been misread.
+		h.awaitNotifications(h.table.GetArchive().ListGroupIDs())
+	}
+}
+
+// awaitNotifications takes the silence of the groups as evidence only from the moment at which each of groups has answered.
+func (h *Holder) awaitNotifications(groups []protocol.GroupID) {
+	if len(groups) > 0 {
+		routing.Call(h.router, groups[0], &protocol.CheckCopies{}, h.router.ScaleTimeout(groups[0], queryTimeout), func(_ *protocol.CopyStatuses, err error) {
+			// No group notifies a revoked peer, so one that has no label at all keeps its bytes.
+			if err == nil && (len(h.inventory.batches) > 0 || !h.table.IsRevoked(h.reactor.Self)) {
+				h.awaitNotifications(groups[1:])
+			} else {
+				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(groups) })
+			}
+		})
+		return
+	}
 	h.reactor.RunAfter(startNotificationDelay, func() {
 		h.damage.awaitsNotifications = false
 		h.updateUnlabelledSpace()

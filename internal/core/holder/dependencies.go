@@ -23,7 +23,9 @@ type Store interface {
 	GetDamagedLabelCount() int
 	// ReloadLabels reads the labels again, and passes the copies that it had not found before to done.
 	ReloadLabels(done func(found []StoredBatch))
-	// RetainUnlabelledSpace prevents or permits the release of the space that had no label when the peer started.
+	// HasUnlabelledBytes reports whether the store still has space that had no label when the peer started.
+	HasUnlabelledBytes() bool
+	// RetainUnlabelledSpace prevents or permits the release of that space.
 	RetainUnlabelledSpace(isRetained bool)
 	// ReleaseUnlabelledSpace frees that space, unless it is retained or has a label now.
 	ReleaseUnlabelledSpace()

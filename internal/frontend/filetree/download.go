@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"custody/client"
@@ -52,7 +51,7 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 		}
 		return downloadAndClose(ctx, archive, options, device)
 	default:
-		if path, err = filepath.EvalSymlinks(path); err != nil {
+		if path, err = resolvePath(path); err != nil {
 			return client.Info{}, err
 		}
 	}
@@ -73,7 +72,34 @@ func DownloadStream(ctx context.Context, archive *client.Client, options Downloa
 		return client.Info{}, err
 	}
 	defer reader.Close()
-	return reader.Info, options.copyDocument(destination, reader)
+	return reader.Info, options.copyDocument(&interruptibleWriter{ctx: ctx, destination: destination}, reader)
+}
+
+// interruptibleWriter fails when ctx ends, even while destination blocks.
+type interruptibleWriter struct {
+	ctx         context.Context
+	destination io.Writer
+	buffer      []byte // An abandoned write must not read the caller's bytes.
+}
+
+func (w *interruptibleWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	w.buffer = append(w.buffer[:0], data...)
+	var byteCount int
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		byteCount, err = w.destination.Write(w.buffer)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return byteCount, err
+	case <-w.ctx.Done():
+		return 0, w.ctx.Err()
+	}
 }
 
 func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {

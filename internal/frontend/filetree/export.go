@@ -37,6 +37,7 @@ type ExportOptions struct {
 
 type exporter struct {
 	ExportOptions
+	id          exportID
 	archive     *client.Client
 	reader      *client.BulkReader
 	checker     *client.CopyChecker
@@ -49,6 +50,7 @@ type exporter struct {
 	realDirectories sync.Map
 	// temporaryLookalikes has the paths of the documents that are named like a temporary file.
 	temporaryLookalikes sync.Map
+	leftoverRemovals    sync.Map // A *sync.Once for each directory below root.
 }
 
 // Export writes each document below a prefix to its relative path in a directory, which it creates if necessary.
@@ -62,15 +64,15 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	if options.Directory, err = resolveDirectory(options.Directory); err != nil {
 		return err
 	}
-	isOnlyExport, release := fsutil.ShareDirectory(options.Directory)
-	defer release()
 	root, err := os.OpenRoot(options.Directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
 	options.Prefix = normalizePrefix(options.Prefix)
-	job := &exporter{ExportOptions: options, archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
+	job := &exporter{ExportOptions: options, id: exportID(drawNamePart()), archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
+	job.prepareDirectory(".")
+	defer job.lockTemporaryFiles()()
 	if job.ignoresLetterCase() {
 		job.paths = newPathClaims()
 	}
@@ -88,7 +90,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.Close()
 	job.syncs.drainQueue()
-	return cmp.Or(ctx.Err(), job.finishDirectories(ctx.Err() == nil && err == nil && isOnlyExport()), err)
+	return cmp.Or(ctx.Err(), job.finishDirectories(ctx.Err() == nil && err == nil), err)
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
@@ -156,8 +158,11 @@ func (j *exporter) claimPath(path string) error {
 	if temporaryNamePattern.MatchString(filepath.Base(path)) {
 		j.temporaryLookalikes.Store(path, nil)
 	}
-	if err := j.checkDirectory(filepath.Dir(path)); err != nil || j.paths == nil {
+	if err := j.checkDirectory(filepath.Dir(path)); err != nil {
 		return err
+	}
+	if j.prepareDirectory(filepath.Dir(path)); j.paths == nil {
+		return nil
 	}
 	return j.paths.claimPath(path)
 }
@@ -258,7 +263,7 @@ func (j *exporter) syncFile(path string) (err error) {
 
 // ignoresLetterCase tests the output directory. If it cannot, the result is true, which at worst refuses a document.
 func (j *exporter) ignoresLetterCase() bool {
-	probePath := drawTemporaryPath(".")
+	probePath := j.id.drawTemporaryPath(".")
 	probe, err := j.createFile(probePath)
 	if err != nil {
 		return true
@@ -270,7 +275,7 @@ func (j *exporter) ignoresLetterCase() bool {
 
 // queueDownload makes the contents of a file durable before they get their name. finishDirectories makes the name durable.
 func (j *exporter) queueDownload(ctx context.Context, record client.Record, path string) {
-	temporaryPath, isDurable := drawTemporaryPath(path), false
+	temporaryPath, isDurable := j.id.drawTemporaryPath(path), false
 	readListedDocument(ctx, j.archive, j.reader, record, func(reader *client.Reader) (err error) {
 		isDurable, err = j.writeFile(temporaryPath, reader)
 		return err

@@ -5,6 +5,7 @@
 package filetree
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -41,9 +42,23 @@ func matchFile(archive *client.Client, info client.Info, openFile func(string) (
 	return isEqual && err == nil, err
 }
 
-// resolveDirectory returns a path without symbolic links. filepath.Join would take "link/.." for ".".
-func resolveDirectory(path string) (string, error) {
+// resolvePath returns a path of the same file without symbolic links. The text of a link in /proc may name another file.
+func resolvePath(path string) (string, error) {
 	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	expected, expectedErr := os.Stat(path)
+	actual, actualErr := os.Stat(resolved)
+	if err = cmp.Or(expectedErr, actualErr); err == nil && resolved != filepath.Clean(path) && !os.SameFile(expected, actual) {
+		err = fmt.Errorf("the links in %s name %s, which is another file: use a path in this mount namespace", path, resolved)
+	}
+	return resolved, err
+}
+
+// resolveDirectory is resolvePath for a directory. filepath.Join would take "link/.." for ".".
+func resolveDirectory(path string) (string, error) {
+	resolved, err := resolvePath(path)
 	if err != nil {
 		return "", err
 	}

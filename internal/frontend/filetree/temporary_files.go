@@ -2,25 +2,71 @@ package filetree
 
 import (
 	"crypto/rand"
-	"fmt"
+	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
+
+	"custody/internal/base/fsutil"
 )
 
-// temporaryNamePattern matches the files in which an export keeps a document until it is complete.
-var temporaryNamePattern = regexp.MustCompile(`^\.custody-[0-9a-f]{24}\.partial$`)
+// temporaryNamePattern matches the files in which an export keeps a document until it is complete. It captures the exportID.
+var temporaryNamePattern = regexp.MustCompile(`^\.custody-([0-9a-f]{12})[0-9a-f]{12}\.partial$`)
+
+// exportID identifies one run of Export.
+type exportID string
+
+func drawNamePart() string {
+	var random [6]byte
+	rand.Read(random[:])
+	return hex.EncodeToString(random[:])
+}
+
+func (id exportID) getTemporaryName(suffix string) string {
+	return ".custody-" + string(id) + suffix + ".partial"
+}
+
+// getLockName returns the name of the empty file in its directory that an export locks while it runs.
+func (id exportID) getLockName() string { return id.getTemporaryName("000000000000") }
 
 // drawTemporaryPath returns a path beside path that no other export and no document has.
-func drawTemporaryPath(path string) string {
-	var suffix [12]byte
-	rand.Read(suffix[:])
-	return filepath.Join(filepath.Dir(path), fmt.Sprintf(".custody-%x.partial", suffix))
+func (id exportID) drawTemporaryPath(path string) string {
+	return filepath.Join(filepath.Dir(path), id.getTemporaryName(drawNamePart()))
+}
+
+// isRunning reports whether the export that wrote into directory still has its lock, there or further up.
+func (id exportID) isRunning(directory string) bool {
+	directory, _ = filepath.Abs(directory)
+	for child := ""; directory != child; child, directory = directory, filepath.Dir(directory) {
+		if file, err := os.OpenFile(filepath.Join(directory, id.getLockName()), os.O_RDWR, 0); err == nil {
+			defer file.Close()
+			return errors.Is(fsutil.TryLockFile(file), fsutil.ErrLocked)
+		}
+	}
+	return false
+}
+
+// lockTemporaryFiles keeps other exports from removing them. If it cannot, such a removal makes a document fail.
+func (j *exporter) lockTemporaryFiles() (release func()) {
+	file, err := j.createFile(j.id.getLockName())
+	if err != nil {
+		return func() {}
+	}
+	_ = fsutil.TryLockFile(file)
+	return func() { _, _ = file.Close(), j.root.Remove(j.id.getLockName()) }
+}
+
+// prepareDirectory returns when the leftovers in directory, which may take the space of the next file, have been removed once.
+func (j *exporter) prepareDirectory(directory string) {
+	removal, _ := j.leftoverRemovals.LoadOrStore(directory, &sync.Once{})
+	removal.(*sync.Once).Do(func() { j.removeLeftovers(directory) })
 }
 
 // removeLeftovers deletes the temporary files that killed exports have left in a directory. They hold plaintext.
 func (j *exporter) removeLeftovers(directory string) {
-	opened, err := j.root.Open(directory)
+	opened, err := j.root.Open(directory + string(filepath.Separator) + ".") // The open of a FIFO would block.
 	if err != nil {
 		return
 	}
@@ -29,11 +75,12 @@ func (j *exporter) removeLeftovers(directory string) {
 		var entries []os.DirEntry
 		entries, err = opened.ReadDir(directoryPageSize)
 		for _, entry := range entries {
-			if !entry.Type().IsRegular() || !temporaryNamePattern.MatchString(entry.Name()) {
+			match := temporaryNamePattern.FindStringSubmatch(entry.Name())
+			if !entry.Type().IsRegular() || match == nil {
 				continue
 			}
-			path := filepath.Join(directory, entry.Name())
-			if _, isDocument := j.temporaryLookalikes.Load(path); !isDocument {
+			path, owner := filepath.Join(directory, entry.Name()), exportID(match[1])
+			if _, isDocument := j.temporaryLookalikes.Load(path); !isDocument && owner != j.id && !owner.isRunning(filepath.Join(j.Directory, directory)) {
 				_ = j.root.Remove(path)
 			}
 		}

@@ -29,6 +29,7 @@ type allocator struct {
 	busyBytes, idleBytes atomic.Int64
 	damagedLabelCount    atomic.Int64
 	hasUnlabelledBytes   atomic.Bool
+	releasableBytes      atomic.Int64 // The part of idleBytes that is set aside.
 	freeSpace            atomic.Pointer[freeSpaceMeasurement]
 }
 
@@ -53,10 +54,12 @@ func getUsageLimit(quotaBytes int64) int64 {
 func (a *allocator) publishUsage() (usedBytes int64) {
 	busyBytes, idleBytes := a.labels.busyBytes+a.objects.busyBytes, a.labels.idleBytes+a.objects.idleBytes
 	busyBytes -= a.labels.setAsideHoleBytes + a.objects.setAsideHoleBytes
+	var releasableBytes int64
 	if a.damagedLabelCount.Load() == 0 {
-		releasableBytes := a.labels.setAsideBlockBytes + a.objects.setAsideBlockBytes
+		releasableBytes = a.labels.setAsideBlockBytes + a.objects.setAsideBlockBytes
 		busyBytes, idleBytes = busyBytes-releasableBytes, idleBytes+releasableBytes
 	}
+	a.releasableBytes.Store(releasableBytes)
 	a.hasUnlabelledBytes.Store(len(a.objects.setAside) > 0)
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)

@@ -91,16 +91,20 @@ func (s *Store) loadAllocations(slots []slot) error {
 		usedSlots.addExtent(slots[i].getSlotExtent())
 	}
 	slices.SortStableFunc(slots, func(a, b slot) int { return cmp.Compare(a.offset, b.offset) })
+	// A backup overlaps its first slot, whose bytes a wipe must still free.
+	isBackup := func(i int) bool {
+		return i > 0 && slots[i].getIdentity(slots[i].batch) == slots[i-1].getIdentity(slots[i-1].batch)
+	}
 	for i := range slots {
 		bytes := slots[i].getExtent()
-		if len(usedBytes) > 0 {
+		if len(usedBytes) > 0 && !isBackup(i) {
 			overlappedBytes.addExtent(bytes.getIntersection(usedBytes[len(usedBytes)-1]))
 		}
 		usedBytes.addExtent(bytes)
 	}
 	// Labels overlap only if the disk lost a wipe that it had reported as durable.
 	for i := range slots {
-		slots[i].isOverlapped = overlappedBytes.getOverlapLength(slots[i].getExtent()) > 0
+		slots[i].isOverlapped = isBackup(i) || overlappedBytes.getOverlapLength(slots[i].getExtent()) > 0
 	}
 	if err := errors.Join(s.allocator.labels.loadExtents(usedSlots), s.allocator.objects.loadExtents(usedBytes)); err != nil {
 		return err
