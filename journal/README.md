@@ -119,3 +119,78 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The run on 1,000 machines](thousand-machines.md)
 - [Storms and splits at 12,000 peers](twelve-thousand-peers.md)
 - [1,440 peers in three regions](three-regions.md)
+
+## Bugs
+
+- [`revoke --absent-for 720h` selected a peer that had been off for seconds](bug-absent-for-trusts-local-clock.md)
+- [Revoking an administrator undid orders that peers had confirmed](bug-administrator-revocation-voids-orders.md)
+- [An alert on a default failure domain ended when the peer restarted](bug-alert-ends-at-restart.md)
+- [An alert missed a peer whose domain had a typographic apostrophe](bug-alert-misses-domain-spelling.md)
+- [`alert --wait` exited with 0 beside disks with documents](bug-alert-wait-skips-peers.md)
+- [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
+- [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
+- [Bucket markers counted as stranded or lost documents](bug-bucket-markers-count-as-documents.md)
+- [`BulkWriter` exceeded its bound on memory and temporary files](bug-bulk-writer-unbounded.md)
+- [A peer "had left" with documents on its disk](bug-cleared-leave-exits.md)
+- [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
+- [A witness in danger was never released while another was down](bug-danger-blocked-by-dead-witness.md)
+- [The dashboard showed a green "disk empty" beside copies](bug-dashboard-false-empty-disk.md)
+- [The dashboard dropped or misnamed three errors](bug-dashboard-misleading-errors.md)
+- [`danger --discard-damaged` kept the peer from starting](bug-discard-blocks-start.md)
+- [`danger --discard-damaged` on a stopped peer cleared the disk's fault](bug-discard-clears-damage.md)
+- [`danger --discard-damaged` erased an intact copy after one wrong read](bug-discard-erases-intact-copy.md)
+- [A refused `revoke --drain` lowered `evacuation_blocked` to a warning](bug-drain-hides-blocked-evacuation.md)
+- [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
+- [`events` missed epochs and printed no gap](bug-events-omits-a-gap.md)
+- [An expired peer could announce that it had left](bug-expired-peer-announces-departure.md)
+- [`export` wrote two documents to one file](bug-export-aliased-paths.md)
+- [`export` published a truncated file, or another document's](bug-export-shares-temporary-file.md)
+- [`export` exited with 0 beside files that a power failure emptied](bug-export-skips-sync.md)
+- [`get` failed after it had replaced its file](bug-failed-get-replaces-file.md)
+- [After a failed wipe the last intact copy could not be rescued](bug-failed-wipe-blocks-rescue.md)
+- [`get` and `put` on a FIFO ignored the timeout and signals](bug-fifo-ignores-timeout.md)
+- [`credentials` omits a client that release 0.1.0 invited](bug-first-release-profiles-are-unlisted.md)
+- [A depositor could add a second entry for a name](bug-forged-listing-entry.md)
+- [Peers with full disks crowded out recruitment](bug-full-disks-crowd-out-recruitment.md)
+- [`get` appended its report to the document, or destroyed a redirected file](bug-get-to-descriptor.md)
+- [A hangup left a plaintext temporary file](bug-hangup-leaves-plaintext.md)
+- [`import` followed a link that replaced a file](bug-import-follows-link.md)
+- [`import` stored another directory](bug-import-other-directory.md)
+- [`import` skipped a document that `verify` had just called lost](bug-import-skips-corrupt.md)
+- [`import` stored a file that was being saved](bug-import-torn-file.md)
+- [An incomplete listing hid permanent failures](bug-incomplete-listing-hides-exit-code.md)
+- [Intact documents stayed reported as lost](bug-intact-copy-stays-marked.md)
+- [A key backup succeeded and could not be restored](bug-key-backup-cannot-be-restored.md)
+- [`init`, `invite` and `keys backup` replaced files with keys](bug-key-files-are-replaced.md)
+- [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
+- [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
+- [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
+- [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
+- [An offline `renew FILE` replaced the contacts of a profile](bug-offline-renew-replaces-contacts.md)
+- [`Open` and `Scan` counted copies differently](bug-open-and-scan-disagree.md)
+- [`audit` and `status` called fresh documents overdue](bug-overdue-from-clock-offset.md)
+- [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
+- [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
+- [A relay test failed when its process was paused](bug-relay-test-race.md)
+- [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
+- [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)
+- [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)
+- [A peer with a missing copy accepted transfers that did not fit](bug-retained-space-counts-as-free.md)
+- [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
+- [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
+- [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
+- [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
+- [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
+- [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
+- [A shared download expired while it progressed](bug-shared-download-expires.md)
+- [A client's own downloads made listings and reads fail on a slow link](bug-slow-downlink.md)
+- [`status` said "healthy" beside a corrupt document that `stat` had seen](bug-status-omits-a-corrupt-copy.md)
+- [Tests could be skipped unnoticed in CI](bug-tests-skip-in-ci.md)
+- [One timestamp broke every JSON listing](bug-timestamp-breaks-listing.md)
+- [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
+- [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
+- [`revoke` printed "Revoked" for an administrator that kept its access](bug-unlisted-administrator-stays-valid.md)
+- [`verify --against` failed on an extra document](bug-verify-fails-on-extra.md)
+- [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
+- [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
+- [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)

@@ -18,7 +18,8 @@ import (
 )
 
 // expectAgreedDamage compares the lost and stranded documents of status, audit and ls --stranded.
-func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount, strandedCount int64) {
+func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount int64) {
+	const strandedCount int64 = 0
 	t.Helper()
 	status := runReportCommand[admin.Status](t, cluster, 0, "status", "--reply-timeout", "2s")
 	audit := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--json", "--reply-timeout", "1s"))
@@ -37,9 +38,9 @@ func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	holder := cluster.GetPeer(status.Holders[0].Holder)
 	holder.Kill()
-	expectAgreedDamage(t, cluster, 0, 0)
+	expectAgreedDamage(t, cluster, 0)
 	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
-	expectAgreedDamage(t, cluster, 0, 0)
+	expectAgreedDamage(t, cluster, 0)
 	testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters"))
 }
 
@@ -56,9 +57,9 @@ func TestStatusCountsACorruptCopyThatStatHasSeen(t *testing.T) {
 		cluster.RunCommand("stat", "papers/0")
 		return survey.Status.LostCount == 1
 	})
-	expectAgreedDamage(t, cluster, 1, 0)
+	expectAgreedDamage(t, cluster, 1)
 	holder.Kill()
-	expectAgreedDamage(t, cluster, 1, 0)
+	expectAgreedDamage(t, cluster, 1)
 }
 
 // status reads no copy, and a check reports no damage for an I/O error, which may be transient.

@@ -124,3 +124,17 @@ func TestSharedDownloadResumesAfterMoreThanItsTimeout(t *testing.T) {
 	cluster.LimitUplink(holder, 0)
 	readers.Wait()
 }
+
+func TestKnownIssueProfileWithoutAKeyCheckAnswersNotFound(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 10))
+	text := testassert.RequireValue(os.ReadFile(cluster.GetClientProfilePath()))
+	text = regexp.MustCompile(`(?m)^sealing_key = .*`).ReplaceAll(text, fmt.Appendf(nil, "sealing_key = '%064d'", 1))
+	text, _, _ = bytes.Cut(text, []byte("# sealing_key_check"))
+	var violation error
+	if output := cluster.RunCommand("stat", "b/0", "--profile", writeInputFile(t, "released.toml", string(text))); output.ExitCode == 3 {
+		violation = fmt.Errorf("a stored document is reported as absent: %s", output.Stderr)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -127,3 +127,16 @@ func TestOfflineStartKeepsBytesWhoseLabelsReadAsZeros(t *testing.T) {
 	runOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(0)
 	cluster.ExpectDocuments(documents)
 }
+
+func TestRevokedPeerKeepsBytesWhoseLabelsReadAsZeros(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), make([]byte, len(labels)), 0o600))
+	cluster.StartPeer(holder)
+	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "15s").ExpectExitCode(4)
+}

@@ -202,3 +202,19 @@ func TestRestartsBesideADamagedLabelLeakNoSpace(t *testing.T) {
 		t.Errorf("the disk usage after each start is %v, expected less than one wiped copy", diskBytes)
 	}
 }
+
+func TestRetainedSpaceIsNotAvailable(t *testing.T) {
+	const quotaBytes = 4 << 20
+	store, _ := openTestStore(t, createDirectory(t, nil, make([]byte, quotaBytes/2)), Options{QuotaBytes: quotaBytes})
+	store.RetainUnlabelledSpace(true)
+	storeObjects(t, store, 1, store.GetAvailableBytes())
+}
+
+func TestWipeFreesTheBytesOfCopiesThatHaveABackup(t *testing.T) {
+	labelFile, objectFile, labels := createFiles(t, 2)
+	directory := createDirectory(t, slices.Concat(labelFile, labelFile), objectFile)
+	store, _ := openTestStore(t, directory, Options{})
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+	testassert.RequireNoError(t, store.Close())
+	requireEqual(t, "HasUnlabelledBytes", scanContents(t, directory).HasUnlabelledBytes, false)
+}
