@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -259,6 +260,9 @@ func TestHangupEndsAGetThatIsBlockedOnAPipe(t *testing.T) {
 	defer reader.Close()
 	command := cluster.NewCommand("get", "b/0", "-")
 	command.Stdout = writer
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP) // Under nohup the command would otherwise inherit an ignored SIGHUP.
+	defer signal.Stop(hangups)
 	testassert.RequireNoError(t, errors.Join(command.Start(), writer.Close()))
 	testassert.RequireValue(reader.Read(make([]byte, 1)))
 	time.Sleep(time.Second) // The pipe fills.

@@ -47,23 +47,24 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	h.updateUnlabelledSpace()
 	switch {
 	case !h.store.HasUnlabelledBytes():
-		h.awaitNotifications(nil)
+		h.awaitNotifications(nil, true)
 	case len(stored) > 0: // Gaps between copies are normal, so one answer shows that the peer is connected.
-		h.awaitNotifications([]protocol.GroupID{stored[0].Group})
+		h.awaitNotifications([]protocol.GroupID{stored[0].Group}, true)
 	default: // An emptied store has no bytes, so all of its labels may have been misread.
-		h.awaitNotifications(h.table.GetArchive().ListGroupIDs())
+		h.awaitNotifications(h.table.GetArchive().ListGroupIDs(), false)
 	}
 }
 
 // awaitNotifications takes the silence of the groups as evidence only from the moment at which each of groups has answered.
-func (h *Holder) awaitNotifications(groups []protocol.GroupID) {
+// hasFoundLabels tells that the disk had copies at the start.
+func (h *Holder) awaitNotifications(groups []protocol.GroupID, hasFoundLabels bool) {
 	if len(groups) > 0 {
 		routing.Call(h.router, groups[0], &protocol.CheckCopies{}, h.router.ScaleTimeout(groups[0], queryTimeout), func(_ *protocol.CopyStatuses, err error) {
-			// No group notifies a revoked peer, so one that has no label at all keeps its bytes.
-			if err == nil && (len(h.inventory.batches) > 0 || !h.table.IsRevoked(h.reactor.Self)) {
-				h.awaitNotifications(groups[1:])
+			// No group notifies a revoked peer, so one that found no label at all keeps its bytes.
+			if err == nil && (hasFoundLabels || !h.table.IsRevoked(h.reactor.Self)) {
+				h.awaitNotifications(groups[1:], hasFoundLabels)
 			} else {
-				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(groups) })
+				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(groups, hasFoundLabels) })
 			}
 		})
 		return
