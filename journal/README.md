@@ -194,3 +194,4 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
+- [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)

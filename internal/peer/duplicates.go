@@ -98,11 +98,13 @@ type duplicateMonitor struct {
 	nonce      uint64
 	isChecking bool
 	isYielding bool
+	// initialCopyCount still counts after a start has handed off the copies that the other process reported as missing.
+	initialCopyCount int
 }
 
 // monitorDuplicates must precede the creation of the gossip, whose observer overwrites a different record of this ID.
 func (p *Peer) monitorDuplicates() {
-	m := &duplicateMonitor{peer: p, nonce: rand.Uint64()}
+	m := &duplicateMonitor{peer: p, nonce: rand.Uint64(), initialCopyCount: p.disk.store.GetUsage().CopyCount}
 	p.table.Observe(m.handleChange)
 	reactor.Handle(p.host.Reactor, func(request reactor.Request, _ *protocol.GetOwnRecord) {
 		request.Reply(getOwnRecord(p.table, request.Caller.ID))
@@ -120,7 +122,7 @@ func (p *Peer) monitorDuplicates() {
 
 func (m *duplicateMonitor) describeInstance() *protocol.Instance {
 	// The holder's count would include the copies of the other process, which the groups expect here.
-	itemCount := m.peer.disk.store.GetUsage().CopyCount + m.peer.node.Witness.GetStatus().ReplicaCount
+	itemCount := max(m.peer.disk.store.GetUsage().CopyCount, m.initialCopyCount) + m.peer.node.Witness.GetStatus().ReplicaCount
 	return &protocol.Instance{
 		Nonce: m.nonce, IsYielding: m.isYielding, ItemCount: itemCount, StartedAt: m.peer.startedAt, Address: m.peer.node.Gossip.GetSelf().Address,
 	}
