@@ -147,7 +147,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`export` published a truncated file, or another document's](bug-export-shares-temporary-file.md)
 - [`export` exited with 0 beside files that a power failure emptied](bug-export-skips-sync.md)
 - [`get` failed after it had replaced its file](bug-failed-get-replaces-file.md)
+- [A holder retried one failing receiver for ever](bug-failed-receiver-chosen-again.md)
 - [After a failed wipe the last intact copy could not be rescued](bug-failed-wipe-blocks-rescue.md)
+- [A peer whose streams always failed declared no fault](bug-failing-streams-declare-no-fault.md)
 - [`get` and `put` on a FIFO ignored the timeout and signals](bug-fifo-ignores-timeout.md)
 - [`credentials` omits a client that release 0.1.0 invited](bug-first-release-profiles-are-unlisted.md)
 - [A depositor could add a second entry for a name](bug-forged-listing-entry.md)
@@ -164,12 +166,19 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`init`, `invite` and `keys backup` replaced files with keys](bug-key-files-are-replaced.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
+- [A leader that could not reach the receiver aborted every long handoff](bug-leader-aborts-live-handoff.md)
+- [Long streams kept small batches from starting](bug-long-streams-block-small-batches.md)
 - [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
 - [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
 - [An offline `renew FILE` replaced the contacts of a profile](bug-offline-renew-replaces-contacts.md)
+- [The only peer with space was never offered the document](bug-only-receiver-never-offered.md)
 - [`Open` and `Scan` counted copies differently](bug-open-and-scan-disagree.md)
+- [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
 - [`audit` and `status` called fresh documents overdue](bug-overdue-from-clock-offset.md)
+- [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
+- [One crash of a receiver made a large document late](bug-pace-leaves-no-second-attempt.md)
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
+- [Readers starved an evacuation](bug-readers-starve-evacuation.md)
 - [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
@@ -183,8 +192,14 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
 - [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
 - [A shared download expired while it progressed](bug-shared-download-expires.md)
+- [A running handoff ignored a shorter epoch](bug-shorter-epoch-keeps-old-pace.md)
 - [A client's own downloads made listings and reads fail on a slow link](bug-slow-downlink.md)
+- [Slow uploads stopped rotation and evacuation](bug-slow-uploads-take-every-slot.md)
+- [Groups beyond a split delayed an evacuation](bug-split-delays-evacuation.md)
+- [Stalled readers made a holder refuse other reads](bug-stalled-readers-block-holder.md)
+- [Start pacing made a backlog late, and delayed danger](bug-start-pacing-misses-deadline.md)
 - [`status` said "healthy" beside a corrupt document that `stat` had seen](bug-status-omits-a-corrupt-copy.md)
+- [Batches without a receiver starved the others](bug-stuck-batches-take-every-slot.md)
 - [Tests could be skipped unnoticed in CI](bug-tests-skip-in-ci.md)
 - [One timestamp broke every JSON listing](bug-timestamp-breaks-listing.md)
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
@@ -194,4 +209,3 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
-- [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
