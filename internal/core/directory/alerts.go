@@ -63,23 +63,41 @@ func (t *Table) CountAlertClears(id protocol.PeerID) uint64 {
 	return uint64(len(byPeer.clears)+len(byDomain.clears)) + byPeer.clearedBelow.serial + byDomain.clearedBelow.serial
 }
 
-// CreateClearOrder returns the order that ends the known alerts on peers and on domain, which may be empty. Its serial
-// directly follows theirs, because a release that ignores ClearedAlerts ends every alert with a lower serial.
+// CreateClearOrder returns the order that ends the known alerts on peers and on domain, which may be empty.
 func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protocol.Order {
-	order := protocol.Order{Kind: protocol.OrderClearAlert, Peers: slices.Clone(peers), Domain: domain}
-	for _, register := range slices.AppendSeq(slices.Collect(maps.Values(t.effects.peerAlerts)), maps.Values(t.effects.domainAlerts)) {
-		for _, alert := range register.alerts {
-			order.Serial, order.ClearedAlerts = max(order.Serial, alert.serial+1), append(order.ClearedAlerts, alert.digest)
-		}
+	alerts := slices.Clone(t.effects.getDomainAlerts(domain).alerts)
+	for _, id := range peers {
+		record, _ := t.GetPeer(id)
+		alerts = append(append(alerts, t.effects.peerAlerts[id].alerts...), t.effects.getDomainAlerts(record.Domain).alerts...)
 	}
-	domainAlerts := t.effects.getDomainAlerts(domain).alerts
+	return newClearOrder(peers, domain, alerts)
+}
+
+// CreateMovedPeersClearOrder returns the order that ends the alerts on domain for the peers that they name by ID, except
+// for currentPeers. It ends no other alert on those peers. Its Peers is empty if no such order is needed.
+func (t *Table) CreateMovedPeersClearOrder(domain string, currentPeers []protocol.PeerID) protocol.Order {
+	alerts, isMoved := t.effects.getDomainAlerts(domain).alerts, map[protocol.PeerID]bool{}
 	for index, alert := range t.decodeOrders {
-		if slices.Contains(domainAlerts, orderRank{alert.Serial, t.orders[index].digest}) {
-			order.Peers = append(order.Peers, alert.DomainPeers...)
+		if slices.Contains(alerts, orderRank{alert.Serial, t.orders[index].digest}) {
+			for _, id := range alert.DomainPeers {
+				isMoved[id] = true
+			}
 		}
 	}
-	slices.Sort(order.Peers)
+	for _, id := range currentPeers {
+		delete(isMoved, id)
+	}
+	return newClearOrder(slices.Sorted(maps.Keys(isMoved)), "", alerts)
+}
+
+// newClearOrder gives the order the serial that directly follows those of alerts, because a
+// release that ignores ClearedAlerts ends every alert with a lower serial.
+func newClearOrder(peers []protocol.PeerID, domain string, alerts []orderRank) protocol.Order {
+	order := protocol.Order{Kind: protocol.OrderClearAlert, Peers: slices.Compact(slices.Sorted(slices.Values(peers))), Domain: domain}
+	for _, alert := range alerts {
+		order.Serial, order.ClearedAlerts = max(order.Serial, alert.serial+1), append(order.ClearedAlerts, alert.digest)
+	}
 	slices.Sort(order.ClearedAlerts)
-	order.Peers, order.ClearedAlerts = slices.Compact(order.Peers), slices.Compact(order.ClearedAlerts)
+	order.ClearedAlerts = slices.Compact(order.ClearedAlerts)
 	return order
 }

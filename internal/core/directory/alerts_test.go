@@ -37,7 +37,7 @@ func TestDomainAlertFollowsAPeerThatChangesItsDomain(t *testing.T) {
 	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "north", Peers: []protocol.PeerID{1, 2}, DomainPeers: []protocol.PeerID{1}})
 	table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"})
 	wasAlerted := table.IsAlerted(1)
-	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder(nil, "north"))))
+	clearDomain(table, "north")
 	if !wasAlerted || table.IsAlerted(1) || !table.IsAlerted(2) {
 		t.Errorf("the moved peer is alerted before and after the clear: %t, %t; the listed peer: %t; expected true, false, true", wasAlerted, table.IsAlerted(1), table.IsAlerted(2))
 	}
@@ -64,4 +64,30 @@ func TestOnlyTheAuthoritySuspendsAnAdministrator(t *testing.T) {
 		}
 	}
 	testassert.RequireValue(table.MergeOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}})))
+}
+
+func clearDomain(table *Table, domain string, currentPeers ...protocol.PeerID) {
+	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateMovedPeersClearOrder(domain, currentPeers))))
+	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder(currentPeers, domain))))
+}
+
+func TestClearOfADomainKeepsOtherAlertsOnAMovedPeer(t *testing.T) {
+	both := []protocol.PeerID{1, 2}
+	for _, later := range []protocol.Order{{Serial: 5, Kind: protocol.OrderAlert, Domain: "south"}, {Serial: 5, Kind: protocol.OrderAlert, Peers: both}} {
+		table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "north", Peers: both, DomainPeers: both}, later)
+		table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"})
+		table.MergePeer(protocol.PeerRecord{ID: 2, Revision: 1, Domain: "north"})
+		if clearDomain(table, "north", 2); !table.IsAlerted(1) || table.IsAlerted(2) {
+			t.Errorf("beside %+v the moved and the other peer are alerted: %t, %t; expected true, false", later, table.IsAlerted(1), table.IsAlerted(2))
+		}
+	}
+}
+
+func TestClearedPeerObeysTheAlertOfItsNextDomain(t *testing.T) {
+	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "south"}, protocol.Order{Serial: 2, Kind: protocol.OrderAlert, Domain: "north"})
+	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder([]protocol.PeerID{1}, ""))))
+	wasAlerted := table.IsAlerted(1)
+	if table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"}); wasAlerted || !table.IsAlerted(1) {
+		t.Errorf("the cleared peer is alerted before and after its move: %t, %t; expected false, true", wasAlerted, table.IsAlerted(1))
+	}
 }

@@ -40,9 +40,22 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 	peers := a.listPeersInScope(scope).active
 	// An alerted peer has its alerts, even if the peers from which the local directory comes lack them.
 	a.synchronizeWithPeers(ctx, peers[:min(len(peers), orderFanout)])
-	return a.deliverAlertOrder(ctx, readTable(a, func(table *directory.Table) protocol.Order {
-		return table.CreateClearOrder(slices.Concat(scope.Peers, peers), scope.Domain)
-	}))
+	peers = slices.Concat(scope.Peers, a.listPeersInScope(scope).active)
+	// This order comes first, because a repeated command finds the moved peers only while the domain has its alerts.
+	movedOrder := readTable(a, func(table *directory.Table) protocol.Order {
+		return table.CreateMovedPeersClearOrder(scope.Domain, peers)
+	})
+	var moved AlertResult
+	if len(a.listPeersInScope(AlertScope{Peers: movedOrder.Peers}).active) > 0 {
+		var err error
+		if moved, err = a.deliverAlertOrder(ctx, movedOrder); err != nil {
+			return moved, err
+		}
+	}
+	result, err := a.deliverAlertOrder(ctx, readTable(a, func(table *directory.Table) protocol.Order { return table.CreateClearOrder(peers, scope.Domain) }))
+	result.Peers = sortIDs(append(result.Peers, moved.Peers...))
+	result.UnreachablePeers = sortIDs(append(result.UnreachablePeers, moved.UnreachablePeers...))
+	return result, err
 }
 
 func (a *Admin) deliverAlertOrder(ctx context.Context, order protocol.Order) (AlertResult, error) {
