@@ -116,6 +116,7 @@ func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 	startEachPeer(cluster, nearSide)
 	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr, "cut off")
 	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", deputy.Path).ExpectExitCode(1)
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
 
 	startEachPeer(cluster, farSide)
 	waitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())

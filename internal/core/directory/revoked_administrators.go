@@ -26,8 +26,13 @@ func hashOrder(signed protocol.SignedOrder) orderHash {
 
 // IsCallerRevoked is IsRevoked for a certificate whose role is known. Only the authority revokes or suspends an administrator.
 func (t *Table) IsCallerRevoked(caller protocol.Caller) bool {
+	return t.IsCredentialRevoked(caller) || caller.Role == protocol.RoleAdministrator && t.effects.suspended[caller.ID]
+}
+
+// IsCredentialRevoked is IsCallerRevoked without suspensions, which earlier releases ignore.
+func (t *Table) IsCredentialRevoked(caller protocol.Caller) bool {
 	if caller.Role == protocol.RoleAdministrator {
-		return t.effects.revokedByAuthority[caller.ID] || t.effects.suspended[caller.ID]
+		return t.effects.revokedByAuthority[caller.ID]
 	}
 	return t.IsRevoked(caller.ID)
 }

@@ -31,7 +31,7 @@ func (a *Admin) ListCredentials() ([]CredentialStatus, error) {
 	return readTable(a, func(table *directory.Table) (statuses []CredentialStatus) {
 		for _, credential := range mergeCredentials(append(local, published...)) {
 			role, _ := protocol.ParseRole(credential.Role) // Only the administrator's role makes a difference.
-			statuses = append(statuses, CredentialStatus{credential, table.IsCallerRevoked(protocol.Caller{ID: credential.ID, Role: role})})
+			statuses = append(statuses, CredentialStatus{credential, table.IsCredentialRevoked(protocol.Caller{ID: credential.ID, Role: role})})
 		}
 		return statuses
 	}), nil

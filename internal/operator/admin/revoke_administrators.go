@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -48,8 +49,30 @@ func (a *Admin) collectConfirmedOrders(ctx context.Context, mode RevokeMode) err
 		return err
 	}
 	if count := len(subtractIDs(a.listUnretiredPeers(), responsive)); count >= orderConfirmationCount && mode != RevokeForced {
-		return fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has. It is cut off, "+
-			"but nothing is revoked: repeat the command when they answer, or pass --force to void such orders", ErrUnchecked, count)
+		return fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has. %s",
+			ErrUnchecked, count, describeSuspension(a.countPeersWithoutSuspension(ctx, responsive)))
 	}
 	return nil
+}
+
+// countPeersWithoutSuspension returns how many of peers may run a release that confirms an OrderSuspend and ignores it.
+// Those releases leave PeerStatus.Time zero.
+func (a *Admin) countPeersWithoutSuspension(ctx context.Context, peers []protocol.PeerID) int {
+	var upgraded concurrentSet[protocol.PeerID]
+	// A peer that is not asked before ctx ends counts too.
+	_ = concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
+		if status, err := a.GetPeerStatus(ctx, peer, protocol.GetPeerStatus{}); err == nil && status.Time != 0 {
+			upgraded.addElement(peer)
+		}
+		return nil
+	})
+	return len(peers) - len(upgraded.listSorted())
+}
+
+func describeSuspension(ignoringPeerCount int) string {
+	if ignoringPeerCount > 0 {
+		return fmt.Sprintf("Nothing is revoked, and it KEEPS ITS ACCESS through %d peers that may run an earlier release: "+
+			"pass --force to revoke it now, which voids such orders", ignoringPeerCount)
+	}
+	return "It is cut off from the peers that answer, but nothing is revoked: repeat the command when the others answer, or pass --force to void such orders"
 }
