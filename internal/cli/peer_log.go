@@ -4,10 +4,16 @@ import (
 	"log/slog"
 	"regexp"
 	"slices"
+	"strings"
 )
 
-// addressPattern matches the forms in which package net prints a host: IPv4, bracketed IPv6, a name with a port, and a failed lookup.
-var addressPattern = regexp.MustCompile(`\b\d{1,3}(\.\d{1,3}){3}(:\d+)?\b|\[[[:xdigit:].]*:[^\]\s]*\](:\d+)?|\b[\w-]+(\.[\w-]+)+:\d+\b|\blookup [\w-]+(\.[\w-]+)+`)
+// timePattern matches the start of an RFC 3339 time, which has the form of a name with a port.
+var timePattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:.+-]+`)
+
+// addressPattern matches timePattern, and the forms in which package net prints a host: a failed lookup,
+// a rejected address, IPv4, bracketed IPv6, bare IPv6, and a name with a port.
+var addressPattern = regexp.MustCompile(timePattern.String() + `|\blookup [^\s:]+|\baddress [^\s:]+: |\b\d{1,3}(\.\d{1,3}){3}(:\d+)?\b` +
+	`|\[[[:xdigit:].]*:[^\]\s]*\](:\d+)?|\b[[:xdigit:]]{4}(:[[:xdigit:]]{0,4}){1,6}:[[:xdigit:]]{1,4}\b|[\pL\d_][\pL\d_.-]*:\d+\b`)
 
 // ownAddressKeys are the log attributes that have an address of the logging peer.
 var ownAddressKeys = []string{"address", "second_address"}
@@ -30,7 +36,17 @@ func redactAddresses(_ []string, attribute slog.Attr) slog.Attr {
 		return attribute
 	}
 	if text := attribute.Value.String(); addressPattern.MatchString(text) {
-		return slog.String(attribute.Key, addressPattern.ReplaceAllString(text, "[address]"))
+		return slog.String(attribute.Key, addressPattern.ReplaceAllStringFunc(text, redactMatch))
 	}
 	return attribute
+}
+
+func redactMatch(match string) string {
+	switch {
+	case timePattern.FindString(match) == match:
+		return match
+	case strings.HasSuffix(match, ": "):
+		return "[address]: "
+	}
+	return "[address]"
 }

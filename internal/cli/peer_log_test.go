@@ -14,6 +14,11 @@ func TestPeerLogRedactsAddressesInErrors(t *testing.T) {
 		"dial tcp [fe80::1%eth0]:7100: i/o timeout":                     "dial tcp [address]: i/o timeout",
 		"handshake with ada.example.org:7100: EOF":                      "handshake with [address]: EOF",
 		"dial tcp: lookup ada.example.org: no such host":                "dial tcp: [address]: no such host",
+		"handshake with ada-laptop:7100: EOF":                           "handshake with [address]: EOF",
+		"handshake with ada.example.org.:7100: EOF":                     "handshake with [address]: EOF",
+		"dial tcp: lookup ada on 192.0.2.53:53: no such host":           "dial tcp: [address] on [address]: no such host",
+		"dial tcp: address ada.example.org: missing port in address":    "dial tcp: [address]: missing port in address",
+		"no route to 2001:db8::7":                                       "no route to [address]",
 		"write copies/labels.v1 at 2027-01-08T09:30:00Z: [3 4]":         "write copies/labels.v1 at 2027-01-08T09:30:00Z: [3 4]",
 	} {
 		for level, expected := range map[slog.Level]string{slog.LevelInfo: expected, slog.LevelDebug: message} {
