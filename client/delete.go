@@ -11,6 +11,8 @@ type DeleteOptions struct {
 	Precondition Precondition
 	// Token makes a repetition of this Delete apply at most once.
 	Token *Token
+	// IgnoreAbsence makes Delete succeed if there is no document. For the Token, such a call was applied.
+	IgnoreAbsence bool
 }
 
 // Delete removes a document, and returns ErrNotFound if there is none. It does not
@@ -29,25 +31,21 @@ func (c *Client) DeleteByID(ctx context.Context, id ObjectID, options DeleteOpti
 }
 
 func (c *Client) deleteObject(ctx context.Context, object target, options DeleteOptions) error {
-	token := options.Token
-	if token == nil {
-		token = NewToken()
-	}
-	if err := token.acquireLock(ctx, object.name); err != nil {
+	token, err := lockToken(ctx, options.Token, object.name)
+	if err != nil {
 		return err
 	}
 	defer token.releaseLock()
 	if token.deletion == nil {
+		token.deletion = &operation.Deletion{Object: object.id, Key: token.deriveKey(object.id, deletionDomain)}
+	}
+	if !token.deletion.IsSent() {
 		if err := c.checkActive(ctx); err != nil {
 			return err
 		}
-		token.deletion = &operation.Deletion{Object: object.id, Precondition: options.Precondition.value, Key: token.deriveKey(object.id, deletionDomain)}
 	}
-	err := c.runDeletion(ctx, token.deletion)
-	if !token.deletion.IsSent() {
-		token.deletion = nil
-	}
-	return addContextError(ctx, err)
+	token.deletion.Precondition, token.deletion.IgnoresAbsence = options.Precondition.value, options.IgnoreAbsence
+	return addContextError(ctx, c.runDeletion(ctx, token.deletion))
 }
 
 func (c *Client) runDeletion(ctx context.Context, deletion *operation.Deletion) error {

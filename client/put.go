@@ -13,7 +13,7 @@ type PutOptions struct {
 	Token *Token
 
 	// The following fields become the Attributes of the same name. Together they may occupy about 8,000 bytes.
-	ModifiedAt  time.Time // The default is the time at which the body ends.
+	ModifiedAt  time.Time // The default is the time at which the successful attempt begins.
 	CustomETag  string
 	ContentType string
 	Metadata    map[string]string
@@ -36,7 +36,7 @@ type PutOptions struct {
 // Concurrent calls for one witness group share a transfer.
 //
 // A depositor cannot replace a document, and gets ErrDenied. If the document has
-// the same contents and can be read, Put instead returns its Info and changes nothing.
+// the same contents, ContentType and Metadata, and can be read, Put instead returns its Info and changes nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.Reader, options PutOptions) (Info, error) {
 	if err := checkName(name); err != nil {
 		return Info{}, wrapError("put", name, err)
@@ -46,18 +46,13 @@ func (c *Client) Put(ctx context.Context, name string, body io.Reader, options P
 }
 
 func (c *Client) putObject(ctx context.Context, name string, body io.Reader, options *PutOptions) (Info, error) {
-	token := options.Token
-	if token == nil {
-		token = NewToken()
-	}
-	if err := token.acquireLock(ctx, name); err != nil {
+	token, err := lockToken(ctx, options.Token, name)
+	if err != nil {
 		return Info{}, err
 	}
 	defer token.releaseLock()
-	if token.store != nil {
-		if info, isApplied, err := token.store.resolveOutcome(ctx); isApplied || err != nil {
-			return info, err
-		}
+	if info, isApplied, err := c.resolveStore(ctx, token); isApplied || err != nil {
+		return info, err
 	}
 	object, err := c.sealDocument(ctx, name, body, options)
 	if err != nil {

@@ -25,6 +25,8 @@ type sealedObject struct {
 	header *sealing.Header
 	body   spool
 	item   protocol.StoreItem
+	// hasDefaultTime is set unless the caller has chosen ModifiedAt.
+	hasDefaultTime bool
 }
 
 func (o *sealedObject) newReader() io.Reader {
@@ -61,17 +63,19 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 		return newTooLargeError(attributes.Size)
 	}
 	if err := errors.Join(copyErr, finishErr); err != nil {
-		return err
+		return newLocalError(err)
 	}
 	attributes.ModifiedAt = options.ModifiedAt
 	if attributes.ModifiedAt.IsZero() {
 		attributes.ModifiedAt = time.Now()
 	}
+	defaultTime := attributes.ModifiedAt
 	if options.Finalize != nil {
 		if err := options.Finalize(&attributes); err != nil {
-			return err
+			return newLocalError(err)
 		}
 	}
+	object.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
 	attributes.ModifiedAt = attributes.ModifiedAt.Truncate(time.Millisecond).UTC()
 	var err error
 	object.header, err = writer.SealHeader(object.id, object.name, &attributes)
@@ -79,13 +83,23 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 }
 
 func (o *sealedObject) buildItem(ctx context.Context, precondition Precondition) (err error) {
-	o.item = protocol.StoreItem{
-		Object: o.id, Name: o.header.Name, Attributes: o.header.SealedAttributes, Precondition: precondition.value,
-	}
+	o.item.Object, o.item.Name, o.item.Attributes, o.item.Precondition = o.id, o.header.Name, o.header.SealedAttributes, precondition.value
 	digest := sha256.New()
 	o.item.Size, err = copyPooled(digest, &contextReader{ctx, o.newReader()})
 	digest.Sum(o.item.Digest[:0])
 	return err
+}
+
+// renewTime returns the object with the current time as ModifiedAt, so that a repeated attempt is not dated before
+// the version that it replaces. If the body cannot be read it returns o, whose stream then fails for the same cause.
+func (o *sealedObject) renewTime(ctx context.Context, keys *sealing.Keys) *sealedObject {
+	renewed, attributes := *o, o.header.Attributes
+	attributes.ModifiedAt = time.Now().Truncate(time.Millisecond).UTC()
+	var err error
+	if renewed.header, err = keys.ReplaceAttributes(o.id, o.header, &attributes); err != nil || renewed.buildItem(ctx, Precondition{o.item.Precondition}) != nil {
+		return o
+	}
+	return &renewed
 }
 
 // copyPooled is io.Copy without an allocated buffer.

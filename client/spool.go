@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"custody/internal/base/fsutil"
@@ -17,6 +19,7 @@ type spool struct {
 	memory    []byte
 	file      *fsutil.TemporaryFile // Nil while the body is in memory.
 	size      int64
+	checksum  uint32 // Of the bytes that were written to file.
 }
 
 func (s *spool) Write(data []byte) (int, error) {
@@ -38,6 +41,7 @@ func (s *spool) appendToFile(data []byte) (err error) {
 		}
 		data, s.memory = append(s.memory, data...), nil
 	}
+	s.checksum = crc32.Update(s.checksum, crc32.IEEETable, data)
 	_, err = s.file.Write(data)
 	return err
 }
@@ -46,7 +50,22 @@ func (s *spool) newReader() io.Reader {
 	if s.file == nil {
 		return bytes.NewReader(s.memory)
 	}
-	return io.NewSectionReader(s.file, 0, s.size)
+	return &spoolReader{source: io.NewSectionReader(s.file, 0, s.size), expected: s.checksum}
+}
+
+// spoolReader fails instead of ending if the file does not have the bytes that were written to it.
+type spoolReader struct {
+	source           io.Reader
+	expected, actual uint32
+}
+
+func (r *spoolReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.actual = crc32.Update(r.actual, crc32.IEEETable, buffer[:count])
+	if errors.Is(err, io.EOF) && r.actual != r.expected {
+		err = errors.New("the temporary file of the document reads back wrong: check the disk of TMPDIR")
+	}
+	return count, err
 }
 
 // closeFile deletes the temporary file, if there is one. A stream that is still reading it then fails.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"maps"
 
 	"custody/internal/core/operation"
 	"custody/internal/protocol"
@@ -12,11 +13,19 @@ import (
 type write struct {
 	client *Client
 	state  *operation.Write // May be used only inside the events of client.
-	ended  chan struct{}    // Closed once info and err are set.
+	ended  chan struct{}    // Closed once the fields below are set.
 	info   Info
-	err    error
+	writeResult
 	// acceptsIdentical is set for the unconditional store of a depositor.
 	acceptsIdentical bool
+}
+
+// writeResult is a copy of what an operation.Write reports, for use outside the events.
+type writeResult struct {
+	version    Version
+	err        error
+	isRepeated bool
+	since      *protocol.Position
 }
 
 func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *PutOptions) *write {
@@ -24,18 +33,40 @@ func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *Pu
 		client: c, ended: make(chan struct{}), info: Info{Name: object.name, ObjectID: object.id, Attributes: object.header.Attributes},
 		acceptsIdentical: c.session.GetSelf().Role == protocol.RoleDepositor && options.Precondition == Precondition{},
 	}
-	w.state = operation.NewWrite(object.item, &writeBody{ctx, object, options.OnSent}, func() {
-		w.info.Version, w.err = w.state.GetResult()
+	onSent, isRunning := options.OnSent, true
+	w.state = operation.NewWrite(object.item, &writeBody{ctx, object, onSent}, func() {
+		w.writeResult, isRunning = w.getResult(), false
 		close(w.ended)
 	})
+	if !object.hasDefaultTime {
+		return w
+	}
+	w.state.SetRenewer(func(done func(protocol.StoreItem, io.WriterTo)) {
+		go func() {
+			renewed := object.renewTime(ctx, c.keys)
+			c.session.RunEvent(func() {
+				if isRunning {
+					w.info.Attributes = renewed.header.Attributes
+				}
+				done(renewed.item, &writeBody{ctx, renewed, onSent})
+			})
+		}()
+	})
 	return w
+}
+
+// getResult must run inside an event, or after the last one.
+func (w *write) getResult() writeResult {
+	version, err := w.state.GetResult()
+	return writeResult{version: version, err: err, isRepeated: w.state.IsRepeated(), since: w.state.GetSince()}
 }
 
 // waitForResult abandons the write if ctx ends or the client is closed.
 func (w *write) waitForResult(ctx context.Context) (Info, error) {
 	if _, err := awaitValue(ctx, w.client, w.ended); err != nil && !w.client.session.RunEvent(w.state.Abandon) {
-		w.info.Version, w.err = w.state.GetResult()
+		w.writeResult = w.getResult()
 	}
+	w.completeInfo(ctx)
 	if w.acceptsIdentical && GetCode(w.err) == CodeDenied {
 		w.compareExisting(ctx)
 	}
@@ -45,13 +76,20 @@ func (w *write) waitForResult(ctx context.Context) (Info, error) {
 	return w.info, nil
 }
 
-// compareExisting makes a denied write succeed if the existing document has the same contents.
+// completeInfo makes info describe the version that was stored, which for a repeated key is not this write's object.
+func (w *write) completeInfo(ctx context.Context) {
+	if w.info.Version = w.version; w.isRepeated {
+		w.info = w.client.describeVersion(ctx, w.info.Name, w.version)
+	}
+}
+
+// compareExisting makes a denied write succeed if the existing document has the same contents and metadata.
 // It reads that document in full, because the caller may destroy its original after a success.
 func (w *write) compareExisting(ctx context.Context) {
 	reader, err := w.client.Get(ctx, w.info.Name, GetOptions{})
 	if err == nil {
 		defer reader.Close()
-		if reader.Fingerprint != w.info.Fingerprint {
+		if reader.Fingerprint != w.info.Fingerprint || reader.ContentType != w.info.ContentType || !maps.Equal(reader.Metadata, w.info.Metadata) {
 			return
 		}
 		_, err = reader.WriteTo(io.Discard)
@@ -65,35 +103,20 @@ func (w *write) compareExisting(ctx context.Context) {
 	}
 }
 
-// resolveOutcome finds out whether a write whose waitForResult has returned was applied.
-// If it returns neither isApplied nor an error, the write can never be applied.
-func (w *write) resolveOutcome(ctx context.Context) (info Info, isApplied bool, err error) {
-	if GetCode(w.err) == CodeOutcomeUnknown {
-		type resolution struct {
-			version Version
-			err     error
-		}
-		resolutions := make(chan resolution, 1)
-		w.client.session.RunEvent(func() {
-			w.state.ResolveOutcome(func() {
-				version, err := w.state.GetResult()
-				resolutions <- resolution{version, err}
-			})
-		})
-		resolved, err := awaitValue(ctx, w.client, resolutions)
-		if err != nil {
-			return Info{}, false, operation.NewUnknownOutcomeError(err)
-		}
-		w.info.Version, w.err = resolved.version, resolved.err
+// resolveOutcome asks the group about a write whose waitForResult has reported an unknown outcome.
+// It returns an error if the outcome stays unknown.
+func (w *write) resolveOutcome(ctx context.Context) error {
+	results := make(chan writeResult, 1)
+	w.client.session.RunEvent(func() { w.state.ResolveOutcome(func() { results <- w.getResult() }) })
+	result, err := awaitValue(ctx, w.client, results)
+	if err != nil {
+		return operation.NewUnknownOutcomeError(err)
 	}
-	switch GetCode(w.err) {
-	case CodeOK:
-		return w.info, true, nil
-	case CodeOutcomeUnknown:
-		return Info{}, false, w.err
-	default:
-		return Info{}, false, nil
+	if w.writeResult = result; GetCode(w.err) == CodeOutcomeUnknown {
+		return w.err
 	}
+	w.completeInfo(ctx)
+	return nil
 }
 
 // writeBody writes a sealed object once for each attempt, and stops when ctx ends.

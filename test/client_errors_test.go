@@ -110,7 +110,11 @@ func TestEveryCallIsRefusedIfItCannotProceed(t *testing.T) {
 	cluster.PutDocuments(documents)
 	expectRefusals := func(ctx context.Context, condition string, archive *client.Client, causes ...error) {
 		callEveryMethod(ctx, archive, func(method string, err error) {
-			expectOnlyClass(t, method+" "+condition, err, client.ErrRefused, causes...)
+			expectedClass := client.ErrRefused
+			if method == "ResolvePut" { // A refusal would state that the put was not applied.
+				expectedClass = client.ErrOutcomeUnknown
+			}
+			expectOnlyClass(t, method+" "+condition, err, expectedClass, causes...)
 		})
 	}
 	openClient := func() *client.Client {

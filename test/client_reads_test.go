@@ -33,7 +33,8 @@ func TestNotModifiedNeedsNoHolder(t *testing.T) {
 	if _, err := cluster.Client.Get(t.Context(), name, client.GetOptions{UnlessVersion: second.Version}); !errors.Is(err, client.ErrNotModified) {
 		t.Errorf("a read unless the current version returned error %v, expected ErrNotModified", err)
 	}
-	gateway.repeatRequest(http.MethodGet, "/"+name, "", fmt.Sprintf("If-None-Match: %q", second.GetETag())).expectResult(t, http.StatusNotModified, "")
+	// An S3 client takes a 304 for proof that the document is intact.
+	gateway.sendRequest(http.MethodGet, "/"+name, "", fmt.Sprintf("If-None-Match: %q", second.GetETag())).expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
 	if code := cluster.RunCommand("get", "--no-wait", "--json", name, t.TempDir()+"/copy").GetErrorCode(); code != "holder_unreachable" {
 		t.Errorf("get --no-wait failed with %q, expected holder_unreachable", code)
 	}

@@ -149,15 +149,25 @@ func TestNoCommandReportsALostDocumentAsIntact(t *testing.T) {
 func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
 	t.Parallel()
 	rclone := findTool(t, "rclone")
-	runWithEachHolderFault(t, func(t *testing.T, _ holderFault, a *damagedArchive) {
+	runWithEachHolderFault(t, func(t *testing.T, fault holderFault, a *damagedArchive) {
 		gateway := startGateway(t, a.GetClientProfilePath())
 		options := []string{"--config", gateway.writeConfig("rclone"), "--retries", "1", "--low-level-retries", "1", "--transfers", "20", "--checkers", "20"}
 		tryRclone := func(arguments ...string) error {
 			_, err := gateway.tryTool(nil, rclone, append(arguments, options...)...)
 			return err
 		}
-		gateway.sendRequest(http.MethodHead, "/"+a.lostNames[0], "").expectResult(t, http.StatusServiceUnavailable, "")
-		for _, mode := range []string{"--checksum", "--size-only", "--fast-list"} {
+		gateway.sendRequest(http.MethodGet, "/"+a.lostNames[0], "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+		gateway.sendRequest(http.MethodHead, "/"+a.lostNames[0], "").expectResult(t, http.StatusOK, "")
+		testassert.RequireNoError(t, tryRclone("delete", "--min-age", "1000d", "custody:scans"))
+		for _, name := range a.lostNames {
+			_, err := a.Client.StatRecord(t.Context(), name)
+			testassert.RequireNoError(t, err)
+		}
+		modes := []string{"--checksum", "--fast-list"}
+		if fault.isPermanent() { // Otherwise see TestKnownIssueUnreachableDocumentHasItsTrueSize.
+			modes = append(modes, "--size-only")
+		}
+		for _, mode := range modes {
 			testassert.RequireErrorText(t, tryRclone("check", mode, a.source, "custody:scans"), fmt.Sprintf(" %d differences found", len(a.lostNames)))
 		}
 		testassert.RequireErrorText(t, tryRclone("sync", "custody:scans", a.source), "ServiceUnavailable")
@@ -170,14 +180,43 @@ func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
 func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
 	t.Parallel()
 	aws := findTool(t, "aws")
-	runWithEachHolderFault(t, func(t *testing.T, _ holderFault, a *damagedArchive) {
+	runWithEachHolderFault(t, func(t *testing.T, fault holderFault, a *damagedArchive) {
 		gateway := startGateway(t, a.GetClientProfilePath())
 		environment := []string{"AWS_CONFIG_FILE=" + gateway.writeConfig("aws"), "AWS_PROFILE=custody", "AWS_MAX_ATTEMPTS=1"}
 		_, err := gateway.tryTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "--delete", "s3://scans", a.source)
-		testassert.RequireErrorText(t, err, "download failed")
 		expectFileTree(t, a.source, a.files)
+		if fault.isPermanent() {
+			testassert.RequireErrorText(t, err, "download failed")
+		} else { // See TestKnownIssueUnreachableDocumentHasItsTrueSize.
+			record := testassert.RequireValue(a.Client.StatRecord(t.Context(), a.lostNames[0]))
+			a.RunCommand("revoke", record.Holder.String(), "--force").ExpectExitCode(0)
+			a.WaitUntil("the gateway reports the empty document as lost", func(context.Context) error {
+				if size := gateway.sendRequest(http.MethodHead, "/scans/box/0", "").header.Get("Content-Length"); size != "1" {
+					return fmt.Errorf("its size is %q, expected 1", size)
+				}
+				return nil
+			})
+		}
 		gateway.runTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", a.source, "s3://scans")
 	})
+}
+
+func TestKnownIssueUnreachableDocumentHasItsTrueSize(t *testing.T) {
+	t.Parallel()
+	rclone, aws := findTool(t, "rclone"), findTool(t, "aws")
+	a := startDamagedArchive(t, holderFaults[0])
+	gateway := startGateway(t, a.GetClientProfilePath())
+	environment := []string{"AWS_CONFIG_FILE=" + gateway.writeConfig("aws"), "AWS_PROFILE=custody", "AWS_MAX_ATTEMPTS=1"}
+	for _, command := range [][]string{
+		{rclone, "check", "--size-only", a.source, "custody:scans", "--config", gateway.writeConfig("rclone")},
+		{aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "--delete", "s3://scans", a.source},
+	} {
+		var violation error
+		if _, err := gateway.tryTool(environment, command[0], command[1:]...); err == nil {
+			violation = fmt.Errorf("%q succeeded beside %d unreadable documents", command, len(a.lostNames))
+		}
+		testassert.ExpectKnownIssue(t, violation)
+	}
 }
 
 func TestListingReportsNoDamageDuringRotation(t *testing.T) {

@@ -22,24 +22,26 @@ It prints a line that starts with "ready", and runs until it is interrupted.
 		Args: cobra.NoArgs,
 	}
 	listenConfig := addListenFlags(command, defaultGatewayAddress)
+	hostNames := command.Flags().StringSlice("hostname", nil, "a DNS `name` of the gateway itself; needed if it begins with a bucket's name and is not in --tls-cert")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return app.runServer(command.Context(), *listenConfig, func(listener *webserver.Listener, connection *serverConnection) error {
 			if err := app.printLine("ready %s", listener.GetURL()); err != nil {
 				return err
 			}
-			return connection.serveGateway(command.Context(), listener)
+			return connection.serveGateway(command.Context(), listener, *hostNames...)
 		})
 	}
 	return command
 }
 
 // serveGateway returns nil when ctx ends.
-func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver.Listener) error {
+func (c *serverConnection) serveGateway(ctx context.Context, listener *webserver.Listener, hostNames ...string) error {
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Client:     c.client,
 		AccessKey:  c.profile.S3AccessKey,
 		SecretKey:  c.profile.S3SecretKey,
 		IsReadOnly: c.admin.GetSession().GetSelf().Role == protocol.RoleReader,
+		HostNames:  hostNames,
 		Logger:     c.logger,
 	})
 }

@@ -7546,8 +7546,8 @@ func (z OrderKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
@@ -7558,6 +7558,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.EarlierVersions {
 		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0002]))
 	}
+	o = msgp.AppendBool(o, z.IsRepeated)
 	return
 }
 
@@ -7640,6 +7641,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7654,7 +7663,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

@@ -97,6 +97,8 @@ type Outcome struct {
 	// KeptHolder is set if a store replaced a copy on the same peer, whose hold duration therefore continues.
 	KeptHolder      bool
 	EarlierVersions []Version // As in Prepared.
+	// IsRepeated is set in the reply to a Delete whose request already had an outcome. It is not stored.
+	IsRepeated bool
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.

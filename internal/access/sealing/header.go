@@ -30,6 +30,11 @@ type Header struct {
 // GetBytes returns the encoded header, which precedes the body. The caller must not modify it.
 func (h *Header) GetBytes() []byte { return h.encoded }
 
+// ReplaceAttributes returns a header for the same body as header.
+func (k *Keys) ReplaceAttributes(id protocol.ObjectID, header *Header, attributes *Attributes) (*Header, error) {
+	return k.sealHeader(id, header.Name, attributes, header.contentKey)
+}
+
 func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attributes *Attributes, contentKey []byte) (*Header, error) {
 	sealedAttributes, err := k.SealAttributes(id, attributes)
 	if err != nil {

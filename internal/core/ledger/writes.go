@@ -100,8 +100,13 @@ func (l *Ledger) commitStoreItem(pending *transfer, item *protocol.StoreItem, no
 }
 
 func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
-	if reply := l.outcomes.findReply(command.Token); reply != nil {
+	switch reply := l.outcomes.findReply(command.Token).(type) {
+	case *protocol.Error:
 		return reply
+	case *protocol.Outcome:
+		repeated := *reply
+		repeated.IsRepeated = true
+		return &repeated
 	}
 	target := l.findObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)

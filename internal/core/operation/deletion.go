@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -10,13 +11,18 @@ import (
 )
 
 // Deletion deletes one object at most once, however often it is started, and by whichever Client.
+//
+// The group also records a request that fails, so that no delayed copy of it applies. A later run therefore needs
+// another request ID. With a Key the IDs form a sequence, which every process follows past the recorded failures.
 type Deletion struct {
 	Object       protocol.ObjectID
-	Precondition protocol.Precondition
-	Key          protocol.RequestID // Zero, or a request ID that other processes may use too.
+	Precondition protocol.Precondition // May change between runs.
+	Key          protocol.RequestID    // Zero, or the next request ID of a sequence that other processes may use too.
+	// IgnoresAbsence makes the deletion of an absent object count as applied.
+	IgnoresAbsence bool
 
-	command *protocol.Delete  // Nil until it is sent.
-	outcome *protocol.Outcome // Nil until the group replies.
+	command   *protocol.Delete // Nil until it is sent, and again once it has failed.
+	isApplied bool
 }
 
 // IsSent reports whether the command may have reached the group.
@@ -25,12 +31,22 @@ func (d *Deletion) IsSent() bool { return d.command != nil }
 // GetResult returns the result of a run that cause has ended.
 func (d *Deletion) GetResult(cause error) error {
 	switch {
-	case d.outcome != nil:
-		return newWriteError(d.outcome.Codes[0], d.Precondition)
+	case d.isApplied:
+		return nil
 	case d.IsSent():
 		return NewUnknownOutcomeError(cause)
 	default:
 		return cause
+	}
+}
+
+func (d *Deletion) isKeyed() bool { return d.Key != protocol.RequestID{} }
+
+// discardCommand follows the recorded failure of the command.
+func (d *Deletion) discardCommand() {
+	if d.command = nil; d.isKeyed() {
+		digest := sha256.Sum256(d.Key[:])
+		copy(d.Key[:], digest[:])
 	}
 }
 
@@ -41,14 +57,16 @@ type deletionRun struct {
 	group    protocol.GroupID
 	deadline reactor.Instant
 	done     func(error) // Nil once the run has ended.
+	// ownsCommand is set if this run has created the command. The failure of any other is no answer to this run.
+	ownsCommand bool
 }
 
 // StartDeletion passes the result to done within timeout, or when cancel is called. Unless an error has CodeOutcomeUnknown,
-// the object was not deleted and will not be. After done, d may be started again, which reports any recorded outcome.
+// the object was not deleted and will not be. After done, d may be started again, which deletes the object unless d was applied.
 func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(error)) (cancel func()) {
 	r := &deletionRun{Deletion: d, client: c, group: c.getGroup(d.Object), deadline: c.reactor.GetNow() + timeout, done: done}
 	switch {
-	case d.outcome != nil:
+	case d.isApplied:
 		r.endRun(nil)
 	case d.command != nil:
 		r.sendCommand()
@@ -67,10 +85,11 @@ func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(err
 func (r *deletionRun) readRecord() {
 	r.callGroup(&protocol.GetRecord{Object: r.Object}, func(_ protocol.Message, err error) {
 		// With a key, the group may have recorded that another process deleted the object.
-		needsOutcome := r.Key != protocol.RequestID{} || r.Precondition.Condition != protocol.ConditionNone
+		needsOutcome := r.isKeyed() || r.Precondition.Condition != protocol.ConditionNone
 		if code := protocol.GetCode(err); err == nil || code == protocol.CodeUnrecovered || code == protocol.CodeNotFound && needsOutcome {
 			r.createCommand()
 		} else {
+			r.isApplied = code == protocol.CodeNotFound && r.IgnoresAbsence
 			r.endRun(err)
 		}
 	})
@@ -84,7 +103,7 @@ func (r *deletionRun) createCommand() {
 		r.endRun(denial)
 		return
 	}
-	r.command = command
+	r.command, r.ownsCommand = command, true
 	r.sendCommand()
 }
 
@@ -97,10 +116,24 @@ func (r *deletionRun) sendCommand() {
 			err = checkCodeCount(outcome.Codes, 1)
 		}
 		if err == nil {
-			r.outcome = outcome
+			r.handleOutcome(outcome)
+		} else {
+			r.endRun(err)
 		}
-		r.endRun(err)
 	})
+}
+
+func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
+	code := outcome.Codes[0]
+	if r.isApplied = code == protocol.CodeOK || code == protocol.CodeNotFound && r.IgnoresAbsence; r.isApplied {
+		r.endRun(nil)
+		return
+	}
+	if r.discardCommand(); !r.ownsCommand || outcome.IsRepeated && r.isKeyed() {
+		r.readRecord()
+	} else {
+		r.endRun(newWriteError(code, r.Precondition))
+	}
 }
 
 // callGroup discards the reply if the run has been cancelled.

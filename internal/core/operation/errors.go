@@ -10,6 +10,9 @@ import (
 // ErrVersionReplaced is the cause, under CodeSuperseded, with which Read.Open fails if Range.Version is no longer current.
 var ErrVersionReplaced = errors.New("it was overwritten or deleted during the read")
 
+var errReplacementDenied = protocol.NewError(protocol.CodeDenied,
+	"the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
+
 // ClassifyError returns an error that has code, whatever the code of cause, and that wraps cause.
 func ClassifyError(code protocol.Code, cause error, format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", protocol.NewError(code, format, arguments...), cause)
@@ -30,7 +33,9 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodePreconditionFailed:
 		return protocol.NewError(code, "the current version is not the expected version %d", precondition.Version)
 	case code == protocol.CodeDenied:
-		return protocol.NewError(code, "the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
+		return errReplacementDenied
+	case code == protocol.CodeCorrupt: // That code would blame the stored document.
+		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
 	case code == protocol.CodeUnrecovered:

@@ -53,7 +53,8 @@ type store struct {
 	hasMetHungReceiver bool
 	// laterWrites wait for further requests, because a receiver had no room for them together with the current one.
 	laterWrites   []*Write
-	maxWriteCount int // Of one request.
+	maxWriteCount int                // Of one request.
+	since         *protocol.Position // If not nil, it replaces the group's latest known position in each token.
 
 	// The current request.
 	writes       []*Write
@@ -97,10 +98,17 @@ func (s *store) beginRequest() {
 		s.endRun()
 		return
 	}
-	s.command = protocol.PrepareStore{
-		Token: protocol.WriteToken{Request: s.client.drawRequestID()},
-		Items: make([]protocol.StoreItem, len(s.writes)), Avoid: s.client.listSuspects(),
+	s.command = protocol.PrepareStore{Token: protocol.WriteToken{Request: s.client.drawRequestID()}, Avoid: s.client.listSuspects()}
+	s.prepareItems()
+}
+
+// prepareItems renews the outdated objects first. It requires that no write is in doubt.
+func (s *store) prepareItems() {
+	if index := slices.IndexFunc(s.writes, (*Write).isOutdated); index >= 0 {
+		s.writes[index].renewObject(s.prepareItems)
+		return
 	}
+	s.command.Items = make([]protocol.StoreItem, len(s.writes))
 	for index, w := range s.writes {
 		s.command.Items[index] = w.item
 	}
@@ -109,10 +117,11 @@ func (s *store) beginRequest() {
 
 func (s *store) prepareTransfer() {
 	if !s.isInDoubt() {
-		s.command.Token.Since = s.client.router.GetApplied(s.group)
+		s.command.Token.Since = *cmp.Or(s.since, new(s.client.router.GetApplied(s.group)))
 	}
 	s.command.Attempt.Number++
-	routing.Call(s.client.router, s.group, new(s.command), s.retrier.getRemaining()+s.getResolutionTimeout(), func(reply protocol.Message, err error) {
+	timeout := max(s.retrier.getRemaining(), 0) + s.getResolutionTimeout() // The deadline may have passed while the process was suspended.
+	routing.Call(s.client.router, s.group, new(s.command), timeout, func(reply protocol.Message, err error) {
 		if outcome, isOutcome := reply.(*protocol.Outcome); isOutcome && len(outcome.Codes) == len(s.writes) {
 			s.applyOutcome(outcome)
 			return
@@ -165,6 +174,8 @@ func (s *store) handlePrepared(prepared *protocol.Prepared) {
 	case len(s.writes) > s.maxWriteCount:
 		s.abortTransfer(prepared.Transfer)
 		s.beginRequest()
+	case slices.ContainsFunc(s.writes, (*Write).isOutdated):
+		s.prepareItems() // Its transfer replaces this one.
 	default:
 		s.onStream()
 		s.sendObjects(prepared)
@@ -188,7 +199,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 			continue
 		}
 		if w.isRunning() {
-			w.doubtingStore, w.labelIndex = s, len(bodies)
+			w.doubtingStore, w.labelIndex, w.since, w.needsRenewal = s, len(bodies), new(s.command.Token.Since), true
 		}
 		bodies = append(bodies, w.body)
 		header.Labels = append(header.Labels, protocol.Label{
@@ -254,6 +265,9 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 		s.maxWriteCount = (len(s.writes) + 1) / 2
 	}
 	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
+	if s.retrier.getRemaining() < -s.getResolutionTimeout() {
+		s.streamErr = ClassifyError(protocol.CodeUnreachable, cause, "the store made no progress for its timeout of %s", s.client.writeTimeout)
+	}
 	s.recordFailure(s.streamErr)
 	s.scheduleRetry()
 }

@@ -18,13 +18,31 @@ type Write struct {
 	labelIndex    int              // In the header of that stream.
 	version       protocol.Version // Not zero once the write is applied.
 	lastError     error
+	isRepeated    bool // Another request with the item's key created version.
+	// since is a position from before the write could first take effect. It is nil until the write has been streamed.
+	since *protocol.Position
+
+	renewer      Renewer // Optional. Nil once the write has ended.
+	needsRenewal bool
 }
+
+// Renewer rebuilds an object whose attributes include the time of its store. It calls done once, inside an event.
+type Renewer func(done func(item protocol.StoreItem, body io.WriterTo))
 
 // NewWrite returns a Write that has not started. It may be called on any goroutine.
 // The Uploader receives body for each attempt. onEnd runs once, when GetResult has become valid.
 func NewWrite(item protocol.StoreItem, body io.WriterTo, onEnd func()) *Write {
 	return &Write{item: item, body: body, onEnd: onEnd}
 }
+
+// SetRenewer makes renewer run before each further stream of the object. It must precede the start of the write.
+func (w *Write) SetRenewer(renewer Renewer) { w.renewer = renewer }
+
+// GetSince returns a position that the group had applied before the write could take effect, or nil if it was never sent.
+func (w *Write) GetSince() *protocol.Position { return w.since }
+
+// IsRepeated reports whether the version of GetResult is that of an earlier write with the same key, whose item may differ.
+func (w *Write) IsRepeated() bool { return w.isRepeated }
 
 // GetResult returns the version that an ended write created.
 // Unless the error has CodeOutcomeUnknown, the write was not applied and never will be.
@@ -69,6 +87,19 @@ func (w *Write) isInDoubt() bool { return w.doubtingStore != nil }
 
 func (w *Write) isRunning() bool { return w.onEnd != nil }
 
+func (w *Write) isOutdated() bool { return w.needsRenewal && w.renewer != nil }
+
+// renewObject requires that the write is outdated and not in doubt.
+func (w *Write) renewObject(done func()) {
+	w.needsRenewal = false
+	w.renewer(func(item protocol.StoreItem, body io.WriterTo) {
+		if w.isRunning() {
+			w.item, w.body = item, body
+		}
+		done()
+	})
+}
+
 // withholdObject removes the object from the running stream, and clears the doubt if no byte of it has left.
 func (w *Write) withholdObject() {
 	if s := w.doubtingStore; s != nil && s.upload != nil && s.upload.WithholdObject(w.labelIndex) {
@@ -84,7 +115,7 @@ func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
 	}
 	code, version := outcome.Codes[index], protocol.Version(outcome.Transfer)
 	if code == protocol.CodeAlreadyApplied && index < len(outcome.EarlierVersions) {
-		code, version = protocol.CodeOK, outcome.EarlierVersions[index]
+		code, version, w.isRepeated = protocol.CodeOK, outcome.EarlierVersions[index], true
 	}
 	w.doubtingStore, w.lastError = nil, newWriteError(code, w.item.Precondition)
 	if code == protocol.CodeOK {
@@ -98,6 +129,7 @@ func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
 func (w *Write) endWrite() {
 	if onEnd := w.onEnd; onEnd != nil {
 		w.body, w.onEnd = nil, nil
+		w.renewer = nil
 		onEnd()
 	}
 }

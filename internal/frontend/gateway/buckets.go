@@ -1,16 +1,22 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net"
+	"net/http"
+	"regexp"
 	"strconv"
 	"sync"
 	"time"
 
+	xxml "github.com/minio/xxml"
 	"github.com/rclone/gofakes3"
 	"golang.org/x/sync/singleflight"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/payload"
 )
 
 const (
@@ -88,15 +94,55 @@ func (b *backend) BucketExists(ctx context.Context, bucket string) (bool, error)
 		// These calls check the bucket only if they find nothing.
 	case listObjects:
 		// So does ListBucket, but gofakes3 answers a request for no keys without calling it.
-		if maxKeyCount, parseErr := strconv.Atoi(current.query.Get("max-keys")); parseErr == nil && maxKeyCount <= 0 {
+		if maxKeyCount, parseErr := strconv.Atoi(current.query.Get("max-keys")); parseErr == nil && maxKeyCount == 0 {
 			err = b.buckets.confirmBucket(ctx, bucket)
 		}
 	case headBucket, getBucketLocation:
 		err = b.buckets.confirmBucket(ctx, bucket)
+	case deleteObject, deleteObjects:
+		if !current.mayBeApplied { // The bucket may have been deleted after its last object.
+			err = b.buckets.requireBucket(ctx, bucket)
+		}
 	default:
 		err = b.buckets.requireBucket(ctx, bucket)
 	}
 	return err == nil, current.convertError(err)
+}
+
+// bucketNamePattern matches labels that are separated by dots.
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+
+// checkBucketName applies the rules of S3. gofakes3 also requires three characters in each label.
+func checkBucketName(bucket string) error {
+	if len(bucket) < 3 || len(bucket) > client.MaxBucketSize || !bucketNamePattern.MatchString(bucket) || net.ParseIP(bucket) != nil {
+		return gofakes3.ErrorMessagef(gofakes3.ErrInvalidBucketName,
+			"the bucket name is %q, expected a lowercase DNS name of 3 to %d characters", bucket, client.MaxBucketSize)
+	}
+	return nil
+}
+
+// uploadHeaderPrefixes start the headers that mark a PUT without a body as the upload of an empty object.
+var uploadHeaderPrefixes = []string{userMetadataPrefix, payload.ChecksumPrefix, "X-Amz-Sdk-Checksum-Algorithm", "X-Amz-Trailer"}
+
+// serveBucketCreation refuses an upload whose path lacks the bucket or the key, which gofakes3 would acknowledge.
+func (b *backend) serveBucketCreation(response *responseWriter, request *http.Request, body []byte) error {
+	current := response.call
+	var configuration struct {
+		XMLName xxml.Name `xml:"CreateBucketConfiguration"`
+	}
+	isUpload := cmp.Or(current.query.Get("x-id"), "CreateBucket") != "CreateBucket" || len(body) == 0 && current.hasUploadHeader
+	if isUpload || len(body) > 0 && decodeDocument(body, &configuration) != nil {
+		return gofakes3.ErrorMessage(gofakes3.ErrMalformedXML,
+			"the path names only a bucket, but the request is no CreateBucket: upload to /BUCKET/KEY, with path-style addressing")
+	}
+	if err := checkBucketName(current.bucket); err != nil {
+		return err
+	}
+	if err := b.CreateBucket(request.Context(), current.bucket); err != nil {
+		return err
+	}
+	response.Header().Set("Location", "/"+current.bucket)
+	return nil
 }
 
 // CreateBucket succeeds for an existing bucket, as it does in the region us-east-1.

@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	copySourceHeader   = "X-Amz-Copy-Source"
-	invocationIDHeader = "Amz-Sdk-Invocation-Id"
-	objectSizeHeader   = "X-Amz-Mp-Object-Size"
-	encryptionHeader   = "X-Amz-Server-Side-Encryption"
+	copySourceHeader = "X-Amz-Copy-Source"
+	objectSizeHeader = "X-Amz-Mp-Object-Size"
+	encryptionHeader = "X-Amz-Server-Side-Encryption"
 	// encryptionAlgorithm is true of every object: the gateway seals it with AES-256-GCM under a key that the S3 client does not supply.
 	encryptionAlgorithm = "AES256"
 )
@@ -27,31 +26,47 @@ const (
 // call is the state of one request that the interfaces of gofakes3 do not carry.
 // Only the request's goroutine may modify it.
 type call struct {
-	logger    *slog.Logger
-	method    string
-	query     url.Values
-	operation operation
+	logger      *slog.Logger
+	method      string
+	query       url.Values
+	operation   operation
+	bucket, key string
+	caller      callerID
+	response    *responseWriter
 
 	// From the handler to the backend.
-	body         *payload.Reader // nil unless method is PUT or POST.
-	invocationID string          // The same in all of an SDK's attempts; empty if absent.
-	conditions   writeConditions
-	ifRange      string // The If-Range header of GetObject; empty if absent.
-	ifNoneMatch  string // Likewise its If-None-Match header, after encodeETagConditions.
+	body            *payload.Reader // nil unless method is PUT or POST.
+	hasUploadHeader bool            // Of CreateBucket.
+	conditions      writeConditions
+	readConditions  readConditions // Of the object that the call reads: its own, or the source of a copy.
+	ifRange         string         // The If-Range header of GetObject; empty if absent.
+
+	// About the attempts of a write. See retries.go.
+	writeID       string         // The same in all attempts of one write; empty if they cannot be recognized.
+	attemptNumber int            // From 1, or zero if the request does not state it.
+	attempts      *attemptSeries // nil unless the write may be repeated.
+	mayBeApplied  bool           // An earlier attempt may have been applied.
 
 	// From the handler to the backend, about the object that a multipart upload assembles.
 	objectChecksum        http.Header
-	objectSize            string        // Empty if absent.
-	hasFullObjectChecksum bool          // Otherwise objectChecksum is composite: a checksum of the checksums of the parts.
-	checksumAlgorithm     string        // Of CreateMultipartUpload; empty if absent.
-	partChecksums         []http.Header // One for each listed part.
+	objectSize            string // Empty if absent.
+	hasFullObjectChecksum bool   // Otherwise objectChecksum is composite: a checksum of the checksums of the parts.
+	checksumAlgorithm     string // Of CreateMultipartUpload; empty if absent.
+	completion            completionDocument
 
 	// From the backend to itself and to the response.
-	sourceVersion client.Version    // The version on which a copy's conditions were evaluated.
-	etag          string            // Replaces the ETag header, if not empty.
-	checksums     map[string]string // Of the object that a multipart upload has stored.
-	errorStatus   int               // Replaces status 500, if not zero.
+	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
+	sourceName    string
+	// replacedVersion, if not zero, is the version of the destination from which the call has copied.
+	replacedVersion client.Version
+	copyResult      *client.Info      // Of a successful CopyObject.
+	nextMarker      string            // Of a truncated listing.
+	etag            string            // Replaces the ETag header, if not empty.
+	checksums       map[string]string // Of the object that a multipart upload has stored.
+	errorStatus     int               // Replaces status 500, if not zero.
 }
+
+func (c *call) getName() string { return joinName(c.bucket, c.key) }
 
 type callKey struct{}
 
@@ -60,29 +75,27 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // adaptHeaders takes over the headers that gofakes3 would ignore or evaluate incorrectly.
 func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
-	c.invocationID = header.Get(invocationIDHeader)
 	normalizeCopySource(header)
 	switch c.operation {
-	case putObject:
-		c.conditions = takeWriteConditions(header)
+	case createBucket:
+		for name := range header {
+			c.hasUploadHeader = c.hasUploadHeader || hasAnyPrefix(name, uploadHeaderPrefixes)
+		}
+	case putObject, copyObject, uploadPartCopy:
+		c.conditions, c.readConditions = takeWriteConditions(header), takeReadConditions(header, copySourceHeader+"-")
 	case createMultipartUpload:
 		c.hasFullObjectChecksum, c.checksumAlgorithm = isFullObjectChecksum(header), header.Get(payload.ChecksumPrefix+"Algorithm")
 	case completeMultipartUpload:
 		c.hasFullObjectChecksum, c.objectSize = isFullObjectChecksum(header), header.Get(objectSizeHeader)
 		c.conditions, c.objectChecksum = takeWriteConditions(header), takeObjectChecksum(header)
-	case getObject:
-		c.ifRange = header.Get("If-Range")
-	case headObject:
+	case getObject, headObject:
+		c.readConditions, c.ifRange = takeReadConditions(header, ""), header.Get("If-Range")
 		if header.Get("Range") != "" {
 			request.Method = http.MethodGet // gofakes3 evaluates Range only for GET. net/http still sends no body.
 		}
 	}
 	if c.conditions.ifNoneMatch != "" && c.conditions.ifNoneMatch != "*" {
 		return gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "If-None-Match is %q, but a write supports only *", c.conditions.ifNoneMatch)
-	}
-	encodeETagConditions(header)
-	if c.operation == getObject {
-		c.ifNoneMatch = header.Get("If-None-Match")
 	}
 	return nil
 }
@@ -104,11 +117,14 @@ func takeObjectChecksum(header http.Header) http.Header {
 	return checksum
 }
 
-// bodyReader reads a call's body, and records the status of an error for the response.
-type bodyReader struct{ call *call }
+// convertingReader returns the errors of source as S3 errors, and records their status for the response.
+type convertingReader struct {
+	call   *call
+	source io.Reader
+}
 
-func (r bodyReader) Read(buffer []byte) (int, error) {
-	count, err := r.call.body.Read(buffer)
+func (r convertingReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = r.call.convertError(err)
 	}

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strings"
 
-	xxml "github.com/minio/xxml"
 	"github.com/rclone/gofakes3"
 
 	"custody/internal/frontend/gateway/payload"
@@ -17,13 +16,12 @@ import (
 
 const checksumElementPrefix = "Checksum"
 
-// completionDocument has the checksums in the body of CompleteMultipartUpload, which gofakes3 drops.
+// completionDocument is the body of CompleteMultipartUpload, with the checksums that gofakes3 drops.
 type completionDocument struct {
 	Parts []struct {
-		Elements []struct {
-			XMLName xxml.Name
-			Value   string `xml:",chardata"`
-		} `xml:",any"`
+		PartNumber int
+		ETag       string
+		Elements   []xmlElement `xml:",any"`
 	} `xml:"Part"`
 }
 
@@ -46,7 +44,7 @@ func (c *call) findChecksumName(upload *staging.Upload) (found string, err error
 	if algorithm := upload.Target.ChecksumAlgorithm; algorithm != "" {
 		found = http.CanonicalHeaderKey(payload.ChecksumPrefix + algorithm)
 	}
-	for _, checksums := range append([]http.Header{c.objectChecksum}, c.partChecksums...) {
+	for _, checksums := range append([]http.Header{c.objectChecksum}, c.completion.getPartChecksums()...) {
 		for name := range checksums {
 			if found = cmp.Or(found, name); found != name {
 				return "", gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "the upload has the checksums %s and %s, expected one algorithm", found, name)
@@ -57,7 +55,7 @@ func (c *call) findChecksumName(upload *staging.Upload) (found string, err error
 }
 
 // verifyPartChecksums checks the listed checksum of each part and, unless the upload has a FULL_OBJECT
-// checksum, the composite one. It returns the latter as client.Attributes.Checksums, or nil.
+// checksum, the composite one. It returns the checksum of the object as client.Attributes.Checksums, or nil.
 func (c *call) verifyPartChecksums(upload *staging.Upload, parts []staging.Part) (checksums map[string]string, err error) {
 	name, err := c.findChecksumName(upload)
 	if name == "" {
@@ -68,19 +66,21 @@ func (c *call) verifyPartChecksums(upload *staging.Upload, parts []staging.Part)
 		return nil, err
 	}
 	var partDigests []byte
+	listedChecksums := c.completion.getPartChecksums()
 	for index := range parts {
 		if _, err := io.Copy(digest, upload.OpenParts(parts[index:index+1])); err != nil {
 			return nil, err
 		}
 		actual := base64.StdEncoding.EncodeToString(digest.Sum(nil))
-		if listed := c.partChecksums[index].Get(name); listed != "" && listed != actual {
+		if listed := listedChecksums[index].Get(name); listed != "" && listed != actual {
 			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPart, "%s of part %d is %s, but the request lists %q", name, parts[index].Number, actual, listed)
 		}
 		partDigests = digest.Sum(partDigests)
 		digest.Reset()
 	}
 	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
-		return checksums, nil
+		_, err := io.Copy(digest, upload.OpenParts(parts))
+		return newStoredChecksums(name, base64.StdEncoding.EncodeToString(digest.Sum(nil))), err
 	}
 	digest.Write(partDigests)
 	encoded := base64.StdEncoding.EncodeToString(digest.Sum(nil))

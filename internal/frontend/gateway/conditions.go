@@ -1,19 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
 )
-
-// unreachableVersion is a version that no object ever has.
-const unreachableVersion client.Version = math.MaxUint64
 
 // writeConditions holds the conditional headers of a write. The witness group evaluates them
 // atomically with the write; gofakes3 would evaluate them earlier, and fail an SDK's retry.
@@ -29,45 +27,98 @@ func takeWriteConditions(header http.Header) writeConditions {
 	return conditions
 }
 
-// resolveConditions translates an ETag into the version that has it now.
-//
-// If the error is a violation, the precondition can never hold. A Put with it applies nothing,
-// but succeeds if an earlier attempt with the same token is the write that changed the ETag.
-func (b *backend) resolveConditions(ctx context.Context, name string, conditions writeConditions) (client.Precondition, error) {
+// resolveConditions returns the precondition of the call's write. It translates an ETag into the version that has it now.
+func (b *backend) resolveConditions(ctx context.Context, name string) (client.Precondition, error) {
+	current := getCall(ctx)
+	conditions := current.conditions
 	switch {
-	case conditions == writeConditions{}:
-		return client.Precondition{}, nil
-	case conditions.ifMatch == "":
+	case conditions.ifMatch != "":
+	case conditions.ifNoneMatch != "":
 		return client.RequireAbsence(), nil
+	case current.replacedVersion != 0:
+		return client.RequireVersion(current.replacedVersion), nil
+	case b.failedListings.isBlind(current.caller, name):
+		return client.RequireAbsence(), nil
+	default:
+		return client.Precondition{}, nil
 	}
 	record, err := b.client.StatRecord(ctx, name)
-	if err == nil && (conditions.ifNoneMatch != "" || !matchETag(conditions.ifMatch, record.GetETag())) {
+	if err == nil && (conditions.ifNoneMatch != "" || !matchVersion(conditions.ifMatch, &record.Info)) {
 		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed, "the current ETag %s does not satisfy the conditions", quoteETag(record.GetETag()))
 	}
-	if err != nil {
-		return client.RequireVersion(unreachableVersion), err
-	}
-	return client.RequireVersion(record.Version), nil
+	return client.RequireVersion(cmp.Or(current.replacedVersion, record.Version)), err
 }
 
-// isViolation reports whether an error of resolveConditions proves that the conditions do not hold.
-func isViolation(err error) bool {
-	return errors.Is(err, client.ErrNotFound) || gofakes3.HasErrorCode(err, gofakes3.ErrPreconditionFailed)
+// explainConflict returns the error of a write that has failed the precondition from resolveConditions.
+func (b *backend) explainConflict(ctx context.Context, name string, cause error) error {
+	current := getCall(ctx)
+	switch {
+	case current.conditions.ifMatch != "":
+		// The new version may have the same ETag.
+		if _, err := b.resolveConditions(ctx, name); errors.Is(err, client.ErrNotFound) || gofakes3.HasErrorCode(err, gofakes3.ErrPreconditionFailed) {
+			return err
+		}
+	case current.conditions.ifNoneMatch != "":
+		return cause
+	case current.replacedVersion == 0:
+		return gofakes3.ErrorMessage(errOperationAborted,
+			"the object exists, and this client's last listing of its prefix failed: list that prefix again, or send If-Match")
+	}
+	if current.sourceName == name {
+		if record, err := b.client.StatRecord(ctx, name); err == nil && current.readConditions.evaluate(&record) != "" {
+			return gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source no longer satisfies its conditions")
+		}
+	}
+	return gofakes3.ErrorMessage(errConditionalConflict, "a concurrent write replaced or deleted the object; retry")
 }
 
-// explainConflict returns the error of a write whose object changed after resolveConditions.
-// The new version may have the same ETag.
-func (b *backend) explainConflict(ctx context.Context, name string, conditions writeConditions) error {
-	if _, err := b.resolveConditions(ctx, name, conditions); isViolation(err) {
-		return err
+// readConditions holds the conditional headers of a read. gofakes3 would evaluate them after
+// the range, and only for a hexadecimal ETag. A zero value stands for an absent header.
+type readConditions struct {
+	ifMatch, ifNoneMatch               string
+	ifModifiedSince, ifUnmodifiedSince time.Time
+}
+
+// takeReadConditions removes the headers whose names are prefix and that of a condition. HTTP ignores a malformed date.
+func takeReadConditions(header http.Header, prefix string) readConditions {
+	takeValue := func(name string) string {
+		defer header.Del(prefix + name)
+		return header.Get(prefix + name)
 	}
-	return gofakes3.ErrorMessage(errConditionalConflict, "a concurrent write replaced the object; retry")
+	_, hasIfMatch := header[prefix+"If-Match"]
+	conditions := readConditions{ifMatch: takeValue("If-Match"), ifNoneMatch: takeValue("If-None-Match")}
+	if hasIfMatch {
+		conditions.ifMatch = cmp.Or(conditions.ifMatch, quoteETag(""))
+	}
+	conditions.ifModifiedSince, _ = http.ParseTime(takeValue("If-Modified-Since"))
+	conditions.ifUnmodifiedSince, _ = http.ParseTime(takeValue("If-Unmodified-Since"))
+	return conditions
+}
+
+// evaluate returns ErrPreconditionFailed, ErrNotModified, or "" if the conditions hold. No unreadable document is "not modified".
+func (c readConditions) evaluate(record *client.Record) gofakes3.ErrorCode {
+	modifiedAt := record.ModifiedAt.Truncate(time.Second)
+	switch {
+	case c.ifMatch != "" && !matchVersion(c.ifMatch, &record.Info),
+		c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() && modifiedAt.After(c.ifUnmodifiedSince):
+		return gofakes3.ErrPreconditionFailed
+	case record.Damage != client.CodeOK:
+	case c.ifNoneMatch != "" && matchETag(strings.ReplaceAll(c.ifNoneMatch, `W/"`, `"`), record.GetETag()),
+		c.ifNoneMatch == "" && !c.ifModifiedSince.IsZero() && !modifiedAt.After(c.ifModifiedSince):
+		return gofakes3.ErrNotModified
+	}
+	return ""
+}
+
+// matchVersion reports whether the If-Match value list names the version, by either of the ETags that it can have.
+func matchVersion(list string, info *client.Info) bool {
+	return matchETag(list, info.GetETag()) || matchETag(list, getPlaceholderETag(info))
 }
 
 // matchETag reports whether the If-Match value list contains "*" or etag, with or without quotes.
 func matchETag(list, etag string) bool {
 	for candidate := range strings.SplitSeq(list, ",") {
-		if candidate = strings.Trim(candidate, ` "`); candidate == "*" || candidate == etag {
+		if candidate = trimETag(candidate); candidate == "*" || candidate == etag {
 			return true
 		}
 	}

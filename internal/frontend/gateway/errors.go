@@ -19,6 +19,7 @@ const (
 	errAccessDenied        gofakes3.ErrorCode = "AccessDenied"
 	errConditionalConflict gofakes3.ErrorCode = "ConditionalRequestConflict"
 	errListingTooLarge     gofakes3.ErrorCode = "ListingTooLarge"
+	errOperationAborted    gofakes3.ErrorCode = "OperationAborted"
 	errOutcomeUnknown      gofakes3.ErrorCode = "OutcomeUnknown"
 	errServiceUnavailable  gofakes3.ErrorCode = "ServiceUnavailable"
 )
@@ -28,6 +29,7 @@ var extendedStatuses = map[gofakes3.ErrorCode]int{
 	errAccessDenied:                  http.StatusForbidden,
 	errConditionalConflict:           http.StatusConflict,
 	errListingTooLarge:               http.StatusBadRequest,
+	errOperationAborted:              http.StatusConflict,
 	errOutcomeUnknown:                http.StatusServiceUnavailable,
 	errServiceUnavailable:            http.StatusServiceUnavailable,
 	payload.ErrContentSHA256Mismatch: http.StatusBadRequest,
@@ -72,7 +74,7 @@ func (c *call) convertError(err error) gofakes3.Error {
 	if err == nil {
 		return nil
 	}
-	converted := convertToS3Error(err)
+	converted := c.considerEarlierAttempts(convertToS3Error(err))
 	c.errorStatus = cmp.Or(extendedStatuses[converted.ErrorCode()], c.errorStatus)
 	if converted.ErrorCode() == gofakes3.ErrInternal {
 		// The outermost error of the client package contains the object's name.

@@ -1,14 +1,14 @@
 // Package gateway serves an archive through the S3 API: path-style, with SigV4.
 //
-// gofakes3 verifies request signatures, routes calls, evaluates read conditions and encodes XML.
-// The handler in front of it admits only the implemented calls and verifies their bodies,
-// and the backend behind it maps each call to the public client package.
+// gofakes3 verifies request signatures, routes calls and encodes XML. The handler in front of it admits only the requests
+// that it fully understands, answers retries and verifies bodies. The backend behind it maps each call to the public client package.
 package gateway
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/rclone/gofakes3"
@@ -27,6 +27,9 @@ const (
 	maxMetadataSize       = 4096
 	maxSpooledSize        = 4 << 30 // Bytes of all objects whose stores are in progress.
 
+	maxHeldSize     = 512 << 20 // Bytes of all downloads that are held in memory.
+	maxHoldDuration = 20 * time.Second
+
 	maxUploadCount    = 1000
 	maxStagedSize     = 8 << 30
 	uploadIdleTimeout = time.Hour
@@ -43,6 +46,7 @@ type Config struct {
 	AccessKey  string
 	SecretKey  string
 	IsReadOnly bool         // Set for a reader's profile. Writes are then refused before their bodies are read.
+	HostNames  []string     // The gateway's own DNS names, apart from those in the listener's certificate.
 	Logger     *slog.Logger // Receives no names.
 }
 
@@ -51,10 +55,17 @@ type Config struct {
 type backend struct {
 	client     *client.Client
 	buckets    *bucketCache
-	tokens     tokenTable
+	attempts   attemptTable
 	listings   *listing.Pager
 	uploads    *staging.Area
 	spoolBytes *semaphore.Weighted
+	heldBytes  *semaphore.Weighted
+	// markerSuffix ends each marker that may continue a snapshot of this process.
+	markerSuffix   string
+	failedListings failedListingTable
+	downloads      downloadTable
+	// forgetUpload makes gofakes3 discard its own record of an upload.
+	forgetUpload func(*staging.Upload)
 }
 
 var _ gofakes3.MultipartBackend = (*backend)(nil)
@@ -64,7 +75,10 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return errors.Join(errors.New("the profile has no s3_access_key or no s3_secret_key; add both"), listener.Close())
 	}
-	storage := &backend{client: config.Client, buckets: newBucketCache(config.Client), spoolBytes: semaphore.NewWeighted(maxSpooledSize)}
+	storage := &backend{
+		client: config.Client, buckets: newBucketCache(config.Client), markerSuffix: newMarkerSuffix(),
+		spoolBytes: semaphore.NewWeighted(maxSpooledSize), heldBytes: semaphore.NewWeighted(maxHeldSize),
+	}
 	library := gofakes3.New(storage,
 		gofakes3.WithMetadataSizeLimit(maxMetadataSize),
 		gofakes3.WithTimeSkewLimit(0), // Signature verification checks the time.
@@ -77,18 +91,22 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 		MaxCachedEntryCount: 2 * maxListingEntryCount,
 		IdleTimeout:         listingIdleTimeout,
 	})
+	storage.forgetUpload = func(upload *staging.Upload) {
+		// The only error is that gofakes3 has already removed the upload.
+		_ = library.ForgetMultipartUpload(ctx, upload.Target.Bucket, upload.Target.Key, gofakes3.UploadID(upload.ID))
+	}
 	storage.uploads = staging.NewArea(staging.Config{
 		MaxUploadCount: maxUploadCount,
 		MaxUploadSize:  client.MaxDocumentSize,
 		MaxTotalSize:   maxStagedSize,
 		IdleTimeout:    uploadIdleTimeout,
-		OnExpiry: func(upload *staging.Upload) {
-			// The only error is that a concurrent request has already removed the upload.
-			_ = library.ForgetMultipartUpload(ctx, upload.Target.Bucket, upload.Target.Key, gofakes3.UploadID(upload.ID))
-		},
+		OnExpiry:       storage.forgetUpload,
 	})
 	defer storage.uploads.Close()
-	front := &handler{config: config, backend: storage, library: library.Server(), requestSlots: semaphore.NewWeighted(maxActiveRequestCount)}
+	front := &handler{
+		config: config, backend: storage, library: library.Server(), requestSlots: semaphore.NewWeighted(maxActiveRequestCount),
+		hosts: newHostChecker(storage.buckets, slices.Concat(config.HostNames, listener.ListHostNames())),
+	}
 	if mayLimitProcessors() {
 		tuningContext, stopTuning := context.WithCancel(ctx)
 		defer stopTuning()

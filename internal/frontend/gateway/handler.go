@@ -21,45 +21,39 @@ type handler struct {
 	backend      *backend
 	library      http.Handler
 	requestSlots *semaphore.Weighted
+	hosts        *hostChecker
 	processors   processorTuner
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := &call{method: request.Method, query: request.URL.Query(), logger: h.config.Logger}
+	current := &call{method: request.Method, logger: h.config.Logger, caller: getCallerID(request)}
 	// A retained write token references the context, and must not keep the request's buffers alive through it.
 	defer func() { *current = call{} }()
+	defer current.endAttempt()
 	response := &responseWriter{ResponseWriter: writer, call: current}
+	defer response.stopInterimResponses()
+	current.response = response
+	request = request.WithContext(context.WithValue(request.Context(), callKey{}, current))
 	if err := h.serveCall(response, request, current); err != nil {
 		response.writeError(current.convertError(err))
+	}
+	if current.operation == listObjects && response.status != http.StatusOK && response.status != http.StatusNotFound {
+		h.backend.failedListings.recordFailure(current.caller, joinName(current.bucket, current.query.Get("prefix")))
 	}
 	response.finishResponse()
 	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)
 }
 
 func (h *handler) serveCall(response *responseWriter, request *http.Request, current *call) error {
-	err := h.authenticateRequest(request, current)
-	if err != nil {
+	if err := h.admitRequest(request, current); err != nil {
 		return err
 	}
-	normalizeHeaders(request.Header, current.query)
-	if current.operation, err = findOperation(request, current.query); err != nil {
-		return err
-	}
-	if h.config.IsReadOnly && request.Method != http.MethodGet && request.Method != http.MethodHead {
-		return gofakes3.ErrorMessage(errAccessDenied, "the gateway runs with a reader's profile; writing needs a writer's profile")
-	}
+	current.identifyWrite(request.Header)
 	if !h.requestSlots.TryAcquire(1) {
+		current.mayBeApplied = current.writeID != "" && current.attemptNumber != 1
 		return gofakes3.ErrorMessagef(gofakes3.ErrSlowDown, "%d requests are in progress; retry later", maxActiveRequestCount)
 	}
 	defer h.requestSlots.Release(1)
-
-	request = request.WithContext(context.WithValue(request.Context(), callKey{}, current))
-	switch current.operation {
-	case listParts:
-		return h.backend.writePartList(response, request)
-	case getObjectTagging:
-		return h.backend.writeTagSet(response, request)
-	}
 	if err := current.adaptHeaders(request); err != nil {
 		return err
 	}
@@ -68,11 +62,58 @@ func (h *handler) serveCall(response *responseWriter, request *http.Request, cur
 			return err
 		}
 	}
+	return h.serveOperation(response, request)
+}
+
+// admitRequest finds the operation of an authenticated request, or refuses it.
+func (h *handler) admitRequest(request *http.Request, current *call) (err error) {
+	if current.query, err = parseQuery(request); err != nil {
+		return err
+	}
+	if err := h.authenticateRequest(request, current); err != nil {
+		return err
+	}
+	normalizeHeaders(request.Header, current.query)
+	if current.operation, err = findOperation(request, current.query); err != nil {
+		return err
+	}
+	current.bucket, current.key = splitPath(request.URL.Path)
+	if h.config.IsReadOnly && isModifying(request.Method) {
+		return gofakes3.ErrorMessage(errAccessDenied, "the gateway runs with a reader's profile; writing needs a writer's profile")
+	}
+	if err := current.validateRequest(request); err != nil {
+		return err
+	}
+	return h.hosts.checkHost(request.Context(), request.Host)
+}
+
+func (h *handler) serveOperation(response *responseWriter, request *http.Request) (err error) {
+	current := response.call
+	var body []byte
+	if current.operation == deleteObjects || current.operation == completeMultipartUpload || current.operation == createBucket {
+		if body, err = peekBody(request); err != nil {
+			return err
+		}
+	}
+	if current.operation != putObject && current.operation != uploadPart {
+		response.startInterimResponses()
+	}
+	if err := h.backend.beginAttempt(request.Context(), body); err != nil {
+		return err
+	}
 	switch current.operation {
-	case completeMultipartUpload:
-		return h.serveCompletion(response, request)
+	case listParts:
+		return h.backend.writePartList(response)
+	case getObjectTagging:
+		return h.backend.writeTagSet(response, request)
+	case createBucket:
+		return h.backend.serveBucketCreation(response, request, body)
+	case putObject, copyObject:
+		return h.serveStore(response, request)
+	case completeMultipartUpload, abortMultipartUpload:
+		return h.serveUploadEnd(response, request, body)
 	case deleteObjects:
-		if err := refuseVersionedDeletes(request); err != nil {
+		if err := validateDeletes(body); err != nil {
 			return err
 		}
 	}
@@ -116,6 +157,6 @@ func (h *handler) decodeBody(response *responseWriter, request *http.Request, cu
 		request.Header.Set("Content-Length", strconv.FormatInt(size, 10))
 	}
 	payload.RemoveHeaders(request.Header)
-	request.Body = io.NopCloser(bodyReader{current})
+	request.Body = io.NopCloser(convertingReader{current, current.body})
 	return nil
 }

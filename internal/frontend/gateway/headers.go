@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"net/http"
@@ -15,7 +16,7 @@ func normalizeHeaders(header http.Header, query url.Values) {
 	for name, values := range query {
 		// Presigners move X-Amz-* headers to the query. They have no body, so a digest there is that of an empty one unless the caller supplied it.
 		name = http.CanonicalHeaderKey(name)
-		if strings.HasPrefix(name, "X-Amz-") && !isEmptyBodyChecksum(name, values[0]) && name != "X-Amz-Content-Sha256" {
+		if strings.HasPrefix(name, "X-Amz-") && !isEmptyBodyChecksum(name, values[0]) && (name != "X-Amz-Content-Sha256" || isBodyDigest(values[0])) {
 			header[name] = values
 		}
 	}
@@ -24,6 +25,12 @@ func normalizeHeaders(header http.Header, query url.Values) {
 			header[name] = []string{strings.Join(values, ",")}
 		}
 	}
+}
+
+// isBodyDigest reports whether a value of X-Amz-Content-Sha256 is the digest of a body that is not empty.
+func isBodyDigest(value string) bool {
+	digest, err := hex.DecodeString(value)
+	return err == nil && len(digest) == sha256.Size && [sha256.Size]byte(digest) != sha256.Sum256(nil)
 }
 
 func isEmptyBodyChecksum(name, value string) bool {
@@ -37,22 +44,5 @@ func normalizeCopySource(header http.Header) {
 	name, err := url.QueryUnescape(encoded)
 	if bucket, key, hasKey := strings.Cut(strings.TrimPrefix(name, "/"), "/"); err == nil && hasKey {
 		header.Set(copySourceHeader, "/"+joinName(bucket, url.QueryEscape(key)))
-	}
-}
-
-// encodeETagConditions converts each ETag of the read conditions to hexadecimal. gofakes3 compares
-// them with the hexadecimal form of Object.Hash, in which an ETag such as "digest-12" cannot be written.
-func encodeETagConditions(header http.Header) {
-	for _, name := range []string{"If-Match", "If-None-Match", copySourceHeader + "-If-Match", copySourceHeader + "-If-None-Match"} {
-		list := header.Get(name)
-		if list == "" || list == "*" {
-			continue
-		}
-		var encoded []string
-		for etag := range strings.SplitSeq(list, ",") {
-			etag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(etag), "W/"), `"`)
-			encoded = append(encoded, quoteETag(hex.EncodeToString([]byte(etag))))
-		}
-		header.Set(name, strings.Join(encoded, ","))
 	}
 }

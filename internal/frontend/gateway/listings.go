@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
+	"regexp"
 	"strings"
 	"time"
 
@@ -11,17 +13,23 @@ import (
 	"custody/internal/frontend/gateway/listing"
 )
 
-// unreadableETag has the form of an MD5, because rclone compares no other ETag.
-const unreadableETag = "00000000000000000000000000000000"
+// A marker ends in a suffix that names the gateway process which issued it. Only that process knows that its snapshot is
+// no older than the first page of the listing; any other gathers a new one. The suffix needs no encoding in XML or a URL.
+const markerSuffixPrefix = "-custody-page-"
+
+var markerSuffixPattern = regexp.MustCompile(markerSuffixPrefix + "[A-Z2-7]{26,}$")
+
+func newMarkerSuffix() string { return markerSuffixPrefix + rand.Text() }
 
 // ListBucket implements ListObjects and ListObjectsV2.
 func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes3.Prefix, request gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
 	current := getCall(ctx)
+	suffix := markerSuffixPattern.FindString(request.Marker)
 	page, err := b.listings.GetPage(ctx, listing.Request{
 		Query:          listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter},
-		Marker:         request.Marker,
+		Marker:         strings.TrimSuffix(request.Marker, suffix),
 		MaxCount:       int(request.MaxKeys),
-		IsContinuation: current.query.Has("continuation-token") || current.query.Has("marker"),
+		IsContinuation: suffix == b.markerSuffix && current.query.Get("start-after") != request.Marker,
 	})
 	if err == nil && len(page.Entries) == 0 {
 		err = b.buckets.confirmBucket(ctx, bucket)
@@ -32,6 +40,13 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	result := &gofakes3.ObjectList{IsTruncated: page.IsTruncated}
 	if page.IsTruncated {
 		result.NextMarker = page.Entries[len(page.Entries)-1].Key
+		// The marker of ListObjects is visible, and stays a plain key if gathering each page costs little.
+		if current.query.Get("list-type") == "2" || page.SnapshotSize > gofakes3.MaxBucketKeys {
+			result.NextMarker += b.markerSuffix
+		}
+		current.nextMarker = result.NextMarker
+	} else {
+		b.failedListings.recordSuccess(current.caller, joinName(bucket, prefix.Prefix), prefix.Delimiter == "")
 	}
 	for _, entry := range page.Entries {
 		if entry.IsCommonPrefix() {
@@ -71,12 +86,8 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	return nil
 }
 
-// newListingEntry makes an unreadable document differ from its original in size, digest and time, so that
-// every comparison fails and an upward sync stores it again. Without an entry, a downward sync would delete the original.
 func newListingEntry(record *client.Record) listing.Entry {
 	_, key, _ := strings.Cut(record.Name, "/")
-	if record.Damage != client.CodeOK {
-		return listing.Entry{Key: key, ETag: unreadableETag, Size: record.Size + 1}
-	}
-	return listing.Entry{Key: key, ETag: record.GetETag(), Size: record.Size, ModifiedAt: record.ModifiedAt.UnixMilli()}
+	info := getPublishedInfo(record)
+	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli()}
 }

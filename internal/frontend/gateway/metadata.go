@@ -52,7 +52,7 @@ func newStoredChecksums(name, value string) map[string]string {
 	return map[string]string{strings.ToLower(strings.TrimPrefix(name, payload.ChecksumPrefix)): value}
 }
 
-// describeObject returns an object without contents. Its Hash is the text of the ETag, as encodeETagConditions expects.
+// describeObject returns an object without contents. The responseWriter sets its ETag.
 func describeObject(key string, info *client.Info) *gofakes3.Object {
 	headers := map[string]string{
 		"Content-Type":  cmp.Or(info.ContentType, defaultContentType),
@@ -71,5 +71,5 @@ func describeObject(key string, info *client.Info) *gofakes3.Object {
 			headers[payload.ChecksumPrefix+"Type"] = "COMPOSITE"
 		}
 	}
-	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Hash: []byte(info.GetETag()), Contents: http.NoBody}
+	return &gofakes3.Object{Name: key, Metadata: headers, Size: info.Size, Contents: http.NoBody}
 }

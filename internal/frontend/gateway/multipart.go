@@ -3,9 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"encoding/hex"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -15,7 +13,6 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
-	"custody/internal/frontend/gateway/payload"
 	"custody/internal/frontend/gateway/staging"
 )
 
@@ -40,103 +37,21 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 	if err != nil {
 		return "", current.convertError(err)
 	}
+	if current.sourceName == current.getName() {
+		upload.RecordReplacedVersion(current.sourceVersion)
+	}
 	// gofakes3 ends body after size bytes. Reading the rest of the request verifies its trailer.
 	part, err := upload.WritePart(number, size, io.MultiReader(body, current.body))
 	return formatPartETag(part), current.convertError(err)
 }
 
-// serveCompletion makes overlapping attempts wait for each other: gofakes3 repeats the result of a
-// finished completion, but fails one that another overtakes. A failure leaves the upload open.
-func (h *handler) serveCompletion(response *responseWriter, request *http.Request) error {
-	document, err := peekDocument[completionDocument](request)
-	if err != nil {
-		return err
+// findUpload returns the open upload that the path and the query of a call name.
+func (b *backend) findUpload(current *call) (*staging.Upload, error) {
+	upload, err := b.uploads.GetUpload(staging.UploadID(current.query.Get("uploadId")))
+	if err != nil || upload.Target.Bucket != current.bucket || upload.Target.Key != current.key {
+		return nil, staging.ErrUnknownUpload
 	}
-	response.call.partChecksums = document.getPartChecksums()
-	id := staging.UploadID(response.call.query.Get("uploadId"))
-	if upload, err := h.backend.uploads.GetUpload(id); err == nil {
-		upload.CompletionMutex.Lock()
-		defer upload.CompletionMutex.Unlock()
-	}
-	h.library.ServeHTTP(response, request)
-	if response.status == http.StatusOK {
-		h.backend.uploads.RemoveUpload(id)
-	}
-	return nil
-}
-
-func (b *backend) CompleteMultipartUpload(ctx context.Context, _, _ string, id gofakes3.UploadID, request *gofakes3.CompleteMultipartUploadRequest) (gofakes3.VersionID, string, error) {
-	info, err := b.assembleUpload(ctx, staging.UploadID(id), request.Parts)
-	if err != nil {
-		return "", "", getCall(ctx).convertError(err)
-	}
-	getCall(ctx).checksums = info.Checksums
-	return "", quoteETag(info.GetETag()), nil
-}
-
-func (b *backend) AbortMultipartUpload(_ context.Context, _, _ string, id gofakes3.UploadID) error {
-	b.uploads.RemoveUpload(staging.UploadID(id))
-	return nil
-}
-
-func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID, listedParts []gofakes3.CompletedPart) (client.Info, error) {
-	upload, err := b.uploads.GetUpload(id)
-	if err != nil {
-		return client.Info{}, err
-	}
-	parts, err := selectParts(upload.ListParts(), listedParts)
-	if err != nil {
-		return client.Info{}, err
-	}
-	var size int64
-	partDigests := md5.New()
-	for _, part := range parts {
-		size += part.Size
-		partDigests.Write(part.MD5[:])
-	}
-	body, err := getCall(ctx).openVerifiedParts(upload, parts, size)
-	if err != nil {
-		return client.Info{}, err
-	}
-	options := newPutOptions(upload.Target.Metadata)
-	if options.Checksums, err = getCall(ctx).verifyPartChecksums(upload, parts); err != nil {
-		return client.Info{}, err
-	}
-	options.CustomETag = fmt.Sprintf("%x-%d", partDigests.Sum(nil), len(parts))
-	options.Finalize = recordChecksum(body)
-	return b.storeObject(ctx, joinName(upload.Target.Bucket, upload.Target.Key), body, size, options)
-}
-
-// openVerifiedParts returns the contents of parts, checked against the size and the checksum that the call declares.
-func (c *call) openVerifiedParts(upload *staging.Upload, parts []staging.Part, size int64) (*payload.Reader, error) {
-	if c.objectSize != "" && c.objectSize != strconv.FormatInt(size, 10) {
-		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "%s is %q, but the listed parts have %d bytes", objectSizeHeader, c.objectSize, size)
-	}
-	var checksum http.Header
-	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
-		checksum = c.objectChecksum
-	}
-	return payload.NewReader(checksum, upload.OpenParts(parts), size, "")
-}
-
-// selectParts returns the staged parts that a CompleteMultipartUpload lists.
-func selectParts(stagedParts []staging.Part, listedParts []gofakes3.CompletedPart) ([]staging.Part, error) {
-	if len(listedParts) == 0 {
-		return nil, gofakes3.ErrorMessage(gofakes3.ErrMalformedXML, "the request lists no parts, expected at least 1")
-	}
-	var parts []staging.Part
-	for position, listed := range listedParts {
-		if position > 0 && listed.PartNumber <= listedParts[position-1].PartNumber {
-			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPartOrder,
-				"part %d follows part %d, expected ascending order", listed.PartNumber, listedParts[position-1].PartNumber)
-		}
-		index, isStaged := findPart(stagedParts, listed.PartNumber)
-		if !isStaged || !matchETag(listed.ETag, hex.EncodeToString(stagedParts[index].MD5[:])) {
-			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPart, "no part %d with the ETag %s was uploaded", listed.PartNumber, listed.ETag)
-		}
-		parts = append(parts, stagedParts[index])
-	}
-	return parts, nil
+	return upload, nil
 }
 
 // findPart returns the index of the first part whose number is at least number.
@@ -147,12 +62,11 @@ func findPart(parts []staging.Part, number int) (index int, isEqual bool) {
 func formatPartETag(part staging.Part) string { return quoteETag(hex.EncodeToString(part.MD5[:])) }
 
 // writePartList implements ListParts. gofakes3 includes the marker's own part, and panics on a marker beyond the last.
-func (b *backend) writePartList(response *responseWriter, request *http.Request) error {
+func (b *backend) writePartList(response *responseWriter) error {
 	query := response.call.query
-	upload, err := b.uploads.GetUpload(staging.UploadID(query.Get("uploadId")))
-	bucket, key := splitPath(request.URL.Path)
-	if err != nil || upload.Target.Bucket != bucket || upload.Target.Key != key {
-		return staging.ErrUnknownUpload
+	upload, err := b.findUpload(response.call)
+	if err != nil {
+		return err
 	}
 	marker, markerErr := parseCount(query, "part-number-marker", 0, gofakes3.MaxUploadPartNumber)
 	maxCount, countErr := parseCount(query, "max-parts", gofakes3.DefaultMaxUploadParts, gofakes3.MaxUploadPartsLimit)
@@ -163,7 +77,7 @@ func (b *backend) writePartList(response *responseWriter, request *http.Request)
 	startIndex, _ := findPart(parts, marker+1)
 	parts = parts[startIndex:]
 	result := gofakes3.ListMultipartUploadPartsResult{
-		Bucket: bucket, Key: key, UploadID: gofakes3.UploadID(upload.ID), StorageClass: gofakes3.StorageStandard,
+		Bucket: upload.Target.Bucket, Key: upload.Target.Key, UploadID: gofakes3.UploadID(upload.ID), StorageClass: gofakes3.StorageStandard,
 		PartNumberMarker: marker, NextPartNumberMarker: marker, MaxParts: int64(maxCount), IsTruncated: len(parts) > maxCount,
 	}
 	for _, part := range parts[:min(maxCount, len(parts))] {

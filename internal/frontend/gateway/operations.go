@@ -1,15 +1,12 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
-	xxml "github.com/minio/xxml"
 	"github.com/rclone/gofakes3"
 )
 
@@ -24,13 +21,15 @@ const (
 	getBucketLocation
 	listObjects
 	deleteObjects
-	putObject // With X-Amz-Copy-Source, this is CopyObject.
+	putObject
+	copyObject
 	getObject
 	headObject
 	getObjectTagging
 	deleteObject
 	createMultipartUpload
-	uploadPart // With X-Amz-Copy-Source, this is UploadPartCopy.
+	uploadPart
+	uploadPartCopy
 	listParts
 	completeMultipartUpload
 	abortMultipartUpload
@@ -106,10 +105,20 @@ func findOperation(request *http.Request, query url.Values) (operation, error) {
 	}
 	for _, route := range routes {
 		if route.method == request.Method && route.resource == resource && route.matchQuery(query) {
-			return route.operation, nil
+			return route.selectOperation(request.Header), nil
 		}
 	}
 	return 0, gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "the gateway does not implement %s with this path and these query parameters", request.Method)
+}
+
+func (r route) selectOperation(header http.Header) operation {
+	switch _, hasSource := header[copySourceHeader]; {
+	case hasSource && r.operation == putObject:
+		return copyObject
+	case hasSource && r.operation == uploadPart:
+		return uploadPartCopy
+	}
+	return r.operation
 }
 
 func (r route) matchQuery(query url.Values) bool {
@@ -128,7 +137,7 @@ func (r route) matchQuery(query url.Values) bool {
 
 func findUnsupportedFeature(header http.Header) string {
 	for name := range header {
-		if slices.ContainsFunc(unsupportedHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		if hasAnyPrefix(name, unsupportedHeaderPrefixes) {
 			return name
 		}
 	}
@@ -141,30 +150,8 @@ func findUnsupportedFeature(header http.Header) string {
 		return "object locks"
 	case header.Get("X-Amz-Tagging") != "":
 		return "object tags"
-	case strings.Contains(header.Get(copySourceHeader), "?versionId="):
-		return "object versions"
+	case strings.Contains(header.Get(copySourceHeader), "?"):
+		return "object versions, or any other query in a copy source"
 	}
 	return ""
-}
-
-// peekDocument decodes the XML body of a request, and leaves it readable.
-func peekDocument[Document any](request *http.Request) (document Document, err error) {
-	body, err := io.ReadAll(io.LimitReader(request.Body, gofakes3.MaxXMLBodySize+1))
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	_ = xxml.Unmarshal(body, &document) // gofakes3 uses the same decoder, and reports its error.
-	return document, err
-}
-
-// refuseVersionedDeletes inspects the body of DeleteObjects, because gofakes3 drops a VersionId and would delete the current version.
-func refuseVersionedDeletes(request *http.Request) error {
-	document, err := peekDocument[gofakes3.DeleteRequest](request)
-	if err != nil {
-		return err
-	}
-	for _, object := range document.Objects {
-		if object.VersionID != "" && object.VersionID != "null" {
-			return gofakes3.ErrorMessage(gofakes3.ErrNotImplemented, "the gateway does not implement object versions")
-		}
-	}
-	return nil
 }

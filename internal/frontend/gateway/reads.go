@@ -2,97 +2,119 @@ package gateway
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
-	"net/http"
-	"slices"
-	"strings"
+	"time"
 
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/protocol"
 )
 
-// HeadObject also precedes a copy, whose source conditions gofakes3 evaluates on the result.
+// HeadObject also precedes a copy, whose source it checks.
 func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3.Object, error) {
 	current := getCall(ctx)
-	if current.operation == deleteObject || current.operation == deleteObjects {
-		// gofakes3 is about to evaluate a delete condition, but not atomically with the delete.
-		return nil, gofakes3.ErrorMessage(gofakes3.ErrNotImplemented, "the gateway does not implement conditional deletes")
-	}
 	record, err := b.client.Stat(ctx, joinName(bucket, key))
-	if err == nil {
+	if err == nil && current.operation != headObject {
 		err = record.CheckDamage()
 	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
-	current.sourceVersion = record.Version
-	if current.operation == headObject {
-		current.etag = record.GetETag()
+	current.sourceName, current.sourceVersion = record.Name, record.Version
+	return current.checkRecord(key, &record)
+}
+
+// checkRecord returns an object without contents, or the error of a read condition.
+func (c *call) checkRecord(key string, record *client.Record) (*gofakes3.Object, error) {
+	info := getPublishedInfo(record)
+	object, code := describeObject(key, &info), c.readConditions.evaluate(record)
+	if c.operation == getObject || c.operation == headObject {
+		c.etag = info.GetETag()
+	} else if code != "" {
+		code = gofakes3.ErrPreconditionFailed
 	}
-	return describeObject(key, &record.Info), nil
+	if code == gofakes3.ErrNotModified {
+		for _, name := range []string{"Cache-Control", "Expires", "Last-Modified"} {
+			if value, exists := object.Metadata[name]; exists {
+				c.response.Header().Set(name, value)
+			}
+		}
+	}
+	if code != "" {
+		return nil, code
+	}
+	return object, nil
 }
 
 // GetObject also opens the source of UploadPartCopy, and serves HeadObject with a range.
 func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *gofakes3.ObjectRangeRequest) (*gofakes3.Object, error) {
 	current := getCall(ctx)
-	var object *gofakes3.Object
-	var err error
-	if current.method == http.MethodHead {
-		object, err = b.HeadObject(ctx, bucket, key)
-	} else if object, err = b.findUnmodifiedObject(ctx, bucket, key); object == nil && err == nil {
-		object, err = b.openObject(ctx, bucket, key, newGetOptions(byteRange))
+	if current.operation == headObject {
+		object, err := b.HeadObject(ctx, bucket, key)
+		if err == nil && current.matchIfRange() {
+			object.Range, err = clampRange(byteRange, object.Size).Range(object.Size)
+		}
+		return object, err
 	}
-	if err != nil {
-		return nil, err
+	if current.readConditions.ifNoneMatch != "" {
+		// The holder confirms its copy, but sends none of it. Any other result is left to the read.
+		if record, err := b.client.Stat(ctx, joinName(bucket, key)); err == nil && current.readConditions.evaluate(&record) == gofakes3.ErrNotModified {
+			return current.checkRecord(key, &record)
+		} else if err != nil && client.GetCode(err) != client.CodeUnrecovered { // A copy may be readable before its attributes are restored.
+			return nil, b.convertReadError(ctx, bucket, err)
+		}
 	}
-	// A date never matches: two versions may have the same Last-Modified.
-	if byteRange != nil && current.ifRange != "" && current.ifRange != quoteETag(current.etag) {
-		_ = object.Contents.Close()
-		current.etag = ""
-		return b.GetObject(ctx, bucket, key, nil)
+	for deadline := time.Now().Add(maxHoldDuration); ; {
+		object, reader, err := b.openObject(ctx, bucket, key, byteRange)
+		if err != nil || current.operation != getObject {
+			return object, err
+		}
+		if object.Contents, err = b.startDownload(current, reader, deadline); err == nil {
+			return object, nil
+		}
+		if current.etag = ""; client.GetCode(err) != client.CodeSuperseded || time.Now().After(deadline) {
+			return nil, current.convertError(err)
+		}
 	}
-	if object.Range, err = clampRange(byteRange, object.Size).Range(object.Size); err != nil {
-		_ = object.Contents.Close() // Closing a client.Reader cannot fail.
-		return nil, err
-	}
-	return object, nil
 }
 
-// findUnmodifiedObject returns the object without contents if the witnesses' record satisfies If-None-Match, and otherwise nil.
-// gofakes3 then sends no body, so the holder need not be asked.
-func (b *backend) findUnmodifiedObject(ctx context.Context, bucket, key string) (object *gofakes3.Object, err error) {
+// matchIfRange requires etag. A date never matches: two versions may have the same Last-Modified.
+func (c *call) matchIfRange() bool { return c.ifRange == "" || c.ifRange == quoteETag(c.etag) }
+
+// openObject returns an object whose Contents is reader.
+func (b *backend) openObject(
+	ctx context.Context, bucket, key string, byteRange *gofakes3.ObjectRangeRequest,
+) (object *gofakes3.Object, reader *client.Reader, err error) {
 	current := getCall(ctx)
-	if current.ifNoneMatch == "" {
-		return nil, nil
+	if reader, err = b.openReader(ctx, bucket, key, newGetOptions(byteRange)); err != nil {
+		return nil, nil, err
 	}
-	record, err := b.client.StatRecord(ctx, joinName(bucket, key))
-	if err != nil && client.GetCode(err) != client.CodeUnrecovered { // A copy may be readable before its attributes are restored.
-		return nil, b.convertReadError(ctx, bucket, err)
+	object, err = current.checkRecord(key, &client.Record{Info: reader.Info})
+	if err == nil && byteRange != nil && !current.matchIfRange() {
+		_ = reader.Close() // Closing a client.Reader cannot fail.
+		current.etag = ""
+		return b.openObject(ctx, bucket, key, nil)
 	}
-	if err == nil && record.Damage == client.CodeOK && matchEncodedETag(current.ifNoneMatch, record.GetETag()) {
-		current.etag, object = record.GetETag(), describeObject(key, &record.Info)
+	if err == nil {
+		object.Contents = reader
+		object.Range, err = clampRange(byteRange, object.Size).Range(object.Size)
 	}
-	return object, nil
-}
-
-func (b *backend) openObject(ctx context.Context, bucket, key string, options client.GetOptions) (*gofakes3.Object, error) {
-	reader, err := b.openReader(ctx, bucket, key, options)
 	if err != nil {
-		return nil, err
+		_ = reader.Close()
+		return nil, nil, err
 	}
-	if current := getCall(ctx); current.operation == getObject {
-		current.etag = reader.GetETag()
-	}
-	object := describeObject(key, &reader.Info)
-	object.Contents = reader
-	return object, nil
+	return object, reader, nil
 }
 
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
-	reader, err := b.client.Get(ctx, joinName(bucket, key), options)
+	name := joinName(bucket, key)
+	reader, err := b.client.Get(ctx, name, options)
+	// The AWS tools request ten ranges at once, which is more than a slow holder admits.
+	for client.GetCode(err) == protocol.CodeObjectBusy && b.downloads.awaitOtherDownload(ctx, name) {
+		reader, err = b.client.Get(ctx, name, options)
+	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
@@ -134,9 +156,4 @@ func newGetOptions(byteRange *gofakes3.ObjectRangeRequest) client.GetOptions {
 		return client.GetOptions{Offset: byteRange.Start}
 	}
 	return client.GetOptions{Offset: byteRange.Start, Length: byteRange.End - byteRange.Start + 1}
-}
-
-// matchEncodedETag reports whether a condition that encodeETagConditions has converted includes etag.
-func matchEncodedETag(list, etag string) bool {
-	return list == "*" || slices.Contains(strings.Split(list, ","), quoteETag(hex.EncodeToString([]byte(etag))))
 }

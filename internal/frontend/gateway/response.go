@@ -11,10 +11,17 @@ import (
 	"time"
 
 	"github.com/rclone/gofakes3"
+
+	"custody/client"
 )
 
 // encryptedOperations are those whose response states the encryption of the object.
-var encryptedOperations = []operation{putObject, getObject, headObject, createMultipartUpload, uploadPart, completeMultipartUpload}
+var encryptedOperations = []operation{
+	putObject, copyObject, getObject, headObject, createMultipartUpload, uploadPart, uploadPartCopy, completeMultipartUpload,
+}
+
+// correctedOperations are those whose successful response finishResponse corrects.
+var correctedOperations = []operation{listObjects, copyObject, createMultipartUpload, completeMultipartUpload}
 
 // responseWriter corrects the responses of gofakes3 with what the call has recorded.
 // Write errors are not reported: they mean that the S3 client has disconnected.
@@ -22,8 +29,9 @@ type responseWriter struct {
 	http.ResponseWriter
 	call     *call
 	status   int          // Zero until the header is written.
-	pending  bytes.Buffer // The body of a successful ListObjects or CompleteMultipartUpload, which finishResponse sends.
+	pending  bytes.Buffer // The body of one of correctedOperations.
 	sentSize int64
+	interim  *interimSender // Nil unless it is running.
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -34,6 +42,7 @@ func (w *responseWriter) WriteHeader(status int) {
 		status = w.call.errorStatus
 	}
 	w.status = status
+	w.stopInterimResponses()
 	w.correctHeader()
 	w.ResponseWriter.WriteHeader(status)
 }
@@ -64,7 +73,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		w.Header().Set("Content-Type", "application/xml") // gofakes3 sets it only after its first write.
 	}
 	w.WriteHeader(http.StatusOK)
-	if (w.call.operation == listObjects || w.call.operation == completeMultipartUpload) && w.status == http.StatusOK {
+	if slices.Contains(correctedOperations, w.call.operation) && w.status == http.StatusOK {
 		return w.pending.Write(data)
 	}
 	return w.sendBytes(data)
@@ -80,20 +89,54 @@ func (w *responseWriter) sendBytes(data []byte) (int, error) {
 
 // finishResponse sends what is still pending after the call has been served.
 func (w *responseWriter) finishResponse() {
+	if info := w.call.copyResult; info != nil {
+		w.pending.Reset()
+		w.writeXML(http.StatusOK, newCopyResult(info))
+	}
 	w.WriteHeader(http.StatusOK)
-	body := w.pending.Bytes()
-	if len(body) == 0 {
-		return
+	if w.pending.Len() > 0 {
+		_, _ = w.sendBytes([]byte(w.call.correctBody(w.pending.String())))
 	}
-	// gofakes3 omits a KeyCount of zero, which programs read without checking for its presence.
-	if w.call.query.Get("list-type") == "2" && !bytes.Contains(body, []byte("<KeyCount>")) {
-		body = bytes.Replace(body, []byte("</ListBucketResult>"), []byte("<KeyCount>0</KeyCount></ListBucketResult>"), 1)
+}
+
+// copyResult is empty if the result of an earlier attempt is no longer known.
+type copyResult struct {
+	XMLName      xml.Name `xml:"CopyObjectResult"`
+	ETag         string   `xml:",omitempty"`
+	LastModified string   `xml:",omitempty"`
+}
+
+func newCopyResult(info *client.Info) copyResult {
+	if !hasAttributes(info) {
+		return copyResult{}
 	}
-	if w.call.operation == completeMultipartUpload {
-		const endTag = "</CompleteMultipartUploadResult>"
-		body = bytes.Replace(body, []byte(endTag), []byte(formatChecksumElements(w.call.checksums)+endTag), 1)
+	return copyResult{ETag: quoteETag(info.GetETag()), LastModified: info.ModifiedAt.UTC().Format("2006-01-02T15:04:05.000Z")}
+}
+
+func (c *call) correctBody(body string) string {
+	appendElements := func(root, elements string) string {
+		return strings.Replace(body, "</"+root+">", elements+"</"+root+">", 1)
 	}
-	_, _ = w.sendBytes(body)
+	switch isVersion2 := c.query.Get("list-type") == "2"; {
+	case c.operation == createMultipartUpload:
+		// The AWS CRT client requires the name that S3 gives the root element.
+		return strings.ReplaceAll(body, "InitiateMultipartUpload>", "InitiateMultipartUploadResult>")
+	case c.operation == completeMultipartUpload:
+		return appendElements("CompleteMultipartUploadResult", formatChecksumElements(c.checksums))
+	case isVersion2 && !strings.Contains(body, "<KeyCount>"):
+		// gofakes3 omits a KeyCount of zero, which programs read without checking for its presence.
+		return appendElements("ListBucketResult", "<KeyCount>0</KeyCount>")
+	case !isVersion2 && markerSuffixPattern.MatchString(c.nextMarker) && !strings.Contains(body, "<NextMarker>"):
+		// Without a delimiter gofakes3 omits NextMarker, and each page would gather the listing again.
+		marker := c.nextMarker
+		if c.query.Get("encoding-type") == "url" {
+			marker = gofakes3.URLEncode(marker)
+		}
+		var escaped strings.Builder
+		_ = xml.EscapeText(&escaped, []byte(marker)) // A strings.Builder cannot fail.
+		return appendElements("ListBucketResult", "<NextMarker>"+escaped.String()+"</NextMarker>")
+	}
+	return body
 }
 
 func (w *responseWriter) writeError(err gofakes3.Error) { w.writeXML(err.ErrorCode().Status(), err) }

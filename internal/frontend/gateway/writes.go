@@ -2,105 +2,135 @@ package gateway
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"io"
 	"maps"
+	"sync"
+	"time"
 
 	"github.com/rclone/gofakes3"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"custody/client"
 )
 
-const deleteConcurrency = 64
+const (
+	deleteConcurrency = 64
+	// deleteSlotTimeout ends a delete's share of deleteConcurrency, so that a group without a majority does not delay the others.
+	deleteSlotTimeout = 500 * time.Millisecond
+)
 
 // PutObject reads the call's body directly, because the reader of gofakes3 stops before the trailer.
-func (b *backend) PutObject(ctx context.Context, bucket, key string, headers map[string]string, _ io.Reader, size int64) (gofakes3.PutObjectResult, error) {
-	current := getCall(ctx)
-	options := newPutOptions(headers)
-	options.Finalize = recordChecksum(current.body)
-	info, err := b.storeObject(ctx, joinName(bucket, key), current.body, size, options)
-	if err == nil {
-		// The retry of an applied write leaves its body unread, and the SDK is still sending it.
-		_, _ = io.Copy(io.Discard, current.body)
+func (b *backend) PutObject(ctx context.Context, _, _ string, headers map[string]string, _ io.Reader, _ int64) (gofakes3.PutObjectResult, error) {
+	current, options := getCall(ctx), newPutOptions(headers)
+	var digest [md5.Size]byte
+	options.Finalize = func(attributes *client.Attributes) error {
+		digest = attributes.MD5
+		current.response.startInterimResponses()
+		return recordChecksum(current.body)(attributes)
 	}
-	return gofakes3.PutObjectResult{ETag: quoteETag(info.GetETag())}, current.convertError(err)
+	info, err := b.storeObject(ctx, current.body, options)
+	if err == nil {
+		current.etag, err = checkStoredBody(&info, digest)
+	}
+	return gofakes3.PutObjectResult{}, current.convertError(err)
 }
 
-func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, bucket, key string, headers map[string]string) (gofakes3.CopyObjectResult, error) {
+// CopyObject leaves its result to the responseWriter.
+func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ string, headers map[string]string) (gofakes3.CopyObjectResult, error) {
+	current := getCall(ctx)
 	source, err := b.openReader(ctx, sourceBucket, sourceKey, client.GetOptions{})
 	if err != nil {
 		return gofakes3.CopyObjectResult{}, err
 	}
 	defer source.Close()
+	if source.Name == current.getName() {
+		current.replacedVersion = source.Version
+	}
 	options := newPutOptions(headers)
 	// The copy has no parts, so a composite checksum does not describe it.
 	options.Checksums = maps.Clone(source.Checksums)
 	maps.DeleteFunc(options.Checksums, func(_, value string) bool { return isCompositeChecksum(value) })
-	info, err := b.storeObject(ctx, joinName(bucket, key), source, source.Size, options)
-	result := gofakes3.CopyObjectResult{ETag: quoteETag(info.GetETag()), LastModified: gofakes3.NewContentTime(info.ModifiedAt)}
-	return result, getCall(ctx).convertError(err)
+	info, err := b.storeObject(ctx, convertingReader{current, source}, options)
+	if err == nil {
+		current.copyResult = &info
+	}
+	return gofakes3.CopyObjectResult{}, current.convertError(err)
 }
 
-// storeObject applies the call's conditions, and at most one of its attempts. size is -1 if it is unknown.
-func (b *backend) storeObject(ctx context.Context, name string, body io.Reader, size int64, options client.PutOptions) (client.Info, error) {
+// storeObject stores the call's object under the call's conditions and token.
+func (b *backend) storeObject(ctx context.Context, body io.Reader, options client.PutOptions) (info client.Info, err error) {
 	current := getCall(ctx)
-	precondition, violation := b.resolveConditions(ctx, name, current.conditions)
-	if violation != nil && (current.invocationID == "" || !isViolation(violation)) {
-		return client.Info{}, violation
-	}
-	if size < 0 {
-		size = client.MaxDocumentSize
-	}
-	if err := b.spoolBytes.Acquire(ctx, size); err != nil {
+	name := current.getName()
+	if options.Precondition, err = b.resolveConditions(ctx, name); err != nil {
 		return client.Info{}, err
 	}
-	defer b.spoolBytes.Release(size)
-	options.Precondition, options.Token = precondition, b.tokens.getToken(current.invocationID, name)
-	info, err := b.client.Put(ctx, name, body, options)
-	if !errors.Is(err, client.ErrPreconditionFailed) || current.conditions.ifMatch == "" {
-		return info, err
+	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
+	defer func() { b.spoolBytes.Release(spooled.size) }()
+	options.Token = current.getToken()
+	info, err = b.client.Put(ctx, name, spooled, options)
+	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
+	if errors.Is(err, client.ErrPreconditionFailed) {
+		err = b.explainConflict(ctx, name, err)
 	}
-	if violation == nil {
-		violation = b.explainConflict(ctx, name, current.conditions)
-	}
-	return client.Info{}, violation
+	return info, err
 }
 
+// spooledReader acquires capacity for the bytes that have arrived, so that a slow upload reserves nothing.
+type spooledReader struct {
+	source   io.Reader
+	capacity *semaphore.Weighted
+	size     int64
+}
+
+func (r *spooledReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if !r.capacity.TryAcquire(int64(count)) {
+		return 0, gofakes3.ErrorMessagef(gofakes3.ErrSlowDown, "the stores in progress have %d bytes; retry later", int64(maxSpooledSize))
+	}
+	r.size += int64(count)
+	return count, err
+}
+
+// DeleteObject succeeds for an absent object, as S3 does.
 func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes3.ObjectDeleteResult, error) {
-	return gofakes3.ObjectDeleteResult{}, getCall(ctx).convertError(b.removeObject(ctx, joinName(bucket, key)))
+	current := getCall(ctx)
+	err := b.client.Delete(ctx, joinName(bucket, key), client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true})
+	failure := current.convertError(err)
+	current.mayBeApplied = current.mayBeApplied || !errors.Is(err, client.ErrRefused)
+	return gofakes3.ObjectDeleteResult{}, failure
 }
 
 // DeleteMulti implements DeleteObjects.
 func (b *backend) DeleteMulti(ctx context.Context, bucket string, keys ...string) (gofakes3.MultiDeleteResult, error) {
-	failures := make([]error, len(keys))
-	var deletions errgroup.Group
-	deletions.SetLimit(deleteConcurrency)
+	current, failures := getCall(ctx), make([]error, len(keys))
+	var deletions sync.WaitGroup
+	slots := make(chan struct{}, deleteConcurrency)
 	for index, key := range keys {
-		deletions.Go(func() error {
-			failures[index] = b.removeObject(ctx, joinName(bucket, key))
-			return nil
+		options := client.DeleteOptions{IgnoreAbsence: true}
+		if current.attempts != nil {
+			options.Token = b.attempts.getMemberToken(current.attempts, key)
+		}
+		slots <- struct{}{}
+		deletions.Go(func() {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(deleteSlotTimeout, releaseSlot).Stop()
+			failures[index] = b.client.Delete(ctx, joinName(bucket, key), options)
 		})
 	}
+	deletions.Wait()
 	var result gofakes3.MultiDeleteResult
-	err := deletions.Wait()
 	for index, key := range keys {
 		if failures[index] == nil {
 			result.Deleted = append(result.Deleted, gofakes3.ObjectID{Key: key})
 			continue
 		}
-		failure := gofakes3.ErrorResultFromError(convertToS3Error(failures[index]))
+		failure := gofakes3.ErrorResultFromError(current.considerEarlierAttempts(convertToS3Error(failures[index])))
 		failure.Key = key
 		result.Error = append(result.Error, failure)
 	}
-	return result, err
-}
-
-// removeObject succeeds for an absent object, as S3 does.
-func (b *backend) removeObject(ctx context.Context, name string) error {
-	err := b.client.Delete(ctx, name, client.DeleteOptions{Token: b.tokens.getToken(getCall(ctx).invocationID, name)})
-	if errors.Is(err, client.ErrNotFound) {
-		return nil
-	}
-	return err
+	current.mayBeApplied = true
+	return result, nil
 }

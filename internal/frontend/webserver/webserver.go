@@ -38,6 +38,7 @@ type Listener struct {
 	net.Listener
 	isTLS      bool
 	isLoopback bool
+	hostNames  []string
 }
 
 // Listen binds config.Address.
@@ -59,7 +60,7 @@ func Listen(config Config) (*Listener, error) {
 	}
 	listener := &Listener{Listener: socket, isTLS: tlsConfig != nil, isLoopback: address.IP.IsLoopback()}
 	if listener.isTLS {
-		listener.Listener = tls.NewListener(socket, tlsConfig)
+		listener.Listener, listener.hostNames = tls.NewListener(socket, tlsConfig), tlsConfig.Certificates[0].Leaf.DNSNames
 	}
 	return listener, nil
 }
@@ -78,6 +79,9 @@ func loadTLSConfig(config Config) (*tls.Config, error) {
 
 // IsLoopback reports whether only the local host can connect.
 func (l *Listener) IsLoopback() bool { return l.isLoopback }
+
+// ListHostNames returns the DNS names in the certificate, including its wildcards.
+func (l *Listener) ListHostNames() []string { return l.hostNames }
 
 // GetURL returns the base URL of the listener, without a trailing slash.
 func (l *Listener) GetURL() string {

@@ -25,14 +25,15 @@ type Request struct {
 	Query
 	Marker   string // The page starts after this key.
 	MaxCount int    // At least 1.
-	// IsContinuation states that Marker may have come from an earlier page. Otherwise the request starts a new listing.
+	// IsContinuation states that Marker came from an earlier page of this Pager. Otherwise the request starts a new listing.
 	IsContinuation bool
 }
 
 // Page is a run of consecutive entries, which the caller must not modify.
 type Page struct {
-	Entries     []Entry
-	IsTruncated bool
+	Entries      []Entry
+	IsTruncated  bool
+	SnapshotSize int // The entries of all pages.
 }
 
 // cachedSnapshot serves the later pages of every open listing of one Query.

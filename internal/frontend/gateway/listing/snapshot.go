@@ -39,7 +39,7 @@ type Snapshot []Entry
 // getPage returns at most maxCount entries whose keys follow marker.
 func (s Snapshot) getPage(marker string, maxCount int) Page {
 	rest := s[sort.Search(len(s), func(index int) bool { return s[index].Key > marker }):]
-	return Page{Entries: rest[:min(maxCount, len(rest))], IsTruncated: len(rest) > maxCount}
+	return Page{Entries: rest[:min(maxCount, len(rest))], IsTruncated: len(rest) > maxCount, SnapshotSize: len(s)}
 }
 
 // Builder collects the entries of one Query in any order.

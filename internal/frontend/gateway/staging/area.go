@@ -70,6 +70,8 @@ func (a *Area) CreateUpload(target Target) (*Upload, error) {
 	}
 	upload := &Upload{ID: UploadID(rand.Text()), Target: target, area: a, file: file, parts: map[int]Part{}}
 	upload.expiry = time.AfterFunc(a.config.IdleTimeout, func() {
+		upload.CompletionMutex.Lock()
+		defer upload.CompletionMutex.Unlock()
 		if a.RemoveUpload(upload.ID) {
 			a.config.OnExpiry(upload)
 		}

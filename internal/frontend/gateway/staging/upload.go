@@ -13,6 +13,7 @@ import (
 
 	"github.com/minio/sio"
 
+	"custody/client"
 	"custody/internal/base/fsutil"
 )
 
@@ -23,14 +24,17 @@ type UploadID string
 type Upload struct {
 	ID     UploadID
 	Target Target
-	// CompletionMutex lets the caller run the attempts to complete the upload one at a time.
+	// CompletionMutex lets the caller run the completions and aborts of the upload one at a time. Expiry waits for it.
 	CompletionMutex sync.Mutex
+	// UnresolvedToken is that of a completion whose outcome is unknown, or nil. CompletionMutex guards it.
+	UnresolvedToken *client.Token
 
-	area     *Area
-	file     *fsutil.TemporaryFile
-	expiry   *time.Timer
-	fileSize int64
-	parts    map[int]Part // By part number; nil once the upload is removed.
+	area            *Area
+	file            *fsutil.TemporaryFile
+	expiry          *time.Timer
+	fileSize        int64
+	replacedVersion client.Version
+	parts           map[int]Part // By part number; nil once the upload is removed.
 }
 
 // Part is an immutable staged part.
@@ -124,6 +128,20 @@ func (u *Upload) encryptPart(part Part, body io.Reader) error {
 		return fmt.Errorf("part %d does not have its declared %d bytes", part.Number, part.Size)
 	}
 	return encrypter.Close()
+}
+
+// RecordReplacedVersion records that a part is copied from version of the object that the upload replaces.
+func (u *Upload) RecordReplacedVersion(version client.Version) {
+	u.area.mutex.Lock()
+	defer u.area.mutex.Unlock()
+	u.replacedVersion = min(cmp.Or(u.replacedVersion, version), version)
+}
+
+// GetReplacedVersion returns the oldest version that RecordReplacedVersion has received, or zero.
+func (u *Upload) GetReplacedVersion() client.Version {
+	u.area.mutex.Lock()
+	defer u.area.mutex.Unlock()
+	return u.replacedVersion
 }
 
 // ListParts returns the staged parts in ascending order of number.

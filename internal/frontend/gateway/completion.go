@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/rclone/gofakes3"
+
+	"custody/client"
+	"custody/internal/frontend/gateway/payload"
+	"custody/internal/frontend/gateway/staging"
+)
+
+// serveUploadEnd runs the completions and aborts of an upload one at a time, so that only one of them takes effect.
+// gofakes3 would repeat the result of a completion for any list of parts. A failure leaves the upload open.
+func (h *handler) serveUploadEnd(response *responseWriter, request *http.Request, body []byte) error {
+	current, ctx := response.call, request.Context()
+	if current.operation == completeMultipartUpload {
+		if err := decodeDocument(body, &current.completion); err != nil {
+			return err
+		}
+	}
+	upload, err := h.backend.findUpload(current)
+	if err == nil {
+		upload.CompletionMutex.Lock()
+		defer upload.CompletionMutex.Unlock()
+		if err := h.backend.resolveCompletion(ctx, upload); err != nil {
+			return err
+		}
+		_, err = h.backend.findUpload(current)
+	}
+	if err == nil {
+		current.mayBeApplied = false // Only this process can complete the upload, and it is still open.
+		if h.library.ServeHTTP(response, request); response.status == http.StatusOK {
+			h.backend.uploads.RemoveUpload(upload.ID)
+		} else if current.mayBeApplied {
+			upload.UnresolvedToken = current.getToken()
+		}
+		return nil
+	}
+	current.mayBeApplied = current.operation == completeMultipartUpload
+	info, isApplied, resolutionErr := h.backend.resolveAttempts(ctx)
+	if !isApplied {
+		return cmp.Or(resolutionErr, err)
+	}
+	current.checksums = info.Checksums
+	response.writeXML(http.StatusOK, gofakes3.CompleteMultipartUploadResult{
+		Bucket: current.bucket, Key: current.key, ETag: quoteETag(current.completion.computeETag()),
+	})
+	return nil
+}
+
+// resolveCompletion removes the upload if a completion whose outcome was unknown has been applied.
+func (b *backend) resolveCompletion(ctx context.Context, upload *staging.Upload) error {
+	if upload.UnresolvedToken == nil {
+		return nil
+	}
+	_, isApplied, err := b.client.ResolvePut(ctx, getCall(ctx).getName(), upload.UnresolvedToken)
+	if err == nil {
+		upload.UnresolvedToken = nil
+	}
+	if isApplied {
+		b.uploads.RemoveUpload(upload.ID)
+		b.forgetUpload(upload)
+	}
+	return err
+}
+
+// computeETag returns the ETag of the object that the listed parts form, provided that selectParts accepts them.
+func (d *completionDocument) computeETag() string {
+	digests := md5.New()
+	for _, part := range d.Parts {
+		digest, _ := hex.DecodeString(trimETag(part.ETag))
+		digests.Write(digest)
+	}
+	return fmt.Sprintf("%x-%d", digests.Sum(nil), len(d.Parts))
+}
+
+func (b *backend) CompleteMultipartUpload(ctx context.Context, _, _ string, id gofakes3.UploadID, _ *gofakes3.CompleteMultipartUploadRequest) (gofakes3.VersionID, string, error) {
+	current := getCall(ctx)
+	info, err := b.assembleUpload(ctx, staging.UploadID(id))
+	if err != nil {
+		return "", "", current.convertError(err)
+	}
+	current.checksums = info.Checksums
+	return "", quoteETag(info.GetETag()), nil
+}
+
+func (b *backend) AbortMultipartUpload(_ context.Context, _, _ string, id gofakes3.UploadID) error {
+	b.uploads.RemoveUpload(staging.UploadID(id))
+	return nil
+}
+
+func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID) (client.Info, error) {
+	current := getCall(ctx)
+	upload, err := b.uploads.GetUpload(id)
+	if err != nil {
+		return client.Info{}, err
+	}
+	parts, err := current.completion.selectParts(upload.ListParts())
+	if err != nil {
+		return client.Info{}, err
+	}
+	options := newPutOptions(upload.Target.Metadata)
+	if options.Checksums, err = current.verifyPartChecksums(upload, parts); err != nil {
+		return client.Info{}, err
+	}
+	body, err := current.openVerifiedParts(upload, parts)
+	if err != nil {
+		return client.Info{}, err
+	}
+	options.CustomETag, options.Finalize = current.completion.computeETag(), recordChecksum(body)
+	current.replacedVersion = upload.GetReplacedVersion()
+	return b.storeObject(ctx, body, options)
+}
+
+// openVerifiedParts returns the contents of parts, checked against the size and the checksum that the call declares.
+func (c *call) openVerifiedParts(upload *staging.Upload, parts []staging.Part) (*payload.Reader, error) {
+	var size int64
+	for _, part := range parts {
+		size += part.Size
+	}
+	if c.objectSize != "" && c.objectSize != strconv.FormatInt(size, 10) {
+		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "%s is %q, but the listed parts have %d bytes", objectSizeHeader, c.objectSize, size)
+	}
+	var checksum http.Header
+	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
+		checksum = c.objectChecksum
+	}
+	return payload.NewReader(checksum, upload.OpenParts(parts), size, "")
+}
+
+// selectParts returns the staged parts that the document lists.
+func (d *completionDocument) selectParts(stagedParts []staging.Part) ([]staging.Part, error) {
+	if len(d.Parts) == 0 {
+		return nil, gofakes3.ErrorMessage(gofakes3.ErrMalformedXML, "the request lists no parts, expected at least 1")
+	}
+	var parts []staging.Part
+	for position, listed := range d.Parts {
+		if position > 0 && listed.PartNumber <= d.Parts[position-1].PartNumber {
+			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPartOrder,
+				"part %d follows part %d, expected ascending order", listed.PartNumber, d.Parts[position-1].PartNumber)
+		}
+		index, isStaged := findPart(stagedParts, listed.PartNumber)
+		if !isStaged || trimETag(listed.ETag) != hex.EncodeToString(stagedParts[index].MD5[:]) {
+			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPart, "no part %d with the ETag %s was uploaded", listed.PartNumber, listed.ETag)
+		}
+		parts = append(parts, stagedParts[index])
+	}
+	return parts, nil
+}
+
+func trimETag(etag string) string { return strings.Trim(etag, ` "`) }

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/rclone/gofakes3"
+
+	"custody/client"
+)
+
+// A holder wipes a replaced version while it is being read. S3 clients take the early end of a response for a network
+// error, request the rest without a condition, and so join two versions. A download is therefore held in memory until
+// it is complete. If that takes too long or too much memory, its continuation is refused instead.
+
+const (
+	holdChunkSize          = 256 << 10
+	brokenDownloadTimeout  = 2 * time.Minute
+	maxBrokenDownloadCount = 4096
+)
+
+// download is the body of one GetObject response.
+type download struct {
+	backend  *backend
+	caller   callerID
+	reader   *client.Reader
+	source   io.Reader // The held bytes, and then the rest of reader.
+	heldSize int64     // Acquired from backend.heldBytes.
+	sentSize int64
+}
+
+// startDownload holds the contents of reader until they end or deadline passes. It closes reader if it fails.
+func (b *backend) startDownload(current *call, reader *client.Reader, deadline time.Time) (*download, error) {
+	d := &download{backend: b, caller: current.caller, reader: reader}
+	b.downloads.addDownload(reader.Name)
+	var err error
+	if current.readConditions.ifMatch == "" && current.ifRange == "" && b.downloads.isContinuation(current.caller, reader) {
+		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed,
+			"the object was replaced during a download by this client, which this request may continue: send If-Match, or wait for %s", brokenDownloadTimeout)
+	} else {
+		err = d.holdContents(deadline)
+	}
+	if err != nil {
+		_ = d.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *download) holdContents(deadline time.Time) error {
+	var chunks []io.Reader
+	for d.heldSize < d.reader.Length && time.Now().Before(deadline) {
+		size := min(d.reader.Length-d.heldSize, holdChunkSize)
+		if !d.backend.heldBytes.TryAcquire(size) {
+			break
+		}
+		d.heldSize += size
+		chunk := make([]byte, size)
+		if _, err := io.ReadFull(d.reader, chunk); err != nil {
+			return err
+		}
+		chunks = append(chunks, bytes.NewReader(chunk))
+	}
+	d.source = io.MultiReader(append(chunks, d.reader)...)
+	return nil
+}
+
+func (d *download) Read(buffer []byte) (int, error) {
+	count, err := d.source.Read(buffer)
+	if d.sentSize += int64(count); err != nil && !errors.Is(err, io.EOF) {
+		d.backend.downloads.recordBreak(d.caller, d.reader, d.reader.Offset+d.sentSize)
+	}
+	return count, err
+}
+
+func (d *download) Close() error {
+	d.backend.heldBytes.Release(d.heldSize)
+	d.backend.downloads.removeDownload(d.reader.Name)
+	return d.reader.Close()
+}
+
+// downloadTable has the running downloads, and those that have recently ended early. The zero value is ready for use.
+type downloadTable struct {
+	mutex   sync.Mutex
+	running map[string]*runningDownloads // By name.
+	broken  map[brokenDownloadKey]brokenDownload
+}
+
+type runningDownloads struct {
+	count int
+	ended chan struct{} // Closed and replaced when one of them ends.
+}
+
+type brokenDownloadKey struct {
+	caller callerID
+	object client.ObjectID
+}
+
+type brokenDownload struct {
+	version  client.Version
+	position int64 // The caller may have any byte before it.
+	endedAt  time.Time
+}
+
+func (t *downloadTable) addDownload(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.running == nil {
+		t.running = map[string]*runningDownloads{}
+	}
+	if t.running[name] == nil {
+		t.running[name] = &runningDownloads{ended: make(chan struct{})}
+	}
+	t.running[name].count++
+}
+
+func (t *downloadTable) removeDownload(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	downloads := t.running[name]
+	close(downloads.ended)
+	downloads.ended = make(chan struct{})
+	if downloads.count--; downloads.count == 0 {
+		delete(t.running, name)
+	}
+}
+
+// awaitOtherDownload waits until a download of name ends. It returns false if none is running, or if ctx ends.
+func (t *downloadTable) awaitOtherDownload(ctx context.Context, name string) bool {
+	t.mutex.Lock()
+	var ended chan struct{}
+	if downloads := t.running[name]; downloads != nil {
+		ended = downloads.ended
+	}
+	t.mutex.Unlock()
+	if ended == nil {
+		return false
+	}
+	select {
+	case <-ended:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader, position int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.broken == nil {
+		t.broken = map[brokenDownloadKey]brokenDownload{}
+	}
+	maps.DeleteFunc(t.broken, func(_ brokenDownloadKey, broken brokenDownload) bool {
+		return time.Since(broken.endedAt) > brokenDownloadTimeout || len(t.broken) >= maxBrokenDownloadCount
+	})
+	key := brokenDownloadKey{caller, reader.ObjectID}
+	t.broken[key] = brokenDownload{version: reader.Version, position: max(position, t.broken[key].position), endedAt: time.Now()}
+}
+
+// isContinuation reports whether the bytes of reader could be joined with those of another version. rclone
+// requests the rest, and boto3 writes the whole object over its partial file without truncating that.
+func (t *downloadTable) isContinuation(caller callerID, reader *client.Reader) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	broken, found := t.broken[brokenDownloadKey{caller, reader.ObjectID}]
+	return found && time.Since(broken.endedAt) <= brokenDownloadTimeout && broken.version != reader.Version &&
+		(reader.Offset > 0 || reader.Size < broken.position)
+}

@@ -1,0 +1,8 @@
+# rclone overwrote documents after a failed listing
+
+- **Found by:** Independent testing of the S3 gateway and the clients, on real processes.
+- **Symptom:** Even `--ignore-existing` overwrote.
+- **Cause:** rclone takes a failed listing for an empty one.
+- **Fix:** That client may only create objects under the prefix until it lists it.
+- **Cost:** Overwrites get 409 meanwhile. A gateway restart forgets the failure.
+- **Test:** `TestGatewayAndTokensReportWhatWasStored`.
