@@ -1,8 +1,10 @@
 # `revoke` called an administrator "cut off" that kept its access
 
 - **Found by:** An independent tester of the operator's tools, on real processes.
-- **Symptom:** It happened during an upgrade, with three peers away. `credentials` showed it as revoked.
-- **Cause:** Earlier releases confirm a suspension and ignore it.
-- **Fix:** The command asks each peer, and says that the administrator keeps its access until `--force`. `credentials` shows only revocations. The access itself remains without `--force`.
-- **Cost:** One status request for each peer before that refusal.
-- **Test:** `TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit` covers `credentials`. No test covers the message beside an earlier release.
+- **Symptom:** It happened during an upgrade, with three peers away. The profile deleted 17 of 20 documents, and `credentials` showed it as revoked. The other IDs of the command kept their access too.
+- **Cause:** Earlier releases confirm a suspension and ignore it, and the command stopped after the suspension.
+- **Fix:** If any peer may run an earlier release, the command completes the revocation, and exits with 4 for the orders that it could not collect. It always revokes the other IDs. `credentials` shows only revocations.
+- **Rejected:** Only reporting that the access remains. A thief could still delete every document.
+- **Still open:** Beside an earlier release, an order that only the silent peers have becomes void. Such a release has one way to deny an administrator, and it voids every order that it does not list, so no command can have both.
+- **Cost:** One status request for each peer if three are away.
+- **Test:** `TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit`, `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit`.

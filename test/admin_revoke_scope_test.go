@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -101,10 +102,12 @@ func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
 	})
 }
 
-func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
-	deputy, stolen := inviteProfile(t, cluster, "admin"), inviteProfile(t, cluster, "writer")
+// revokeBeyondSplit makes deputy revoke a writer on three peers, which it leaves killed. No other peer has that order.
+// restartNearSide starts the other peers.
+func revokeBeyondSplit(
+	t *testing.T, cluster *testcluster.Cluster, restartNearSide func([]*testcluster.Peer),
+) (deputy, stolen admin.Invitation, farSide []*testcluster.Peer) {
+	deputy, stolen = inviteProfile(t, cluster, "admin"), inviteProfile(t, cluster, "writer")
 	synchronizeOrders(t, cluster)
 	others := listNonWitnesses(cluster)
 	farSide, nearSide := others[:3], append(cluster.GetWitnesses(0), others[3:]...)
@@ -113,14 +116,49 @@ func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 	command.WaitForOutput().ExpectExitCode(0)
 	killEachPeer(farSide)
-	startEachPeer(cluster, nearSide)
-	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr, "cut off")
+	restartNearSide(nearSide)
+	return deputy, stolen, farSide
+}
+
+func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	reader := inviteProfile(t, cluster, "reader")
+	deputy, stolen, farSide := revokeBeyondSplit(t, cluster, func(peers []*testcluster.Peer) { startEachPeer(cluster, peers) })
+	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String(), reader.ID.String()).ExpectExitCode(4).Stderr, "cut off")
 	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", deputy.Path).ExpectExitCode(1)
 	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), reader.ID, true)
 
 	startEachPeer(cluster, farSide)
 	waitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
 	waitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
+}
+
+// It also asserts that the administrator loses its access to the peers of the previous release.
+func TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit(t *testing.T) {
+	t.Parallel()
+	binaryPath := buildPreviousRelease(t)
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	deputy, stolen, farSide := revokeBeyondSplit(t, cluster, func(peers []*testcluster.Peer) {
+		for _, peer := range peers[1:] {
+			peer.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
+		}
+		startEachPeer(cluster, peers)
+	})
+	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr, "cut off and revoked")
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, true)
+	waitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", deputy.Path)
+
+	startEachPeer(cluster, farSide)
+	synchronizeOrders(t, cluster)
+	var violation error
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+		if !table.IsRevoked(stolen.ID) {
+			violation = errors.New("the confirmed revocation of the writer is void")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -71,16 +72,25 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 	if err == nil && options.Mode != RevokeForced {
 		unverified, err = a.emptyPeers(ctx, revocations, options.Mode)
 	}
-	if err == nil && len(administrators) > 0 {
-		err = a.revokeAdministrators(ctx, issuer, administrators, options.Mode)
-	}
 	if err != nil {
 		return nil, err
 	}
-	if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: subtractIDs(ids, administrators)}); err != nil {
+	var uncheckedErr error
+	if len(administrators) > 0 {
+		uncheckedErr = a.revokeAdministrators(ctx, issuer, administrators, options.Mode)
+	}
+	if uncheckedErr != nil && !errors.Is(uncheckedErr, ErrUnchecked) {
+		return nil, uncheckedErr
+	}
+	// The other IDs are often those of the same lost machine, so they do not wait for the peers that an administrator's revocation needs.
+	others := subtractIDs(ids, administrators)
+	if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: others}); err != nil {
 		return nil, err
 	}
-	return revocations, a.checkRevokedLoads(ctx, unverified)
+	if uncheckedErr != nil && len(others) > 0 {
+		uncheckedErr = fmt.Errorf("%w. Every ID that is not an administrator's is revoked", uncheckedErr)
+	}
+	return revocations, errors.Join(a.checkRevokedLoads(ctx, unverified), uncheckedErr)
 }
 
 // publishInBatches publishes one order for each maxRevokedIDCount of order.Peers.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
 // revokeAdministrators voids every order of the administrators that the local directory lacks. It therefore suspends
 // them first, so that no peer confirms another of their orders, and then collects those that peers have confirmed.
+// If the error matches ErrUnchecked, the administrators have nevertheless lost their access to the peers that answer.
 func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []protocol.PeerID, mode RevokeMode) error {
 	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: issuer.authority.GetKey()}
 	publish := func(order protocol.Order) error {
@@ -23,8 +23,21 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 			return err
 		}
 	}
-	if err := a.collectConfirmedOrders(ctx, mode); err != nil {
+	// The exchange runs twice, because it pulls a peer's orders before it pushes the suspension.
+	responsive := a.synchronizeWithPeers(ctx, a.synchronizeWithPeers(ctx, a.listUnretiredPeers()))
+	if err := checkReplyCount(ctx, len(responsive)); err != nil {
 		return err
+	}
+	var uncheckedErr error
+	if silent := subtractIDs(a.listUnretiredPeers(), responsive); len(silent) >= orderConfirmationCount && mode != RevokeForced {
+		uncheckedErr = fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has", ErrUnchecked, len(silent))
+		ignoringCount := a.countPeersWithoutSuspension(ctx, responsive, silent)
+		if ignoringCount == 0 {
+			return fmt.Errorf("%w. It is cut off from the peers that answer, but not yet revoked: "+
+				"repeat the command when the others answer, or pass --force to void such orders", uncheckedErr)
+		}
+		uncheckedErr = fmt.Errorf("%w. It is cut off and revoked, because %d peers may run an earlier release, which cannot suspend it. "+
+			"Such orders are void: check 'custody credentials', 'custody peers' and 'custody settings get', and repeat any that is missing", uncheckedErr, ignoringCount)
 	}
 	// The upheld orders precede the IDs if one order cannot hold both.
 	upheld := readTable(a, func(table *directory.Table) []byte { return table.ListUpheldOrders(ids) })
@@ -38,41 +51,25 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 			return err
 		}
 	}
-	return nil
+	return uncheckedErr
 }
 
-// collectConfirmedOrders synchronizes with every peer, and does so twice, because an exchange pulls a peer's orders before it
-// pushes the suspension. Unless forced, it fails if so many do not answer that they alone could have confirmed an order.
-func (a *Admin) collectConfirmedOrders(ctx context.Context, mode RevokeMode) error {
-	responsive := a.synchronizeWithPeers(ctx, a.synchronizeWithPeers(ctx, a.listUnretiredPeers()))
-	if err := checkReplyCount(ctx, len(responsive)); err != nil {
-		return err
-	}
-	if count := len(subtractIDs(a.listUnretiredPeers(), responsive)); count >= orderConfirmationCount && mode != RevokeForced {
-		return fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has. %s",
-			ErrUnchecked, count, describeSuspension(a.countPeersWithoutSuspension(ctx, responsive)))
-	}
-	return nil
-}
-
-// countPeersWithoutSuspension returns how many of peers may run a release that confirms an OrderSuspend and ignores it.
-// Those releases leave PeerStatus.Time zero.
-func (a *Admin) countPeersWithoutSuspension(ctx context.Context, peers []protocol.PeerID) int {
-	var upgraded concurrentSet[protocol.PeerID]
-	// A peer that is not asked before ctx ends counts too.
-	_ = concurrency.VisitItems(ctx, peers, peerConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
-		if status, err := a.GetPeerStatus(ctx, peer, protocol.GetPeerStatus{}); err == nil && status.Time != 0 {
-			upgraded.addElement(peer)
+// countPeersWithoutSuspension returns how many peers may run a release that confirms an OrderSuspend and ignores it.
+// Those releases leave PeerStatus.Time zero. A peer that sends no status counts if its record has a version that no upgraded peer reports.
+func (a *Admin) countPeersWithoutSuspension(ctx context.Context, responsive, silent []protocol.PeerID) (count int) {
+	statuses, _ := a.collectPeerStatuses(ctx, responsive) // After an error, a peer without a status is judged by its record.
+	isUpgraded := map[string]bool{}
+	for _, status := range statuses {
+		if status != nil && status.Time != 0 {
+			isUpgraded[status.Record.SoftwareVersion] = true
 		}
-		return nil
-	})
-	return len(peers) - len(upgraded.listSorted())
-}
-
-func describeSuspension(ignoringPeerCount int) string {
-	if ignoringPeerCount > 0 {
-		return fmt.Sprintf("Nothing is revoked, and it KEEPS ITS ACCESS through %d peers that may run an earlier release: "+
-			"pass --force to revoke it now, which voids such orders", ignoringPeerCount)
 	}
-	return "It is cut off from the peers that answer, but nothing is revoked: repeat the command when the others answer, or pass --force to void such orders"
+	for _, id := range slices.Concat(responsive, silent) {
+		if status, record := statuses[id], a.getPeerRecord(id); status != nil {
+			count += countIf(status.Time == 0)
+		} else {
+			count += countIf(!record.IsExpired() && !isUpgraded[record.SoftwareVersion])
+		}
+	}
+	return count
 }
