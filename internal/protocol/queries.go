@@ -188,6 +188,8 @@ type HolderLoad struct {
 	OverdueCount int64
 	DamagedCount int64
 	Domain       string // Of an absent holder, if the leader has it and the caller is an administrator.
+	// UnchangedOverdueCount is the part of OverdueCount that is undamaged and was not overwritten on this holder.
+	UnchangedOverdueCount int64
 }
 
 // TransferStatus describes a pending transfer.

@@ -298,6 +298,10 @@ func TestOverwriteOnSameHolderKeepsDeadline(t *testing.T) {
 	if status := f.GetStatus(&protocol.GetGroupStatus{}, f.now, time.Second); status.OverdueCount != 1 || status.HandoffCount != 0 {
 		t.Fatalf("status is %+v, expected one overdue object and no handoff", status)
 	}
+	f.storeObjects(peerA, "b")
+	if load := f.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, f.now+1, 0).Holders[0]; load.OverdueCount != 2 || load.UnchangedOverdueCount != 1 {
+		t.Fatalf("load is %+v, expected two overdue objects, of which one is unchanged", load)
+	}
 }
 
 func TestRecoveryKeepsCopiesThatSurvivorDoesNotKnow(t *testing.T) {

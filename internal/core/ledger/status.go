@@ -59,4 +59,7 @@ func addHistoryLoad(load *protocol.HolderLoad, shared *sharedHistory, isOverdue 
 	if isOverdue {
 		load.OverdueCount += int64(shared.objectCount)
 	}
+	if isOverdue && shared.epochs[0].CommittedAt == shared.heldSince {
+		load.UnchangedOverdueCount += int64(shared.objectCount - shared.damagedCount)
+	}
 }

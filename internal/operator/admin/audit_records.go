@@ -27,10 +27,10 @@ const (
 type recordWindow map[protocol.PeerID]*expectedCopies
 
 type expectedCopies struct {
-	all                 []protocol.CopyRef
-	overdue             []protocol.CopyRef
-	hasOverdueOverwrite bool
-	isMarkedMissing     map[protocol.CopyRef]bool
+	all             []protocol.CopyRef
+	overdue         []protocol.CopyRef
+	isOverwritten   map[protocol.CopyRef]bool // Has only elements of overdue.
+	isMarkedMissing map[protocol.CopyRef]bool
 }
 
 // checkGroups compares the records of the groups with their holders' disks.
@@ -93,17 +93,22 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 		r.addFindings(FindingMissing, group, holder, ref)
 	default:
 		if window[holder] == nil {
-			window[holder] = &expectedCopies{isMarkedMissing: map[protocol.CopyRef]bool{}}
+			window[holder] = &expectedCopies{isOverwritten: map[protocol.CopyRef]bool{}, isMarkedMissing: map[protocol.CopyRef]bool{}}
 		}
 		expected := window[holder]
 		expected.all = append(expected.all, ref)
 		if isOverdue && record.Damage == protocol.CodeOK {
 			expected.overdue = append(expected.overdue, ref)
-			expected.hasOverdueOverwrite = expected.hasOverdueOverwrite || record.History[0].CommittedAt != record.HeldSince
+			expected.isOverwritten[ref] = isOverwrittenOnHolder(record)
 		} else if record.Damage == protocol.CodeMissing {
 			expected.isMarkedMissing[ref] = true
 		}
 	}
+}
+
+// isOverwrittenOnHolder reports whether an overwrite has restarted the holder's measurement of the hold duration, but not the record's.
+func isOverwrittenOnHolder(record *protocol.Record) bool {
+	return record.History[0].CommittedAt != record.HeldSince
 }
 
 func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window recordWindow) error {
@@ -121,10 +126,10 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 			}
 		}
 		if overdue := slices.DeleteFunc(expected.overdue, func(ref protocol.CopyRef) bool { return isUnanswered[ref] }); len(overdue) > 0 {
-			// An overwrite on the same holder restarts the holder's measurement, but not the record's.
-			if status, err := r.admin.GetPeerStatus(ctx, holder, protocol.GetPeerStatus{}); err != nil || expected.hasOverdueOverwrite || !r.admin.GetSettings().deniesOverdue(status) {
-				r.addFindings(FindingOverdue, group, holder, overdue...)
+			if status, err := r.admin.GetPeerStatus(ctx, holder, protocol.GetPeerStatus{}); err == nil && r.admin.GetSettings().deniesOverdue(status) {
+				overdue = slices.DeleteFunc(overdue, func(ref protocol.CopyRef) bool { return !expected.isOverwritten[ref] })
 			}
+			r.addFindings(FindingOverdue, group, holder, overdue...)
 		}
 		return r.followAbsentCopies(ctx, group, holder, probe, maxFollowCount)
 	})

@@ -34,7 +34,9 @@ func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, maxHol
 	}
 	load, isDamaged := s.loads[record.GetHolder()], record.Damage != protocol.CodeOK
 	decrementCounts(true, &s.totals.ObjectCount, &load.objectCount)
-	decrementCounts(group.leaderTime.Sub(record.HeldSince) > maxHoldDuration, &s.totals.OverdueCount, &load.overdueCount)
+	isOverdue := group.leaderTime.Sub(record.HeldSince) > maxHoldDuration
+	decrementCounts(isOverdue, &s.totals.OverdueCount, &load.overdueCount)
+	decrementCounts(isOverdue && !isDamaged && !isOverwrittenOnHolder(record), &load.unchangedOverdueCount)
 	decrementCounts(isDamaged, &s.totals.DamagedCount, &load.damagedCount)
 	decrementCounts(isDamaged && !group.IsRecovering, &load.lostCount)
 	s.loads[record.GetHolder()] = load

@@ -12,6 +12,9 @@ type holderLoad struct {
 	objectCount, byteCount, overdueCount, damagedCount int64
 	// lostCount is damagedCount without the recovering groups, which may still find their copies.
 	lostCount int64
+	// unchangedOverdueCount is the part of overdueCount that the holder's clock can refute. An overwrite restarts its measurement.
+	unchangedOverdueCount int64
+
 	keptCount int64  // Copies that a recovery has kept. objectCount excludes them.
 	domain    string // As in protocol.HolderLoad.
 }
@@ -23,6 +26,7 @@ func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) ho
 	h.objectCount += load.ObjectCount
 	h.byteCount += load.ByteCount
 	h.overdueCount += load.OverdueCount
+	h.unchangedOverdueCount += load.UnchangedOverdueCount
 	h.damagedCount += load.DamagedCount
 	if !isRecovering {
 		h.lostCount += load.DamagedCount
@@ -48,8 +52,9 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		peer.ObjectCount, peer.ByteCount = load.objectCount, load.byteCount
 		peer.OverdueCount, peer.DamagedCount, peer.LostCount = load.overdueCount, load.damagedCount, load.lostCount
 		if peer.deniesOverdue {
-			s.Status.OverdueCount -= peer.GetMovableOverdueCount()
-			peer.OverdueCount -= peer.GetMovableOverdueCount()
+			refutedCount := min(load.unchangedOverdueCount, load.overdueCount)
+			s.Status.OverdueCount -= refutedCount
+			peer.OverdueCount -= refutedCount
 		}
 		switch {
 		case peer.IsReachable || peer.isUnpolled:

@@ -89,9 +89,18 @@ func TestOverdueRecordNeedsTheClockOfItsHolder(t *testing.T) {
 	for holdDuration, expectedCount := range map[time.Duration]int64{5 * time.Second: 0, time.Hour: 5} {
 		status := &protocol.PeerStatus{Holder: protocol.HolderCounters{OldestHoldDuration: holdDuration}}
 		survey := Survey{Status: Status{OverdueCount: 5, Settings: settings}, Peers: []Peer{{ID: 1, IsReachable: true, deniesOverdue: settings.deniesOverdue(status)}}}
-		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: {objectCount: 5, overdueCount: 5}})
+		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: holderLoad{}.addGroupLoad(protocol.HolderLoad{ObjectCount: 5, OverdueCount: 5, UnchangedOverdueCount: 5}, false)})
 		if count := survey.Status.OverdueCount; count != expectedCount || len(survey.ListSlowHolders()) != countIf(expectedCount > 0) {
 			t.Errorf("%d documents are overdue after %s on the holder, expected %d", count, holdDuration, expectedCount)
 		}
+	}
+}
+
+func TestHolderCannotRefuteAnOverdueDocumentThatWasOverwritten(t *testing.T) {
+	survey := Survey{Status: Status{OverdueCount: 5}, Peers: []Peer{{ID: 1, IsReachable: true, deniesOverdue: true}}}
+	load := protocol.HolderLoad{ObjectCount: 5, OverdueCount: 5, UnchangedOverdueCount: 3}
+	survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: holderLoad{}.addGroupLoad(load, false)})
+	if survey.Status.OverdueCount != 2 || survey.Peers[0].OverdueCount != 2 {
+		t.Errorf("%d documents are overdue, and %d on the holder, expected 2", survey.Status.OverdueCount, survey.Peers[0].OverdueCount)
 	}
 }
