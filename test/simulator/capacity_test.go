@@ -181,3 +181,23 @@ func TestStoreSplitsABatchForWhichNoPeerHasRoom(t *testing.T) {
 		c.checkConvergence()
 	})
 }
+
+func TestConcurrentStoresDoNotOverloadOneSlowPeer(t *testing.T) {
+	t.Parallel()
+	const documentSize, uplink = 2 << 20, 125_000
+	size := shape{peerCount: 11, groupCount: 1, witnessCount: 3, objectCount: 40, clientCount: 1, epoch: 30 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) }) {
+			h.maxUploadRate = uplink
+			h.restartPeer()
+		}
+		c.RunFor(5 * time.Second)
+		c.storeLargeDocuments(c.objects[:16], documentSize)
+		c.runOperations(24, func(cl *client, index int, done func()) {
+			cl.storeObjects(c.objects[16+index:][:1], documentSize, false, done)
+		})
+		count := c.findFullestHolder().node.Holder.GetStatus().CopyCount
+		c.assertTrue(count <= 8, "one of 8 peers has %d of 40 documents, expected at most 8", count)
+	})
+}

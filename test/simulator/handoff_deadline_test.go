@@ -1,11 +1,14 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // findStreamReceiver returns the receiver of the only running stream, or nil if there are several or it is nearly complete.
@@ -45,6 +48,45 @@ func TestDangerLeavesASlowReceiverOfAPacedHandoff(t *testing.T) {
 		_, receiver := c.startPacedHandoff(documentSize)
 		receiver.downlink.rate = 5e6 / 8
 		c.evacuateHolder(documentSize/defaultLinkRate*time.Second + 25*time.Second)
+	})
+}
+
+func TestEvacuationMeasuresAnUnknownUplinkToJudgeItsReceiver(t *testing.T) {
+	t.Parallel()
+	const documentSize = 128 << 20
+	runScript(t, createEpochShape(time.Hour), func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadLargeObjects(documentSize)
+		sender := c.getHolder(c.objects[0])
+		sender.restartUnmeasuredInDanger()
+		c.waitForCondition(10*time.Second, "a stream runs", func() bool { return c.findStreamReceiver() != nil })
+		c.findStreamReceiver().downlink.rate = 2e6 / 8
+		c.evacuateHolder(documentSize/defaultLinkRate*time.Second + 25*time.Second)
+	})
+}
+
+func (h *host) restartUnmeasuredInDanger() {
+	h.crashPeer(true)
+	h.uplinkEstimate, h.record.State = bandwidth.Estimate{}, protocol.PeerDanger
+	h.startPeer()
+}
+
+func TestSlowUplinkRunsFewStreams(t *testing.T) {
+	t.Parallel()
+	size := createEpochShape(time.Hour)
+	size.objectCount = 15
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.setUplinks(256e3 / 8 / defaultLinkRate)
+		c.loadObjects(200_000)
+		c.RunFor(2 * time.Minute)
+		sender := c.findFullestHolder()
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "the holder has no copy", func() bool {
+			flows := slices.DeleteFunc(slices.Clone(c.links.flows), func(f *flow) bool { return f.pacer != sender || f.remainingBytes <= 0 })
+			c.assertTrue(len(flows) <= 2, "%d streams share 256 kbit/s, expected at most 2", len(flows))
+			return len(sender.disk.copies) == 0
+		})
 	})
 }
 
@@ -248,4 +290,54 @@ func TestPeerWhoseStreamsAlwaysFailAnnouncesAFault(t *testing.T) {
 		c.waitForRotation()
 		c.waitForCondition(time.Second, "the fault has ended", func() bool { return !hasFault() })
 	})
+}
+
+func TestKnownIssueNewWitnessKeepsItsGroupInAPause(t *testing.T) {
+	t.Parallel()
+	size := minimalShape
+	size.peerCount, size.objectCount = 8, 30
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.storeLargeDocuments(c.objects, smallObjectSize)
+		c.listWitnesses()[0].destroyHost()
+		c.waitUntil(repairTimeout, c.checkGroups)
+		violation = cmp.Or(violation, catchFailure(func() {
+			c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
+				return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
+			})
+		}))
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// findLateRotation returns a violation of P5 that follows injectFault under some seed, or nil.
+func findLateRotation(t *testing.T, size shape, injectFault func(*cluster)) (violation error) {
+	t.Helper()
+	runScript(t, size, func(c *cluster) {
+		injectFault(c)
+		violation = cmp.Or(violation, catchFailure(c.waitForRotation))
+	})
+	return violation
+}
+
+func TestKnownIssueManyFailingReceiversUseUpTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.peerCount = 50
+	testassert.ExpectKnownIssue(t, findLateRotation(t, size, func(c *cluster) {
+		c.loadObjects(largeObjectSize)
+		for _, h := range c.listReceivers()[1:] {
+			h.failsStreams = true
+		}
+	}))
+}
+
+func TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findLateRotation(t, createEpochShape(time.Minute), func(c *cluster) {
+		c.loadLargeObjects(32 << 20)
+		c.waitForRotation()
+		c.getHolder(c.objects[0]).uplink.rate /= 20
+	}))
 }

@@ -114,6 +114,37 @@ func TestHolderOnBothSidesOfASplitHandsOffAndLeavesNoCopy(t *testing.T) {
 	}
 }
 
+func TestStoreLeavesNoCopyOnAReceiverThatCannotReachTheGroup(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.getRoles()
+		c.addCut(func(from, to protocol.PeerID) bool {
+			sender, receiver := c.hostsByID[from], c.hostsByID[to]
+			return sender != nil && receiver != nil && c.isWitness(sender, 0) != c.isWitness(receiver, 0)
+		})
+		c.assertTrue(c.storeFirstObject().result != resultOK, "the store succeeded without a receiver")
+		for _, h := range c.hosts {
+			c.assertTrue(len(h.disk.copies) == 0, "peer %s has %d copies, expected 0", h, len(h.disk.copies))
+		}
+	})
+}
+
+func TestDeletedCopyWithoutAReceiverIsWipedWithoutANotice(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.listReceivers()[0].disk.quota = 1
+		c.RunFor(2 * c.epoch)
+		holder := c.getHolder(c.objects[0])
+		leader, _ := c.getRoles()
+		c.holdMessages(func(from, to *host, _ protocol.Message) bool {
+			return from == leader && to == holder || from == holder && to == leader
+		})
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.waitForCondition(protocol.GracePeriod, "the deleted copy is wiped", func() bool { return len(holder.disk.copies) == 0 })
+	})
+}
+
 func TestReceiverThatAcceptsAndThenFailsGoesLast(t *testing.T) {
 	t.Parallel()
 	size := shape{peerCount: 8, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}

@@ -12,7 +12,7 @@ import (
 const (
 	// A peer needs no measurement to hold maxUnmeasuredSize bytes, which even 150 kbit/s send within the grace period.
 	maxUnmeasuredSize = 1 << 20
-	// During its first measurement it accepts what assumedUplink sends in an epoch, or minProvisionalLimit bytes.
+	// During its first measurement it accepts stores up to what assumedUplink sends in an epoch, or minProvisionalLimit bytes.
 	assumedUplink       = 1e6 / 8
 	minProvisionalLimit = 8 << 20
 	// A measurement sends trialSize bytes to each of paddingStreamCount peers. Only if the network limits one of
@@ -73,9 +73,9 @@ func getRateOrInfinity(uplink int64) float64 {
 	return float64(uplink)
 }
 
-// getProvisionalLimit returns the bytes that a peer without an estimate may hold.
-func (l *Link) getProvisionalLimit() int64 {
-	if l.estimator.hasFailed {
+// getProvisionalLimit returns the bytes that a peer without an estimate may hold. Only a store may exceed maxUnmeasuredSize, because a client waits for it.
+func (l *Link) getProvisionalLimit(isStore bool) int64 {
+	if l.estimator.hasFailed || !isStore {
 		return maxUnmeasuredSize
 	}
 	return max(int64(assumedUplink*l.epoch.Seconds()), minProvisionalLimit)
@@ -116,9 +116,12 @@ func (e *estimator) renewEstimate() {
 	}
 }
 
+// requestMeasurement has no effect in an evacuation, unless only a measurement can tell a slow receiver from a slow uplink.
 func (e *estimator) requestMeasurement() {
-	if l := e.link; e.running == nil && l.urgency == UrgencyRotation && l.reactor.GetNow() >= e.allowedAt {
-		e.running = &measurement{link: l}
+	l := e.link
+	isUseful := l.urgency == UrgencyRotation || !e.IsMeasured && slices.ContainsFunc(l.transfers, (*Transfer).isHeldByNetwork)
+	if e.running == nil && isUseful && l.reactor.GetNow() >= e.allowedAt {
+		e.running = &measurement{link: l, urgency: l.urgency}
 		e.running.timer = l.reactor.RunAfter(samplingInterval, e.running.takeSample)
 		e.running.sendPadding(trialSize)
 	}
@@ -126,9 +129,9 @@ func (e *estimator) requestMeasurement() {
 
 func (e *estimator) raiseEstimate(provenRate float64) {
 	// Acknowledgements arrive in bursts, so a window's rate can exceed the link's.
-	const maxWindowError = 1.05
+	const maxWindowError, maxBurstSize = 1.05, 128 << 10
 	if e.Uplink > 0 {
-		e.Uplink = max(e.Uplink, int64(provenRate/maxWindowError))
+		e.Uplink = max(e.Uplink, int64(min(provenRate/maxWindowError, provenRate-maxBurstSize/windowDuration.Seconds())))
 	}
 }
 
@@ -165,8 +168,9 @@ func (e *estimator) recordResult(result Estimate) {
 // measurement fills the uplink with padding to several peers. The kernel tells whether the network limits
 // a stream, so a busy processor on either side cannot pass for a slow link.
 type measurement struct {
-	link  *Link
-	timer *reactor.Timer
+	link    *Link
+	timer   *reactor.Timer
+	urgency Urgency // At its start.
 
 	streams                    []streamProgress
 	pendingCount, successCount int
@@ -222,7 +226,7 @@ func (m *measurement) takeSample() {
 		timeout = measurementDuration
 	}
 	switch {
-	case l.urgency != UrgencyRotation:
+	case l.urgency > m.urgency:
 		m.finishMeasurement(Estimate{})
 	case m.pendingCount == 0 || latest.time-m.startedAt >= timeout || m.hasSentAll():
 		m.finishMeasurement(m.computeResult())

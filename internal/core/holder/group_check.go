@@ -9,7 +9,7 @@ import (
 )
 
 // A sender may reach both sides of a split. A receiver that cannot reach the group could neither commit its copy
-// nor learn that it is obsolete, so it writes no key of a handoff unless the group's leader has just answered it.
+// nor learn that it is obsolete, so it writes no key unless it has just heard from the group's leader.
 // It repeats that check while the bytes arrive, which also keeps a leader that cannot dial it from aborting the transfer.
 
 const (
@@ -19,7 +19,7 @@ const (
 	offerCheckPeriod = time.Minute
 )
 
-// groupCheck is the state of that check for one incoming handoff.
+// groupCheck is the state of that check for one incoming transfer.
 type groupCheck struct {
 	isRunning bool
 	err       error
@@ -44,16 +44,20 @@ func (h *Holder) runGroupChecks(incoming *incomingTransfer, timeout time.Duratio
 		case err != nil:
 			incoming.stream.Interrupt()
 		default:
-			h.reactor.RunAfter(timing.TransferReportInterval, func() {
-				if h.isReceiving(incoming) {
-					h.runGroupChecks(incoming, repeatedCheckTimeout)
-				}
-			})
+			h.scheduleGroupCheck(incoming)
 		}
 	})
 }
 
-// awaitResult passes the result of the last check to done. A store has none, because its leader has just reached this peer.
+func (h *Holder) scheduleGroupCheck(incoming *incomingTransfer) {
+	h.reactor.RunAfter(timing.TransferReportInterval, func() {
+		if h.isReceiving(incoming) {
+			h.runGroupChecks(incoming, repeatedCheckTimeout)
+		}
+	})
+}
+
+// awaitResult passes the result of the last check to done. A short store may have none.
 func (c *groupCheck) awaitResult(done func(error)) {
 	if c.isRunning {
 		c.onResult = done

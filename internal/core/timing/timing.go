@@ -38,5 +38,5 @@ const (
 	_ = uint64(protocol.GracePeriod - 3*(GroupRequestTimeout+4*ElectionTimeout))
 )
 
-// TransferReportInterval is the pause between a receiver's reports to the group that a handoff is still arriving.
+// TransferReportInterval is the pause between a receiver's reports to the group that a transfer is still arriving.
 const TransferReportInterval = 4 * time.Second

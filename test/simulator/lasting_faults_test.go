@@ -1,0 +1,141 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// lastingFault starts a fault that only the returned function ends.
+type lastingFault func(i *injector, victim *host) (undo func())
+
+var lastingFaults = []lastingFault{
+	cutRandomLinks, splitAroundPeer, failIncomingStreams, fillQuotas, slowDownDisk, slowDownUplink, startDanger, stopProcess,
+}
+
+// TestLastingFaultSeeds keeps each fault for longer than P5's limit, and checks progress meanwhile.
+func TestLastingFaultSeeds(t *testing.T) {
+	t.Parallel()
+	const seedDivisor = 4 // A run is several times as long as one of TestSeeds.
+	runSeeds(t, func(seed uint64) Result {
+		if (seed-*firstSeed)%seedDivisor != 0 {
+			return Result{}
+		}
+		return runScenario(seed, getTraceOutput(), drawLastingFaultShape, runLastingFaults)
+	})
+}
+
+func drawLastingFaultShape(world *simnet.World) shape {
+	size := drawShape(world)
+	size.peerCount += []int{0, 4, 16}[world.Random.IntN(3)]
+	return size
+}
+
+func runLastingFaults(c *cluster) {
+	const roundCount = 2
+	c.loadObjects([]int64{smallObjectSize, smallObjectSize, 300_000}[c.Random.IntN(3)])
+	// Frequent overwrites would move the objects that rotation leaves behind.
+	load := c.startWorkload([]time.Duration{4 * time.Second, time.Minute, time.Minute}[c.Random.IntN(3)])
+	progress, faults := newProgressOracle(c), &injector{cluster: c}
+	for range roundCount {
+		var undoSteps []func()
+		for range 1 + c.Random.IntN(4) {
+			progress.runChecks(c.DrawDuration(0, c.epoch))
+			undoSteps = append(undoSteps, lastingFaults[c.Random.IntN(len(lastingFaults))](faults, c.drawVictim()))
+			progress.changedAt = c.GetNow()
+		}
+		progress.runChecks(c.epoch + 2*protocol.GracePeriod)
+		c.recordEvent("faults stop")
+		for _, undo := range undoSteps {
+			undo()
+		}
+		progress.changedAt = c.GetNow()
+	}
+	load.stopWorkload()
+	c.checkConvergence()
+}
+
+// drawVictim prefers holders.
+func (c *cluster) drawVictim() *host {
+	if c.DrawChance(0.5) {
+		return c.getHolder(c.objects[c.Random.IntN(len(c.objects))])
+	}
+	return c.hosts[c.Random.IntN(len(c.hosts))]
+}
+
+func cutRandomLinks(i *injector, _ *host) (undo func()) {
+	share, isCut := []float64{0.05, 0.15, 0.3}[i.Random.IntN(3)], map[[2]protocol.PeerID]bool{}
+	for index, first := range i.hosts {
+		for _, second := range i.hosts[:index] {
+			if i.DrawChance(share) {
+				isCut[[2]protocol.PeerID{first.record.ID, second.record.ID}] = true
+			}
+		}
+	}
+	i.recordEvent("broken links", "links", isCut)
+	return i.addCut(func(from, to protocol.PeerID) bool {
+		return isCut[[2]protocol.PeerID{from, to}] || isCut[[2]protocol.PeerID{to, from}]
+	})
+}
+
+// splitAroundPeer leaves the victim connected to both sides.
+func splitAroundPeer(i *injector, victim *host) (undo func()) {
+	side, id := i.drawSide(victim, 0.5), victim.record.ID
+	i.recordEvent("partial split", "side", side, "peer", victim)
+	return i.addCut(func(from, to protocol.PeerID) bool { return from != id && to != id && side[from] != side[to] })
+}
+
+// changeHosts calls setFault with true for a random share of the hosts, and at most maxCount.
+func (i *injector) changeHosts(name string, maxCount int, setFault func(h *host, isActive bool)) (undo func()) {
+	side := i.drawSide(nil, []float64{0.2, 0.5, 0.8}[i.Random.IntN(3)])
+	victims := i.listHosts(func(h *host) bool { return side[h.record.ID] })
+	victims = victims[:min(len(victims), maxCount)]
+	i.recordEvent(name, "peers", victims)
+	for _, h := range victims {
+		setFault(h, true)
+	}
+	return func() {
+		for _, h := range victims {
+			setFault(h, false)
+		}
+	}
+}
+
+func failIncomingStreams(i *injector, _ *host) (undo func()) {
+	const maxFailingCount = 8 // See TestKnownIssueManyFailingReceiversUseUpTheGracePeriod.
+	failingCount := len(i.listHosts(func(h *host) bool { return h.failsStreams }))
+	return i.changeHosts("failing receivers", maxFailingCount-failingCount, func(h *host, isActive bool) { h.failsStreams = isActive })
+}
+
+func fillQuotas(i *injector, _ *host) (undo func()) {
+	return i.changeHosts("full peers", len(i.hosts), func(h *host, isActive bool) {
+		if h.disk.quota = 0; isActive {
+			h.disk.quota = 1
+		}
+	})
+}
+
+func slowDownDisk(i *injector, victim *host) (undo func()) {
+	victim.disk.maxWriteTime = 4 * time.Second >> i.Random.IntN(4)
+	i.recordEvent("slow disk", "peer", victim, "max_write_time", victim.disk.maxWriteTime)
+	return func() { victim.disk.maxWriteTime = defaultWriteTime }
+}
+
+func slowDownUplink(i *injector, victim *host) (undo func()) {
+	victim.uplink.rate = float64(int(4e6) / 8 >> i.Random.IntN(5))
+	i.recordEvent("slow uplink", "peer", victim, "rate", victim.uplink.rate)
+	return func() { victim.uplink.rate = defaultLinkRate }
+}
+
+func startDanger(i *injector, victim *host) (undo func()) {
+	i.recordEvent("danger", "peer", victim)
+	victim.setState(protocol.PeerDanger)
+	return func() { victim.setState(protocol.PeerActive) }
+}
+
+func stopProcess(i *injector, victim *host) (undo func()) {
+	victim.crashPeer(i.DrawChance(0.5))
+	return victim.startPeer
+}
