@@ -132,8 +132,10 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Bucket markers counted as stranded or lost documents](bug-bucket-markers-count-as-documents.md)
 - [`BulkWriter` exceeded its bound on memory and temporary files](bug-bulk-writer-unbounded.md)
 - [A peer "had left" with documents on its disk](bug-cleared-leave-exits.md)
+- [A deleted copy stayed on a holder that found no receiver](bug-copy-without-receiver-never-checked.md)
 - [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
 - [A witness in danger was never released while another was down](bug-danger-blocked-by-dead-witness.md)
+- [Danger waited for a slow receiver](bug-danger-waits-for-slow-receiver.md)
 - [The dashboard showed a green "disk empty" beside copies](bug-dashboard-false-empty-disk.md)
 - [The dashboard dropped or misnamed three errors](bug-dashboard-misleading-errors.md)
 - [`danger --discard-damaged` kept the peer from starting](bug-discard-blocks-start.md)
@@ -156,6 +158,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Peers with full disks crowded out recruitment](bug-full-disks-crowd-out-recruitment.md)
 - [`get` appended its report to the document, or destroyed a redirected file](bug-get-to-descriptor.md)
 - [A hangup left a plaintext temporary file](bug-hangup-leaves-plaintext.md)
+- [A holder that reached both sides of a split never handed off, and left 15 copies](bug-holder-on-both-sides.md)
 - [`import` followed a link that replaced a file](bug-import-follows-link.md)
 - [`import` stored another directory](bug-import-other-directory.md)
 - [`import` skipped a document that `verify` had just called lost](bug-import-skips-corrupt.md)
@@ -168,6 +171,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
 - [A leader that could not reach the receiver aborted every long handoff](bug-leader-aborts-live-handoff.md)
 - [Long streams kept small batches from starting](bug-long-streams-block-small-batches.md)
+- [Open: many failing receivers in a row use up the grace period](bug-many-failing-receivers.md)
 - [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
 - [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
 - [An offline `renew FILE` replaced the contacts of a profile](bug-offline-renew-replaces-contacts.md)
@@ -191,9 +195,11 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
 - [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
+- [Concurrent searches overloaded one slow peer](bug-searches-overload-one-peer.md)
 - [A shared download expired while it progressed](bug-shared-download-expires.md)
 - [A running handoff ignored a shorter epoch](bug-shorter-epoch-keeps-old-pace.md)
 - [A client's own downloads made listings and reads fail on a slow link](bug-slow-downlink.md)
+- [A holder on a slow uplink took too much, and cancelled its own streams](bug-slow-uplink-cancels-its-streams.md)
 - [Slow uploads stopped rotation and evacuation](bug-slow-uploads-take-every-slot.md)
 - [Groups beyond a split delayed an evacuation](bug-split-delays-evacuation.md)
 - [Stalled readers made a holder refuse other reads](bug-stalled-readers-block-holder.md)
@@ -205,7 +211,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
 - [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
 - [`revoke` printed "Revoked" for an administrator that kept its access](bug-unlisted-administrator-stays-valid.md)
+- [Open: an uplink that slows down makes its copies late](bug-uplink-slows-down.md)
 - [`verify --against` failed on an extra document](bug-verify-fails-on-extra.md)
+- [Open: a new witness keeps its group's documents while rotation is paused](bug-witness-keeps-documents-in-pause.md)
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
