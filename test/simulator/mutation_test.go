@@ -74,7 +74,7 @@ var mutations = []mutation{
 		original: "return b.isWritingKeys &&", replacement: "return false &&",
 	},
 	{
-		name: "receiver ignores the fence", file: "core/holder/receive.go", tests: "StreamsAcrossARecovery",
+		name: "receiver ignores the fence", file: "core/holder/receive.go", tests: "StartsAfterARecovery",
 		original: "if actual < fence {", replacement: "if actual < fence && false {",
 	},
 	{

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/directory"
+	"custody/internal/core/reactor"
 	"custody/internal/core/recovery"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
@@ -308,6 +310,42 @@ func TestStoreThatStreamsAcrossARecoveryLeavesNoCopy(t *testing.T) {
 		for _, key := range receivers[0].disk.listCopyKeys() {
 			c.assertTrue(protocol.Position(key.transfer).GetGeneration() == 1, "the receiver wrote transfer %d of generation 0 after its listing", key.transfer)
 		}
+	})
+}
+
+// After an offer the receiver of a short store does not ask the group, so only the fence refuses this stream.
+func TestStoreThatStartsAfterARecoveryLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		label := c.oracle.objects[c.objects[0]].record.Label
+		label.Transfer += 1000
+		label.Version = protocol.Version(label.Transfer)
+		c.destroyWitnesses()
+		c.requirePlan().requireFinish()
+		c.waitUntil(repairTimeout, c.checkGroups)
+		leader, _ := c.getRoles()
+		receiver := c.listHosts(func(h *host) bool { return h.isRunning() && !c.isWitness(h, 0) })[0]
+		writer := c.startClient(protocol.RoleWriter)
+		var offerErr, streamErr error = errors.New("no reply"), nil
+		leader.process.Run(func() {
+			offer := &protocol.Offer{Purpose: protocol.PurposeStore, ObjectCount: 1, ByteCount: label.Size}
+			reactor.Call(leader.process.Reactor, receiver.record.ID, offer, time.Second, func(_ *protocol.LoadReport, err error) { offerErr = err })
+		})
+		c.RunFor(time.Second)
+		c.assertNoError(offerErr)
+		c.observeStep = func(reached step, h *host) {
+			c.assertTrue(reached != stepKeysWriting || h != receiver, "the receiver writes transfer %d of generation 0 after its listing", label.Transfer)
+		}
+		writer.table.MergePeer(receiver.record)
+		writer.process.Run(func() {
+			header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
+			c.openStream(writer.process, receiver.record.ID, header, func(int) bool { return true }, func(reply protocol.Message, err error) {
+				_, streamErr = protocol.CastReply[*protocol.Outcome](reply, err)
+			})
+		})
+		c.RunFor(2 * time.Second)
+		c.assertTrue(protocol.GetCode(streamErr) == protocol.CodeIneligible, "the stream ended with %v, expected the code ineligible", streamErr)
+		c.observeStep = func(step, *host) {}
 	})
 }
 
