@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// handleDialBack dials a private address only if the request came from it, or if it is the caller's announced one.
+// handleDialBack dials a private address only if the request came from it, or if it is the announced one of a caller in a private network.
 func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack) {
 	if request.Caller.Role != protocol.RolePeer {
 		query = &protocol.DialBack{} // A client only learns its public address.
@@ -29,7 +30,7 @@ func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack)
 		return
 	}
 	p.answerInBackground(request, func() (protocol.Message, error) {
-		if err := p.dialBack(request.Caller.ID, address, query.SkipsHandshake); err != nil {
+		if err := p.dialBack(request.Caller.ID, origin.Addr(), address, query.SkipsHandshake); err != nil {
 			reply.DialError = err.Error()
 		}
 		reply.Time = protocol.NewTimestamp(time.Now())
@@ -37,9 +38,26 @@ func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack)
 	})
 }
 
-func (p *Peer) dialBack(caller protocol.PeerID, address string, skipsHandshake bool) error {
+// checkDialBackScope keeps a caller from probing the ports of this peer's machine or home network from outside it.
+func checkDialBackScope(ctx context.Context, origin netip.Addr, address string) error {
+	origin = origin.Unmap()
+	isOriginPublic := reachability.IsPublicAddress(netip.AddrPortFrom(origin, 1).String())
+	targets, _ := reachability.ResolveAddress(ctx, address) // The dial reports a failed lookup.
+	for _, target := range targets {
+		isLocal := target.Addr().IsLoopback() || target.Addr().IsUnspecified()
+		if isLocal && !origin.IsLoopback() || isOriginPublic && !reachability.IsPublicAddress(target.String()) {
+			return errors.New("the address is in a private network that the request does not come from")
+		}
+	}
+	return nil
+}
+
+func (p *Peer) dialBack(caller protocol.PeerID, origin netip.Addr, address string, skipsHandshake bool) error {
 	ctx, cancel := context.WithTimeout(p.lifetime, reachability.DialBackTimeout)
 	defer cancel()
+	if err := checkDialBackScope(ctx, origin, address); err != nil {
+		return err
+	}
 	if skipsHandshake {
 		return p.host.Endpoint.ProbePort(ctx, address)
 	}

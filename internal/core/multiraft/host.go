@@ -193,12 +193,13 @@ func (h *Host) GetReplica(group protocol.GroupID) *Replica {
 }
 
 // CreateReplica starts an empty replica that waits for a leader's snapshot. It requires that GetReplica(group) is nil.
-func (h *Host) CreateReplica(group protocol.GroupID) protocol.ReplicaID {
+func (h *Host) CreateReplica(group protocol.GroupID, recruiter protocol.PeerID) protocol.ReplicaID {
 	if empty := h.replicas[group]; empty != nil {
 		// An earlier leader may have added and removed this replica, so its ID must not return.
 		h.deleteReplica(empty)
 	}
 	created := h.addReplica(newReplicaState(group, NewReplicaID(h.reactor.Random)))
+	created.recruiter = recruiter
 	created.startRaft()
 	return created.id
 }

@@ -1,11 +1,11 @@
 package multiraft
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -50,14 +50,14 @@ func (r *Replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
 	return member.Peer
 }
 
-// acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. A leader that
-// is newer than the replica's configuration is accepted once gossip or a poll has delivered its route.
+// acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. Any peer can gossip a route,
+// so a peer that only the gossiped route lists is accepted only while the replica hears no other leader.
 func (r *Replica) acceptsPeer(peer protocol.PeerID) bool {
-	_, isMember := r.getRoute().FindPeer(peer)
-	if !isMember {
-		_, isMember = r.host.table.GetRoute(r.group).FindPeer(peer)
+	if r.getRoute().HasPeer(peer) || r.ledger == nil && peer == r.recruiter {
+		return true
 	}
-	return isMember || r.ledger == nil
+	hasOtherLeader := r.leader != 0 && r.GetLeaderPeer() != peer && r.host.reactor.GetNow()-r.lastLeaderTime < timing.ElectionTimeout
+	return r.host.table.GetRoute(r.group).HasPeer(peer) && (r.ledger == nil || !hasOtherLeader)
 }
 
 func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {
@@ -163,32 +163,10 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 		r.leadership.recordMessage(message)
 	}
 	// Step fails only for a response from a replica that is no longer a member.
-	_ = r.node.Step(message)
+	r.containRaftPanic(func() { _ = r.node.Step(message) })
 	r.host.markDirty(r)
 }
 
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-}
-
-// isWellFormed rejects the messages that no witness sends and that Raft would panic on or treat as local.
-func isWellFormed(message *raftpb.Message) bool {
-	if message.GetTerm() == 0 || message.GetFrom() == raft.None || raft.IsLocalMsgTarget(message.GetFrom()) {
-		return false
-	}
-	for index, entry := range message.GetEntries() {
-		if entry.GetIndex() != message.GetIndex()+uint64(index)+1 {
-			return false
-		}
-	}
-	switch message.GetType() {
-	case raftpb.MsgHeartbeatResp:
-		const readPositionSize = 8
-		return len(message.GetContext()) == 0 || len(message.GetContext()) == readPositionSize
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
-		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
-		return true
-	default:
-		return false
-	}
 }

@@ -46,6 +46,7 @@ type Replica struct {
 
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
 	lastSender     protocol.Member
+	recruiter      protocol.PeerID // The leader that asked for an empty replica.
 	lastLeaderTime reactor.Instant
 	leaderGap      leaderGap
 	electionClock  electionClock
@@ -302,7 +303,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			observer(r.group, r.ledger.GetApplied(), entry.GetTerm())
 		}
 		if applied.change != nil {
-			r.node.ApplyConfChange(applied.change)
+			r.containRaftPanic(func() { r.node.ApplyConfChange(applied.change) })
 			// A removed witness deletes its replica only after a majority reports this write.
 			r.submitWrite(r.newWrite(nil), nil)
 			r.host.table.MergeRoute(r.getRoute())

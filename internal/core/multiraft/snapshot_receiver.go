@@ -89,9 +89,10 @@ func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 		return err
 	}
 	if index := received.GetApplied().GetIndex(); message.GetType() != raftpb.MsgSnap || received.GetRoute().Group != r.group ||
-		index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
+		!isValidMembership(received.GetRoute().Members) || index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetRoute().Group, index)
 	}
+	message.Snapshot.Metadata.ConfState = (&replicaState{ledger: received}).getConfState()
 	r.receivedLedger, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
 	r.stepMessage(complete.sender, message)
 	r.processReadies() // If Raft accepts the snapshot, this installs receivedLedger.

@@ -112,27 +112,45 @@ type appliedEntry struct {
 
 // applyEntry applies the entry that follows the ledger's applied index.
 func (s *replicaState) applyEntry(entry *raftpb.Entry) (appliedEntry, error) {
+	decoded, err := decodeEntry(entry)
+	switch {
+	case err != nil:
+		return appliedEntry{}, err
+	case decoded.change != nil:
+		s.ledger.SetMembers(entry.GetIndex(), decoded.members)
+		return appliedEntry{change: decoded.change}, nil
+	case decoded.command == nil:
+		s.ledger.Skip(entry.GetIndex())
+		return appliedEntry{}, nil
+	default:
+		return appliedEntry{proposal: decoded.command.Proposal, reply: s.ledger.Apply(entry.GetIndex(), decoded.command)}, nil
+	}
+}
+
+// decodedEntry has a command, a configuration change with its resulting members, or neither.
+type decodedEntry struct {
+	command *protocol.LogEntry
+	change  *raftpb.ConfChange
+	members []protocol.Member
+}
+
+func decodeEntry(entry *raftpb.Entry) (decodedEntry, error) {
 	switch {
 	case entry.GetType() == raftpb.EntryConfChange:
 		change := &raftpb.ConfChange{}
 		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
-			return appliedEntry{}, err
+			return decodedEntry{}, err
 		}
 		var route protocol.Route
-		if err := protocol.Decode(change.GetContext(), &route); err != nil {
-			return appliedEntry{}, err
-		}
-		s.ledger.SetMembers(entry.GetIndex(), route.Members)
-		return appliedEntry{change: change}, nil
+		err := protocol.Decode(change.GetContext(), &route)
+		return decodedEntry{change: change, members: route.Members}, err
+	case entry.GetType() != raftpb.EntryNormal:
+		return decodedEntry{}, fmt.Errorf("entry has the unsupported type %d", entry.GetType())
 	case len(entry.GetData()) == 0:
-		s.ledger.Skip(entry.GetIndex())
-		return appliedEntry{}, nil
+		return decodedEntry{}, nil
 	default:
-		var decoded protocol.LogEntry
-		if err := protocol.Decode(entry.GetData(), &decoded); err != nil {
-			return appliedEntry{}, err
-		}
-		return appliedEntry{proposal: decoded.Proposal, reply: s.ledger.Apply(entry.GetIndex(), &decoded)}, nil
+		command := &protocol.LogEntry{}
+		return decodedEntry{command: command}, protocol.Decode(entry.GetData(), command)
 	}
 }
 

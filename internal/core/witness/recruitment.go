@@ -214,5 +214,5 @@ func (s *Service) handleCreateReplica(request reactor.Request, message *protocol
 		request.Reply(err)
 		return
 	}
-	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: s.host.CreateReplica(message.Group), IsLearner: true})
+	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: s.host.CreateReplica(message.Group, request.Caller.ID), IsLearner: true})
 }
