@@ -41,8 +41,8 @@ func startArchive(t testing.TB) (layout admin.Layout, peers []*peer.Peer) {
 		directory := testassert.RequireValue(datadir.Open(layout.GetPeerDirectory(index)))
 		settings := testassert.RequireValue(directory.ReadConfig())
 		started := testassert.RequireValue(peer.Start(peer.Config{Directory: directory, Settings: settings, Logger: slog.New(slog.DiscardHandler)}))
-		result := make(chan error, 1)
-		go func() { result <- started.Run(t.Context()) }()
+		ctx, result := t.Context(), make(chan error, 1)
+		go func() { result <- started.Run(ctx) }()
 		t.Cleanup(func() { testassert.RequireNoError(t, <-result) })
 		peers = append(peers, started)
 	}
