@@ -13,7 +13,7 @@ func (c *Client) IsPeerKnown(peer PeerID) (isKnown bool) {
 }
 
 // IsPeerRetired reports whether the holder of a record that the client has read is revoked or has left.
-// Such a peer never serves again, so the documents that are recorded on it are lost until they are stored again.
+// Such a peer never serves again, so the documents that are recorded on it are lost until they are salvaged or stored again.
 func (c *Client) IsPeerRetired(peer PeerID) (isRetired bool) {
 	c.session.AccessTable(func(table *directory.Table) { isRetired = table.IsRetired(peer) })
 	return isRetired

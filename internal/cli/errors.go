@@ -81,7 +81,7 @@ var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeIneligible:         {exitRefused, "Retry later. 'custody peers' shows the state of each peer."},
 	protocol.CodeNoReceiver:         {exitRefused, "Add peers or free their storage. 'custody peers' shows the state of each peer."},
 	protocol.CodeSuperseded:         {exitRefused, "Retry."},
-	protocol.CodeOutcomeUnknown:     {exitOutcomeUnknown, "Check with 'custody stat NAME' before you repeat the write."},
+	protocol.CodeOutcomeUnknown:     {exitOutcomeUnknown, "Check with 'custody stat NAME'. The write may still apply, so repeat it only with --if-version."},
 	protocol.CodeMissing:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
 	protocol.CodeCorrupt:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
 	protocol.CodeUnrecovered:        {exitRefused, "Ask the administrator to complete 'custody recover-group'."},
