@@ -18,6 +18,7 @@ const (
 	custodyModel    = "custody.pml"
 	quorumReadModel = "quorum_read.pml"
 	standingModel   = "standing.pml"
+	restartModel    = "restart.pml"
 )
 
 // expectedViolations maps each weakened variant to the property that it breaks.
@@ -60,6 +61,14 @@ var expectedViolations = map[string]string{
 	"WEAKEN_RUNNING_CHECK_CONFIRMS":           "readIsLatest",
 	"WEAKEN_UNCONFIRMED_COMPARISON_IS_REUSED": "readIsLatest",
 	"WEAKEN_VIEW_AWAITS_CHECK":                "readIsLatest",
+
+	"WEAKEN_FLOOR_FOLLOWS_MAJORITY":    "leaderHasCommittedEntries",
+	"WEAKEN_MAJORITY_ADMITS":           "leaderHasCommittedEntries",
+	"WEAKEN_MAJORITY_OF_OTHERS_ADMITS": "leaderHasCommittedEntries",
+	"WEAKEN_OLD_ENTRY_IS_BARRIER":      "leaderHasCommittedEntries",
+	"WEAKEN_VOTE_IS_NOT_FORFEITED":     "leaderHasCommittedEntries",
+	"WEAKEN_WATERMARK_BELOW_FLOOR":     "leaderHasCommittedEntries",
+	"WEAKEN_WATERMARK_OUTLASTS_REBOOT": "leaderHasCommittedEntries",
 }
 
 var (
@@ -117,6 +126,8 @@ func TestProtocolHasNoViolation(t *testing.T) {
 		"3 peers, 3 transfers and 2 corrupt copies": {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
 		"a quorum read beside 3 entries":            {quorumReadModel},
 		"a client beside 2 revoked peers":           {standingModel},
+		"2 crashes among 2 of 5 voters":             {restartModel, "-DFIRST_FAULTY=3"},
+		"4 crashes among 2 of 3 voters":             {restartModel, "-DVOTER_COUNT=3", "-DFIRST_FAULTY=1", "-DMAX_CRASH_COUNT=4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -147,7 +158,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 func mapVariantsToModels(t *testing.T) map[string]string {
 	t.Helper()
 	models := map[string]string{}
-	for _, model := range []string{custodyModel, quorumReadModel, standingModel} {
+	for _, model := range []string{custodyModel, quorumReadModel, standingModel, restartModel} {
 		for _, variant := range variantPattern.FindAllString(string(readModel(t, model)), -1) {
 			models[variant] = model
 		}

@@ -23,6 +23,7 @@ type disk struct {
 	*datadir.Locked
 	store      *blobstore.Store
 	witnessLog *logstore.Log
+	watermarks *watermarkFile // It may be accessed only inside an event.
 
 	savedDamage   holder.DamageRecord // When the peer started.
 	unsavedDamage atomic.Pointer[holder.DamageRecord]
@@ -46,7 +47,7 @@ func openDisk(config Config) (*disk, *diskContents, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	d := &disk{Locked: locked}
+	d := &disk{Locked: locked, watermarks: openWatermarkFile(locked.Identity.ID, config.Logger)}
 	contents, err := d.loadContents(config)
 	if err != nil {
 		return nil, nil, errors.Join(err, d.close())
@@ -133,6 +134,7 @@ func (d *disk) close() (err error) {
 	if d.witnessLog != nil {
 		err = errors.Join(err, d.witnessLog.Close())
 	}
+	d.watermarks.closeFile()
 	return errors.Join(err, d.Close())
 }
 

@@ -176,7 +176,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 	p.savedEstimate = p.disk.ReadUplinkEstimate()
 	config := node.Config{
 		Reactor: p.host.Reactor, Table: p.table, Self: self,
-		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords,
+		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords, VolatileWatermarks: p.disk.watermarks,
 		Store: copyStore{p}, Batches: contents.batches, RecoveryDisk: recoveryDisk{p}, Generations: generations,
 		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload), UplinkEstimate: p.savedEstimate,
 	}

@@ -23,7 +23,12 @@ func (l *witnessLog) Append(record []byte, done func(error)) {
 }
 
 func (l *witnessLog) Rewrite(records [][]byte, done func(error)) {
-	l.operations <- logOperation{func() error { return l.peer.disk.witnessLog.Rewrite(records) }, done}
+	l.operations <- logOperation{func() error { return l.peer.disk.witnessLog.Rewrite(records) }, func(err error) {
+		if err == nil && len(records) == 0 {
+			l.peer.disk.watermarks.removeFile()
+		}
+		done(err)
+	}}
 }
 
 func (l *witnessLog) runOperations() {

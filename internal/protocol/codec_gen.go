@@ -155,6 +155,67 @@ func (z *AbsentCopies) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z AdmitReplica) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.Replica))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AdmitReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replica")
+				return
+			}
+			z.Replica = ReplicaID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AdmitReplica) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -8738,9 +8799,10 @@ func (z *PollGroups) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PollReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint32(o, z.WaitingBoot)
 	return
 }
 
@@ -8765,6 +8827,14 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WaitingBoot, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitingBoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8779,7 +8849,7 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PollReplica) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -12024,8 +12094,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -12046,6 +12116,12 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendBool(o, z.SupportsKeptVersions)
+	o = msgp.AppendBool(o, z.IsUntrusted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0002 := range z.AwaitedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0002]))
+	}
+	o = msgp.AppendUint64(o, z.BarrierIndex)
 	return
 }
 
@@ -12151,6 +12227,47 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUntrusted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUntrusted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedPeers")
+			return
+		}
+		if cap(z.AwaitedPeers) >= int(zb0005) {
+			z.AwaitedPeers = (z.AwaitedPeers)[:zb0005]
+		} else {
+			z.AwaitedPeers = make([]PeerID, zb0005)
+		}
+		for za0002 := range z.AwaitedPeers {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0002)
+					return
+				}
+				z.AwaitedPeers[za0002] = PeerID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BarrierIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BarrierIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12169,7 +12286,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -14839,13 +14956,18 @@ func (z *Watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WitnessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.ReplicaCount)
 	o = msgp.AppendInt(o, z.LeaderCount)
 	o = msgp.AppendUint64(o, z.ElectionCount)
 	o = msgp.AppendUint64(o, z.ReplacementCount)
 	o = msgp.AppendUint64(o, z.RetiredCount)
+	o = msgp.AppendInt(o, z.WaitingCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0001 := range z.AwaitedPeers {
+		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0001]))
+	}
 	return
 }
 
@@ -14898,6 +15020,39 @@ func (z *WitnessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WaitingCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitingCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedPeers")
+			return
+		}
+		if cap(z.AwaitedPeers) >= int(zb0002) {
+			z.AwaitedPeers = (z.AwaitedPeers)[:zb0002]
+		} else {
+			z.AwaitedPeers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.AwaitedPeers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0001)
+					return
+				}
+				z.AwaitedPeers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14912,7 +15067,7 @@ func (z *WitnessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WitnessCounters) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size))
 	return
 }
 

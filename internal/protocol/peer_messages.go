@@ -77,9 +77,12 @@ type HolderCounters struct {
 type WitnessCounters struct {
 	ReplicaCount     int
 	LeaderCount      int
-	ElectionCount    uint64 // Cumulative, as are all following fields.
+	ElectionCount    uint64 // Cumulative, as are the next two fields.
 	ReplacementCount uint64
 	RetiredCount     uint64
+	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
+	WaitingCount int
+	AwaitedPeers []PeerID
 }
 
 // ProcessCounters describes a peer's use of its machine. A value that the platform does not report is zero.

@@ -106,6 +106,14 @@ type RecordWatermarks struct {
 // PollReplica asks any peer what it knows about a group. The reply is ReplicaState.
 type PollReplica struct {
 	Group GroupID
+	// WaitingBoot is the Watermark.Boot of a caller that waits for a silent voter. It asks a leader for ReplicaState.BarrierIndex.
+	WaitingBoot uint32
+}
+
+// AdmitReplica ends the wait of an untrusted replica if a majority of the voters answers it. That may undo acknowledged writes. The reply is Done.
+type AdmitReplica struct {
+	Group   GroupID
+	Replica ReplicaID
 }
 
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
@@ -120,6 +128,11 @@ type ReplicaState struct {
 	Term       uint64 // The replica's current Raft term.
 	// SupportsKeptVersions means that the peer can replicate a ledger with LedgerSnapshot.KeepsVersions.
 	SupportsKeptVersions bool
+	// IsUntrusted means that the replica cannot rule out a rollback of its disk yet. AwaitedPeers are the silent voters that it needs for that.
+	IsUntrusted  bool
+	AwaitedPeers []PeerID
+	// BarrierIndex is a committed entry that the answering leader appended in Term, after it had learnt of PollReplica.WaitingBoot.
+	BarrierIndex uint64
 }
 
 // ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.

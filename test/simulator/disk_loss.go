@@ -2,13 +2,14 @@ package simulator
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"custody/internal/protocol"
 )
 
-// rollbackRestartInterval is below the time after which a restarted replica resumes without an answer from every voter.
-const rollbackRestartInterval = 19 * time.Second
+// admissionInterval is how often the administrator looks for replicas that wait for a lost disk.
+const admissionInterval = 5 * time.Second
 
 // diskLoss is a disk that was rolled back, emptied or destroyed. Each of its replicas counts as
 // a permanent failure, so the injector allows the next loss only after the groups have replaced them.
@@ -34,7 +35,6 @@ func (i *injector) loseDisk(victim *host) {
 		i.Schedule(i.DrawDuration(0, 30*time.Second>>i.Random.IntN(10)), func() {
 			if !i.isStopped && !victim.isDestroyed && i.isRepaired(i.diskLoss) {
 				i.replaceDisk("old disk", victim, image)
-				i.limitUptime(i.diskLoss)
 			}
 		})
 	}
@@ -47,14 +47,54 @@ func (i *injector) replaceDisk(name string, victim *host, image diskImage) {
 	victim.disk.restoreImage(image)
 }
 
-// limitUptime keeps a rolled-back peer outside the case that the restart rule does not cover: resuming
-// on a bare majority while every peer with evidence is unreachable. It restarts the peer before that can happen.
-func (i *injector) limitUptime(loss *diskLoss) {
-	i.Schedule(rollbackRestartInterval, func() {
-		if !i.isStopped && !i.isRepaired(loss) {
-			i.crashPeer(loss.host)
-			i.limitUptime(loss)
+// cutPower only kills the peer in a scenario that destroys disks itself, and decides when a group needs the administrator.
+func (i *injector) cutPower(victim *host) {
+	if i.keepsDisks {
+		victim.crashPeer(false)
+	} else {
+		victim.cutPower()
+	}
+}
+
+// admitWaitingReplicas plays the administrator once the faults have ended. It admits only the replicas that wait for nothing but
+// the lost disk, so any other wait fails the run. That undoes no write, because the other disks are intact.
+func (i *injector) admitWaitingReplicas() {
+	if i.isRepaired(i.diskLoss) {
+		return
+	}
+	administrator := sync.OnceValue(func() *client { return i.startClient(protocol.RoleAdministrator) })
+	var admitReplicas func()
+	admitReplicas = func() {
+		for _, h := range i.listRunningHosts() {
+			for _, group := range i.archive.ListGroupIDs()[:i.groupCount] {
+				state := h.node.Witness.GetReplicaState(group)
+				if slices.Equal(state.AwaitedPeers, []protocol.PeerID{i.diskLoss.host.record.ID}) && !i.hasTrustedMajority(group) {
+					i.recordEvent("admitted replica", "peer", h, "group", group)
+					administrator().table.MergePeer(h.record)
+					administrator().process.Run(func() {
+						administrator().process.Reactor.Notify(h.record.ID, &protocol.AdmitReplica{Group: group, Replica: state.Replica})
+					})
+				}
+			}
 		}
+		if !i.isRepaired(i.diskLoss) {
+			i.Schedule(admissionInterval, admitReplicas)
+		}
+	}
+	i.Schedule(admissionInterval, admitReplicas)
+}
+
+// hasTrustedMajority reports whether most voters of each known route of group can elect a leader without the administrator.
+func (c *cluster) hasTrustedMajority(group protocol.GroupID) bool {
+	return !slices.ContainsFunc(c.listKnownRoutes(), func(route protocol.Route) bool {
+		trustedCount := 0
+		for _, member := range route.Members {
+			h := c.hostsByID[member.Peer]
+			if state := h.node.Witness.GetReplicaState(group); h.isRunning() && !member.IsLearner && state.Replica == member.Replica && !state.IsUntrusted && !state.IsRetired {
+				trustedCount++
+			}
+		}
+		return route.Group == group && trustedCount <= route.CountVoters()/2
 	})
 }
 

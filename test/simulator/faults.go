@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxFaultDuration exceeds the timeouts after which a witness is replaced or resumes on a bare majority.
+	// maxFaultDuration exceeds the timeouts after which a witness is replaced.
 	maxFaultDuration = 50 * time.Second
 	stopTimeout      = 8 * time.Second
 )
@@ -21,7 +21,7 @@ type injector struct {
 	undoSteps []func()
 	isStopped bool
 	diskLoss  *diskLoss // The last one, until the groups have replaced its replicas.
-	// keepsDisks disables loseDisk, for a scenario that destroys disks itself.
+	// keepsDisks disables loseDisk and reboots, for a scenario that destroys disks itself.
 	keepsDisks bool
 }
 
@@ -100,10 +100,15 @@ func (i *injector) stopFaults() {
 	for _, h := range i.hosts {
 		h.startPeer()
 	}
+	i.admitWaitingReplicas()
 }
 
 func (i *injector) crashPeer(victim *host) {
-	victim.crashPeer(i.DrawChance(0.5))
+	if i.DrawChance(0.5) {
+		victim.crashPeer(true)
+	} else {
+		i.cutPower(victim)
+	}
 	if !victim.hasFixedAddress && i.DrawChance(0.2) {
 		i.recordEvent("address change", "peer", victim)
 		victim.changeAddress()
@@ -118,7 +123,7 @@ func (i *injector) crashAllPeers(victim *host) {
 	}
 	i.recordEvent("power failure")
 	for _, h := range i.hosts {
-		h.crashPeer(false)
+		i.cutPower(h)
 		i.scheduleUndo(h.startPeer)
 	}
 }

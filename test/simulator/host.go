@@ -6,6 +6,7 @@ import (
 
 	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
+	"custody/internal/core/multiraft"
 	"custody/internal/core/node"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -40,6 +41,9 @@ type host struct {
 	// isGivenUp is set once a recovery has gone ahead without the host, which may then still run the superseded generation.
 	isGivenUp bool
 
+	// watermarks outlast a crash of the peer, but not a reboot.
+	watermarks watermarkMap
+
 	// The current or last run of the peer.
 	process *simnet.Process
 	table   *directory.Table
@@ -49,6 +53,17 @@ type host struct {
 	maxUploadRate  int64 // Takes effect when the peer starts.
 }
 
+// watermarkMap implements multiraft.WatermarkStore.
+type watermarkMap map[protocol.GroupID]multiraft.VolatileWatermark
+
+func (m watermarkMap) LoadWatermark(group protocol.GroupID) multiraft.VolatileWatermark {
+	return m[group]
+}
+
+func (m watermarkMap) SaveWatermark(group protocol.GroupID, mark multiraft.VolatileWatermark) {
+	m[group] = mark
+}
+
 func (c *cluster) addHost() *host {
 	index := len(c.hosts)
 	h := &host{cluster: c, uplink: direction{rate: defaultLinkRate}, downlink: direction{rate: 5 * defaultLinkRate}, hasFixedAddress: index%2 == 0, record: protocol.PeerRecord{
@@ -56,7 +71,7 @@ func (c *cluster) addHost() *host {
 		ID:       protocol.PeerID(c.Random.Uint64()<<48 | uint64(index+1)),
 		Revision: revisionsPerBoot, Address: fmt.Sprintf("host%d:7100", index), Domain: fmt.Sprintf("domain%d", index%domainCount),
 	}}
-	h.disk = newDisk(h)
+	h.disk, h.watermarks = newDisk(h), watermarkMap{}
 	c.hosts, c.hostsByID[h.record.ID] = append(c.hosts, h), h
 	return h
 }
@@ -100,7 +115,8 @@ func (h *host) startPeer() {
 	h.process.Run(func() {
 		started, err := node.New(node.Config{
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,
-			WitnessLog: h.disk, WitnessRecords: h.disk.records, Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
+			WitnessLog: h.disk, WitnessRecords: h.disk.records, VolatileWatermarks: h.watermarks,
+			Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
 			MaxUploadRate: h.maxUploadRate, UplinkEstimate: h.uplinkEstimate,
 			RecoveryDisk: h, Generations: h.generations,
 		})
@@ -125,6 +141,13 @@ func (h *host) crashPeer(closesConnections bool) {
 	}
 	h.process.Crash(closesConnections)
 	h.disk.interruptWrites()
+}
+
+// cutPower ends the peer's process, and erases the memory of the machine.
+func (h *host) cutPower() {
+	h.crashPeer(false)
+	h.cluster.recordEvent("reboot", "peer", h)
+	clear(h.watermarks)
 }
 
 // checkRetirements fails the run if the current process has taken an intact disk for a rolled-back one.

@@ -213,7 +213,7 @@ func (c *cluster) proposeEntry(leader *host) {
 }
 
 func (h *host) restartOnImage(image diskImage) {
-	h.crashPeer(false)
+	h.cutPower()
 	h.disk.restoreImage(image)
 	h.startPeer()
 }

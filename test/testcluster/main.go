@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"custody/internal/storage/datadir"
 	"custody/test/breakpoint"
 	"custody/test/testassert"
 )
@@ -46,6 +47,10 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	if err := isolateClientCache(); err != nil {
+		panic(err)
+	}
+	// It serves the peers that tests start without a Cluster.
+	if err := os.Setenv(datadir.RuntimeDirectoryVariable, filepath.Join(buildDirectory, "run")); err != nil {
 		panic(err)
 	}
 	code := m.Run()

@@ -76,9 +76,11 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The volatile watermarks are removed with the archive.
+	environment := append([]string{datadir.RuntimeDirectoryVariable + "=" + getRuntimeDirectory(config.Directory)}, config.Environment...)
 	archive := &Archive{
 		Layout: admin.Layout(config.Directory), addresses: addresses, config: config,
-		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: config.Environment}),
+		launcher: localarchive.NewLauncher(localarchive.Config{Binary: config.Binary, Environment: environment}),
 	}
 	switch {
 	case config.Homes != nil:
@@ -174,6 +176,20 @@ func (a *Archive) GetBinary() string { return a.config.Binary }
 
 // GetCacheDirectory returns a directory for the caches of sessions, which is removed with the archive.
 func (a *Archive) GetCacheDirectory() string { return filepath.Join(string(a.Layout), "cache") }
+
+func getRuntimeDirectory(archiveDirectory string) string {
+	return filepath.Join(archiveDirectory, "run")
+}
+
+// SimulateReboot kills a peer and erases its volatile watermarks.
+func (a *Archive) SimulateReboot(peer *Peer) error {
+	peer.Kill()
+	paths, err := filepath.Glob(filepath.Join(getRuntimeDirectory(string(a.Layout)), peer.ID.String()+"*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
+}
 
 // GetPeers returns the bootstrap members in order, and then the peers that joined.
 func (a *Archive) GetPeers() []*Peer {

@@ -40,6 +40,7 @@ func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced prot
 	recovered.BeginGeneration(route, replaced, deletes)
 	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
+	replica.isTrusted = true
 	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {
 		if !replica.isDeleted {
 			h.table.MergeRoute(route)

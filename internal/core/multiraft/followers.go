@@ -27,6 +27,9 @@ type followerState struct {
 	// lastPollTime shows that a member is alive while its restart check keeps it out of Raft.
 	lastPollTime reactor.Instant
 	isGone       bool
+	// barrierIndex is the entry that commitBarrier proposed for the member's boot barrierBoot.
+	barrierBoot  uint32
+	barrierIndex uint64
 
 	appendedCommit uint64 // The commit index in Raft's last append for the member.
 	// mayLackAppend is set from a heartbeat response until the next append, which may be Raft's test for a lost one.
@@ -115,7 +118,7 @@ func (l *Leader) IsResponsive(member protocol.Member) bool {
 func (l *Leader) IsUnreachable(member protocol.Member) bool {
 	idleDuration := l.GetIdleDuration(member)
 	isPolling := l.reactor.GetNow()-l.getFollower(member.Replica).lastPollTime < 2*pollTimeout
-	return idleDuration >= unreachableTimeout && (!isPolling || idleDuration >= unreachableTimeout+restartTimeout)
+	return idleDuration >= unreachableTimeout && (!isPolling || idleDuration >= unreachableTimeout+restartGracePeriod)
 }
 
 // IsGone reports whether a member's peer has answered that it no longer runs the replica.

@@ -23,6 +23,8 @@ type Config struct {
 	Table   *directory.Table
 	Log     Log
 	Records [][]byte
+	// VolatileWatermarks lets a replica trust its disk after a restart of the process.
+	VolatileWatermarks WatermarkStore
 	// BeginLeadership runs when a replica wins an election, and returns the observer of that term.
 	BeginLeadership func(*Leader) LeaderObserver
 	// HandleLeaderChange runs when a replica stops, loses its leader or learns of another.
@@ -34,6 +36,8 @@ type Host struct {
 	reactor *reactor.Reactor
 	table   *directory.Table
 	writer  *logWriter
+
+	volatileWatermarks WatermarkStore
 
 	replicas     map[protocol.GroupID]*Replica
 	ordered      []*Replica // The same replicas, for deterministic iteration.
@@ -58,13 +62,16 @@ type Status struct {
 	LeaderCount   int
 	ElectionCount uint64 // Elections won.
 	RetiredCount  uint64 // Replicas disqualified on evidence of a rollback.
+	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
+	WaitingCount int
+	AwaitedPeers []protocol.PeerID
 }
 
 // NewHost restores the replicas in config.Records and starts their restart checks.
 func NewHost(config Config) (*Host, error) {
 	r, table := config.Reactor, config.Table
 	h := &Host{
-		reactor: r, table: table,
+		reactor: r, table: table, volatileWatermarks: config.VolatileWatermarks,
 		replicas: map[protocol.GroupID]*Replica{}, monitored: map[protocol.GroupID]watermarkSet{},
 		beginLeadership: config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
@@ -82,11 +89,15 @@ func NewHost(config Config) (*Host, error) {
 	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {
 		h.disqualifyAllReplicas()
 	}
+	for _, restored := range h.ordered {
+		restored.checkVolatileWatermark()
+	}
 	reactor.Handle(r, h.handleRaftBatch)
 	reactor.Handle(r, h.handleSnapshotChunk)
 	reactor.Handle(r, h.handleReplicaGone)
 	reactor.Handle(r, h.handleRecordWatermarks)
 	reactor.Handle(r, h.handlePoll)
+	reactor.Handle(r, h.handleAdmitReplica)
 	r.ObserveDisconnects(h.handleDisconnect)
 	return h, nil
 }
@@ -99,7 +110,12 @@ func (h *Host) GetStatus() Status {
 		if replica.leadership != nil {
 			status.LeaderCount++
 		}
+		if awaited := replica.listAwaitedPeers(); len(awaited) > 0 {
+			status.WaitingCount, status.AwaitedPeers = status.WaitingCount+1, append(status.AwaitedPeers, awaited...)
+		}
 	}
+	slices.Sort(status.AwaitedPeers)
+	status.AwaitedPeers = slices.Compact(status.AwaitedPeers)
 	return status
 }
 
@@ -200,6 +216,7 @@ func (h *Host) CreateReplica(group protocol.GroupID, recruiter protocol.PeerID) 
 	}
 	created := h.addReplica(newReplicaState(group, NewReplicaID(h.reactor.Random)))
 	created.recruiter = recruiter
+	created.isTrusted = true
 	created.startRaft()
 	return created.id
 }

@@ -38,6 +38,7 @@ type Replica struct {
 	bootSequence    uint64
 	durableSequence uint64
 	durableRoute    protocol.Route
+	durableTail     logTail
 	writtenCommit   uint64 // The commit index in the last submitted write.
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
 	unsyncedResponses [][]*raftpb.Message
@@ -56,9 +57,13 @@ type Replica struct {
 	snapshot       incomingSnapshot
 	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
 
-	restartedAt reactor.Instant
-	// floor is the freshest log that the last restart poll found. A replica behind it may have been rolled back.
-	floor     logTail
+	isTrusted bool
+	// Until it is trusted, a replica keeps what its polls have found. While its log is behind floor, it may have been rolled back.
+	floor             logTail
+	lastAnswers       pollAnswers
+	highestPolledTerm uint64
+	awaitedPeers      []protocol.PeerID
+
 	poll      *poll
 	pollTimer *reactor.Timer
 }
@@ -67,10 +72,10 @@ func newReplica(host *Host, state *replicaState) *Replica {
 	r := &Replica{
 		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getRoute(),
 		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence, writtenCommit: state.commit,
-		lastLeaderTime: host.reactor.GetNow(),
+		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(), lastAnswers: pollAnswers{},
 	}
 	r.campaignTimer = host.reactor.NewTimer(r.campaignIfLeaderless)
-	r.pollTimer = host.reactor.NewTimer(r.startPoll)
+	r.pollTimer = host.reactor.NewTimer(func() { r.startPoll(nil) })
 	return r
 }
 
@@ -252,10 +257,11 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
 	r.sequence++
 	write.Sequence, r.writtenCommit = r.sequence, write.Commit
-	sequence, route := r.sequence, r.getRoute()
+	sequence, route, tail := r.sequence, r.getRoute(), r.getTail()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
 	r.host.writer.enqueueWrite(r, write, func() {
-		r.durableSequence, r.durableRoute = sequence, route
+		r.durableSequence, r.durableRoute, r.durableTail = sequence, route, tail
+		r.saveWatermark()
 		responses := r.unsyncedResponses[0]
 		r.unsyncedResponses = r.unsyncedResponses[1:]
 		r.deliverResponses(responses)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,35 +11,46 @@ import (
 
 // Any restart may be a rollback, so a restored replica takes no part in Raft until it has polled its group:
 //
-//  1. It resumes when every other voter of the newest reported configuration has
-//     answered, or after restartTimeout with a majority that counts itself.
-//  2. A watermark of a write that its disk lacks disqualifies it. The leader then replaces it.
-//  3. While its log is behind the freshest reported, it does not campaign, votes
-//     only for logs that fresh, and polls again.
+//  1. A trusted replica resumes once a majority of the newest reported configuration, counting itself, has answered.
+//  2. Any other resumes once every voter has answered, or a leader has committed an entry without it since its restart.
+//     Its floor is the freshest reported log, or that entry.
+//  3. While its log is behind its floor, it does not campaign, votes only for logs that fresh, and polls again.
 //  4. It resumes in the highest reported term, and casts no new vote in that term.
+//  5. A watermark of a write that its disk lacks disqualifies it. The leader then replaces it.
 //
-// The same poll tells a replica without a leader that it was removed.
+// The same poll tells a replica without a leader that it was removed. spec/restart.pml models these rules.
 
 const (
-	restartTimeout = 20 * time.Second
-	pollInterval   = time.Second
-	pollTimeout    = 3 * time.Second
+	// restartGracePeriod postpones the replacement of a member that is polling.
+	restartGracePeriod = 20 * time.Second
+	pollInterval       = time.Second
+	pollTimeout        = 3 * time.Second
 )
 
 // poll is one round of PollReplica calls.
 type poll struct {
 	newest       protocol.Route
 	asked        []protocol.PeerID
-	answers      map[protocol.ReplicaID]*protocol.ReplicaState
+	answers      pollAnswers
 	highestTerm  uint64
+	barrier      logTail // The entry that a leader has committed for this boot, or zero.
 	pendingCount int
-	isFinal      bool // The replica is superseded. This poll never ends, so no other starts.
+	isFinal      bool             // The replica is superseded. This poll never ends, so no other starts.
+	admission    *reactor.Request // The administrator's AdmitReplica, which lets a majority end the wait.
 }
 
-func (r *Replica) beginRestartCheck() {
-	r.restartedAt = r.host.reactor.GetNow()
-	r.schedulePoll(0)
+type pollAnswers map[protocol.ReplicaID]*protocol.ReplicaState
+
+// pollTally sums up the answers of the other voters of a route.
+type pollTally struct {
+	silentPeers  []protocol.PeerID // Of the voters without an answer.
+	hasMajority  bool              // Counting the replica itself.
+	currentCount int               // Of the voters that have applied the route.
+	freshest     logTail
+	hasLeader    bool
 }
+
+func (r *Replica) beginRestartCheck() { r.schedulePoll(0) }
 
 func (r *Replica) schedulePoll(delay time.Duration) {
 	if r.poll == nil && !r.isDeleted {
@@ -48,8 +60,10 @@ func (r *Replica) schedulePoll(delay time.Duration) {
 
 func (r *Replica) isCheckingRestart() bool { return r.node == nil && !r.isDisqualified }
 
-func (r *Replica) startPoll() {
-	round := &poll{newest: r.getRoute(), answers: map[protocol.ReplicaID]*protocol.ReplicaState{}}
+// startPoll abandons the running poll, if there is one.
+func (r *Replica) startPoll(admission *reactor.Request) {
+	r.pollTimer.Stop()
+	round := &poll{newest: r.getRoute(), answers: pollAnswers{}, admission: admission}
 	r.poll = round
 	r.askMembers(round, r.getRoute())
 	r.askMembers(round, r.host.table.GetRoute(r.group))
@@ -77,7 +91,11 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 	}
 	round.asked = append(round.asked, peer)
 	round.pendingCount++
-	reactor.Call(r.host.reactor, peer, &protocol.PollReplica{Group: r.group}, pollTimeout, func(answer *protocol.ReplicaState, err error) {
+	query := &protocol.PollReplica{Group: r.group}
+	if r.isCheckingRestart() && len(r.awaitedPeers) > 0 {
+		query.WaitingBoot = r.boot
+	}
+	reactor.Call(r.host.reactor, peer, query, pollTimeout, func(answer *protocol.ReplicaState, err error) {
 		round.pendingCount--
 		if err == nil && !r.isDeleted {
 			r.mergeWatermarks(answer.Watermarks)
@@ -91,6 +109,9 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 			}
 			if answer.Route.Position.GetGeneration() == r.getRoute().Position.GetGeneration() {
 				round.highestTerm = max(round.highestTerm, answer.Term)
+				if answer.BarrierIndex != 0 {
+					round.barrier = logTail{answer.Term, answer.BarrierIndex}
+				}
 			}
 			if answer.Route.Position > round.newest.Position {
 				r.host.table.MergeRoute(answer.Route)
@@ -101,59 +122,98 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 	})
 }
 
-func (r *Replica) evaluatePoll(round *poll) {
-	var answeredCount, currentCount int // Voters that answered, and those of them that have applied round.newest.
-	var freshest logTail
-	hasLeader := false
-	for _, member := range round.newest.Members {
-		answer := round.answers[member.Replica]
-		switch {
-		case member.IsLearner:
-		case member.Replica == r.id:
-			answeredCount++
-		case answer != nil:
-			answeredCount++
-			if answer.Route.Position >= round.newest.Position {
-				currentCount++
+func (r *Replica) tallyAnswers(route protocol.Route, answers pollAnswers) (tally pollTally) {
+	for _, member := range route.Members {
+		switch answer := answers[member.Replica]; {
+		case member.IsLearner || member.Replica == r.id:
+		case answer == nil:
+			tally.silentPeers = append(tally.silentPeers, member.Peer)
+		default:
+			if answer.Route.Position >= route.Position {
+				tally.currentCount++
 			}
 			// A voter that has not applied its own promotion cannot campaign, so waiting for a log as fresh as its own could block every election.
 			ownView, _ := answer.Route.FindReplica(member.Replica)
-			if tail := (logTail{answer.LastTerm, answer.LastIndex}); freshest.isBehind(tail) && !ownView.IsLearner {
-				freshest = tail
+			if tail := getReportedTail(answer); tally.freshest.isBehind(tail) && !ownView.IsLearner {
+				tally.freshest = tail
 			}
-			hasLeader = hasLeader || answer.Leader != 0
+			tally.hasLeader = tally.hasLeader || answer.Leader != 0
 		}
 	}
-	voterCount := round.newest.CountVoters()
+	tally.hasMajority = route.CountVoters()-len(tally.silentPeers) > route.CountVoters()/2
+	return tally
+}
+
+func getReportedTail(answer *protocol.ReplicaState) logTail {
+	return logTail{answer.LastTerm, answer.LastIndex}
+}
+
+func (r *Replica) evaluatePoll(round *poll) {
+	tally := r.tallyAnswers(round.newest, round.answers)
 	_, isMember := round.newest.FindReplica(r.id)
-	if !isMember && currentCount > voterCount/2 && round.newest.Position >= r.getRoute().Position {
+	if !isMember && tally.currentCount > round.newest.CountVoters()/2 && round.newest.Position >= r.getRoute().Position {
 		r.handleRemoval(round.newest)
 		return
 	}
-	if answeredCount < voterCount && round.pendingCount > 0 {
+	// All voters may have been restored together, so an untrusted replica also waits for the monitors.
+	if round.pendingCount > 0 && (len(tally.silentPeers) > 0 || r.isCheckingRestart() && !r.isTrusted) {
 		return
 	}
 	r.poll = nil
-	hasWaited := r.host.reactor.GetNow()-r.restartedAt >= restartTimeout
-	isSufficient := answeredCount == voterCount || hasWaited && answeredCount > voterCount/2
+	isSufficient := tally.hasMajority
+	if !r.isTrusted && !r.isDisqualified {
+		isSufficient = r.updateFloor(round, tally)
+	}
 	switch {
 	case r.isCheckingRestart() && isSufficient:
-		r.floor = freshest
-		r.forfeitVote(round.highestTerm)
+		r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))
 		r.startRaft()
-		if !hasLeader {
+		if !tally.hasLeader {
 			r.scheduleCampaign()
 		}
 	case r.isCheckingRestart():
 		r.schedulePoll(pollInterval)
-	case isSufficient && r.getTail().isBehind(r.floor):
-		r.floor = freshest
 	}
+	r.saveWatermark()
+	if round.admission != nil && isSufficient && !r.isDisqualified {
+		round.admission.Reply(&protocol.Done{})
+	} else if round.admission != nil {
+		round.admission.Reply(protocol.NewError(protocol.CodeNoMajority, "witness %s of group %d is disqualified, or reaches no majority of the voters", r.host.reactor.Self, r.group))
+	}
+}
+
+// updateFloor reports whether an untrusted replica has a bound for the entries that it may have lost. It keeps the lowest such bound.
+// A voter that has fallen silent counts with its last answer, because it may have the only other copy of an entry.
+func (r *Replica) updateFloor(round *poll, current pollTally) bool {
+	maps.Copy(r.lastAnswers, round.answers)
+	r.highestPolledTerm = max(r.highestPolledTerm, round.highestTerm)
+	tally := r.tallyAnswers(round.newest, r.lastAnswers)
+	r.awaitedPeers = tally.silentPeers
+	for _, peer := range current.silentPeers {
+		member, _ := round.newest.FindPeer(peer)
+		if last := r.lastAnswers[member.Replica]; last != nil && r.getTail().isBehind(getReportedTail(last)) {
+			r.awaitedPeers = append(r.awaitedPeers, peer)
+		}
+	}
+	floor := tally.freshest
+	switch {
+	case round.barrier != logTail{}:
+		floor = round.barrier
+	case round.admission != nil && current.hasMajority:
+		r.host.reactor.Logger.Warn("the administrator has admitted a replica that may have lost writes", "group", r.group)
+		floor, r.awaitedPeers = current.freshest, nil
+	case len(tally.silentPeers) > 0:
+		return false
+	}
+	if r.isCheckingRestart() || floor.isBehind(r.floor) {
+		r.floor = floor
+	}
+	return true
 }
 
 // forfeitVote makes the replica act as if it had voted in term. A vote that it cast before a
 // rollback may still be in flight, in which case no peer has a watermark that reveals it.
-// Nothing is written, because the next restart polls again.
+// Nothing is written, because the next restart finds the term in the volatile watermark or polls again.
 func (r *Replica) forfeitVote(term uint64) {
 	if term > r.term || term == r.term && r.vote == 0 {
 		r.term, r.vote = term, r.id
@@ -195,17 +255,19 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	return &protocol.ReplicaState{
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
 		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
+		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(),
 	}
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	request.Reply(h.GetReplicaState(query.Group))
-	replica := h.replicas[query.Group]
-	if replica == nil || replica.ledger == nil {
-		return
+	state := h.GetReplicaState(query.Group)
+	if replica := h.GetReplica(query.Group); replica != nil && replica.leadership != nil {
+		if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember {
+			replica.leadership.recordPoll(member.Replica)
+			if query.WaitingBoot != 0 {
+				state.BarrierIndex = replica.leadership.commitBarrier(member.Replica, query.WaitingBoot)
+			}
+		}
 	}
-	member, isMember := replica.getRoute().FindPeer(request.Caller.ID)
-	if isMember && replica.leadership != nil {
-		replica.leadership.recordPoll(member.Replica)
-	}
+	request.Reply(state)
 }

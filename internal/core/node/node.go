@@ -28,8 +28,9 @@ type Config struct {
 	// Self is the peer's directory entry. Its Revision must exceed that of every earlier start.
 	Self protocol.PeerRecord
 
-	WitnessLog     multiraft.Log
-	WitnessRecords [][]byte
+	WitnessLog         multiraft.Log
+	WitnessRecords     [][]byte
+	VolatileWatermarks multiraft.WatermarkStore
 
 	Store    holder.Store
 	Batches  []holder.StoredBatch
@@ -59,7 +60,7 @@ type Node struct {
 
 // New starts a peer. It fails only if the witness records are inconsistent.
 func New(config Config) (*Node, error) {
-	witnessService, err := witness.New(config.Reactor, config.Table, config.WitnessLog, config.WitnessRecords)
+	witnessService, err := witness.New(config.Reactor, config.Table, config.WitnessLog, config.WitnessRecords, config.VolatileWatermarks)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ type Status struct {
 }
 
 // New restores the replicas in the records of a witness log and starts their restart checks.
-func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte) (*Service, error) {
+func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte, watermarks multiraft.WatermarkStore) (*Service, error) {
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r),
 		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{}, searchHistory: placement.NewHistory(),
@@ -46,7 +46,7 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	s.expiryTimer = r.NewTimer(s.expireRestarts)
 	var err error
 	s.host, err = multiraft.NewHost(multiraft.Config{
-		Reactor: r, Table: table, Log: log, Records: records,
+		Reactor: r, Table: table, Log: log, Records: records, VolatileWatermarks: watermarks,
 		BeginLeadership: s.beginLeadership, HandleLeaderChange: s.forwarder.failRequests,
 	})
 	if err != nil {

@@ -81,6 +81,11 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 				checkNetwork(record, announced, report.Observations), checkClock(report.Observations),
 				checkRotation(&report.Status))
 		}
+		if witness := report.Status.Witness; witness.WaitingCount > 0 {
+			diagnosis.Checks = append(diagnosis.Checks, newCheck("witness", health.LevelWarning,
+				"since a reboot, %d replicas do not vote until the peers %v confirm that this disk is current", witness.WaitingCount, witness.AwaitedPeers).
+				withNextStep("keep the peer running, and tell the administrator if that lasts"))
+		}
 		if report.HasSegmentLimit {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("packets", health.LevelWarning, "the network drops large packets, so this peer sends smaller ones").
 				withNextStep("turn on MSS clamping on the router, or lower this machine's MTU"))
