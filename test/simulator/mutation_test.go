@@ -245,8 +245,24 @@ var mutations = []mutation{
 		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
 	},
 	{
-		name: "floor never lowered", file: "core/multiraft/restart.go", tests: "UncommittedEntry",
-		original: "case isSufficient && r.getTail().isBehind(r.floor):", replacement: "case false:",
+		name: "floor never lowered", file: "core/multiraft/restart.go", tests: "FloorFalls",
+		original: "r.isCheckingRestart() || floor.isBehind(r.floor)", replacement: "r.isCheckingRestart()",
+	},
+	{
+		name: "majority admits a rebooted replica", file: "core/multiraft/restart.go", tests: "RestoredWitnessWaits",
+		original: "case len(tally.silentPeers) > 0:", replacement: "case !tally.hasMajority:",
+	},
+	{
+		name: "floor forgets a silent voter", file: "core/multiraft/restart.go", tests: "FloorOutlasts",
+		original: "case round.admission != nil && current.hasMajority:", replacement: "case (round.admission != nil || r.node != nil) && current.hasMajority:",
+	},
+	{
+		name: "volatile watermark below the floor", file: "core/multiraft/trust.go", tests: "FloorOutlasts",
+		original: "if r.isTrusted && !r.isDeleted {", replacement: "if r.node != nil {",
+	},
+	{
+		name: "volatile watermark ignored", file: "core/multiraft/trust.go", tests: "RestoreWithoutReboot",
+		original: "case mark.Sequence > r.sequence:", replacement: "case false:",
 	},
 	{
 		name: "removed witness deletes its replica at once", file: "core/multiraft/replica.go", tests: "RemovedWitness",

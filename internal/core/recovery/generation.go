@@ -94,13 +94,16 @@ func (r *Run) planGenerations(done func()) {
 	}
 	visitItems(r.groups, statusConcurrency, func(g *groupRun, done func()) {
 		routing.Call(r.config.Router, g.Group, &protocol.GetGroupStatus{}, r.config.ReplyTimeout, func(status *protocol.GroupStatus, err error) {
-			switch livingMajority := g.poll.checkMajorityIsLost(); {
+			switch livingMajority, waiting := g.poll.checkMajorityIsLost(), g.poll.listWaitingMajority(); {
 			case err == nil:
 				g.Err = r.resumeGeneration(g, status)
 			case protocol.GetCode(err) != protocol.CodeNoMajority:
 				g.Err = err
 			case livingMajority != nil:
 				g.Err = livingMajority
+			case len(waiting) > 0:
+				r.admitVoters(g, waiting, done)
+				return
 			case len(responsive) <= peerCount/2:
 				g.Err = protocol.NewError(protocol.CodeUnreachable,
 					"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
@@ -116,7 +119,7 @@ func (r *Run) planGenerations(done func()) {
 
 func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {
 	g.isHealthy, g.acceptsCopies = !status.Recovering && status.NamelessCount == 0, status.Recovering || status.KeepsVersions
-	if g.isHealthy && !g.acceptsCopies {
+	if !g.acceptsCopies && g.checkNeedsRecovery() != nil {
 		return g.checkNeedsRecovery()
 	}
 	if status.Recovering && !status.KeepsVersions {
@@ -131,7 +134,7 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 
 // checkNeedsRecovery returns an error that matches ErrGroupIsAlive if the run has found nothing to do.
 func (g *groupRun) checkNeedsRecovery() error {
-	if g.HasMajority = g.isHealthy; g.HasMajority {
+	if g.HasMajority = g.isHealthy && len(g.WaitingWitnesses) == 0; g.HasMajority {
 		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
 	}
 	return nil

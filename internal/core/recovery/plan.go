@@ -35,9 +35,11 @@ type generationPlan struct {
 	awaitedWitnesses []protocol.Member
 }
 
-// isAlive reports whether member has answered with a replica that may vote.
+// isAlive reports whether member has answered with a replica that may vote, and that vouches for its disk.
 func (p *groupPoll) isAlive(member protocol.Member) bool {
-	return slices.ContainsFunc(p.survivors, func(found survivor) bool { return found.Replica == member.Replica && !found.IsRetired })
+	return slices.ContainsFunc(p.survivors, func(found survivor) bool {
+		return found.Replica == member.Replica && !found.IsRetired && !found.IsUntrusted
+	})
 }
 
 // checkMajorityIsLost returns an error if a majority of the voters answered. It matches ErrGroupIsAlive

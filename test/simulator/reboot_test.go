@@ -1,0 +1,217 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+)
+
+var threeVoterShape = shape{peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+
+func (h *host) rebootPeer() {
+	h.cutPower()
+	h.startPeer()
+}
+
+// storeWithoutLastFollowers commits a store on a bare majority, and then cuts the power of every host.
+// The disk of the first follower is restored to a state that precedes the store.
+func (c *cluster) storeWithoutLastFollowers() (leader *host, followers []*host) {
+	leader, followers = c.getRoles()
+	image := followers[0].disk.takeImage()
+	for _, absent := range followers[c.witnessCount/2:] {
+		absent.crashPeer(true)
+	}
+	c.assertResult(c.storeFirstObject(), resultOK)
+	for _, h := range c.hosts {
+		h.cutPower()
+	}
+	followers[0].disk.restoreImage(image)
+	return leader, followers
+}
+
+func (c *cluster) startPeersExcept(excluded ...*host) {
+	for _, h := range c.listHosts(func(h *host) bool { return !slices.Contains(excluded, h) }) {
+		h.startPeer()
+	}
+}
+
+func (c *cluster) assertWaitsFor(waiting, awaited *host) {
+	status := waiting.node.Witness.GetStatus()
+	c.assertTrue(status.WaitingCount == 1 && slices.Equal(status.AwaitedPeers, []protocol.PeerID{awaited.record.ID}),
+		"peer %s has status %+v, expected it to wait for %s", waiting, status, awaited)
+}
+
+func TestRestoredWitnessWaitsForTheOnlyOtherCopyOfAnEntry(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.storeWithoutLastFollowers()
+		c.startPeersExcept(leader)
+		c.RunFor(2 * time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.assertWaitsFor(followers[0], leader)
+		leader.startPeer()
+		c.RunFor(10 * time.Second)
+		c.assertFirstObjectIs(2)
+	})
+}
+
+func TestFourRestoredWitnessesWaitForTheFifth(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		leader, followers := c.getRoles()
+		var images []diskImage
+		for _, follower := range followers {
+			images = append(images, follower.disk.takeImage())
+		}
+		c.assertResult(c.storeFirstObject(), resultOK)
+		for _, h := range c.hosts {
+			h.cutPower()
+		}
+		for index, follower := range followers {
+			follower.disk.restoreImage(images[index])
+		}
+		c.startPeersExcept(leader)
+		c.RunFor(2 * time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+// No peer has evidence of the rollback, so only the floor keeps the restored witness from voting.
+func TestFloorOutlastsTheFresherVoterAndAKill(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		c.eraseWatermarksInPolls()
+		leader, followers := c.storeWithoutLastFollowers()
+		c.dropMessages(isRaftTraffic)
+		c.startPeersExcept()
+		c.RunFor(5 * time.Second)
+		leader.crashPeer(false)
+		c.eraseWatermarksInPolls()
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.assertWaitsFor(followers[0], leader)
+		followers[0].restartPeer()
+		followers[1].restartPeer()
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+// eraseWatermarksInPolls replaces any earlier filter.
+func (c *cluster) eraseWatermarksInPolls() {
+	c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+		if state, isState := message.(*protocol.ReplicaState); isState {
+			state.Watermarks = nil
+		}
+		return false
+	})
+}
+
+func TestFloorFallsWhenTheFresherVoterLosesAnUnwrittenEntry(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		c.holdMessages(isRaftTraffic)
+		leader.disk.isHung = true
+		c.proposeEntry(leader)
+		for _, follower := range followers {
+			follower.rebootPeer()
+		}
+		c.RunFor(2 * time.Second)
+		leader.disk.writes, leader.disk.isHung = nil, false
+		leader.restartPeer()
+		c.RunFor(10 * time.Second)
+		leader.crashPeer(true)
+		c.passMessages()
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
+func TestRestoreWithoutRebootDisqualifiesAtOnce(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		_, followers := c.getRoles()
+		image := followers[0].disk.takeImage()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.RunFor(time.Second)
+		followers[0].crashPeer(true)
+		followers[0].disk.restoreImage(image)
+		followers[0].startPeer()
+		c.assertTrue(followers[0].node.Witness.GetStatus().RetiredCount == 1, "the replica was not disqualified before its first poll")
+	})
+}
+
+func TestKilledWitnessesFormABareMajorityWithinSeconds(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		leader.crashPeer(false)
+		for _, follower := range followers {
+			follower.restartPeer()
+		}
+		c.waitForCondition(8*time.Second, "a restarted witness leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+	})
+}
+
+func TestLeaderAdmitsARebootedWitnessWhileAVoterIsAway(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		followers[0].crashPeer(false)
+		followers[1].rebootPeer()
+		c.waitForCondition(16*time.Second, "the rebooted witness is trusted", func() bool { return !followers[1].node.Witness.GetReplicaState(0).IsUntrusted })
+		leader.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
+func TestRebootOfAllPeersNeedsNoAdministrator(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		for _, h := range c.hosts {
+			h.cutPower()
+		}
+		for _, h := range c.hosts {
+			h.startPeer()
+			c.RunFor(c.DrawDuration(0, 40*time.Second))
+		}
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
+func TestRecoveryAdmitsAWaitingMajorityOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		leader.crashPeer(false)
+		for _, follower := range followers {
+			follower.rebootPeer()
+		}
+		c.RunFor(10 * time.Second)
+		runRecovery := func(options recovery.Options) recovery.Result {
+			run := c.startRecoveryOn(c.startClient(protocol.RoleAdministrator), followers[0], options)
+			run.runThrough(recovery.StepReport)
+			return run.getResult()
+		}
+		result := runRecovery(recovery.Options{AcceptsLostWrites: true, AcceptsStale: true})
+		c.assertTrue(protocol.GetCode(result.Err) == protocol.CodeUnreachable, "beside an unrevoked voter the result is %+v", result)
+
+		leader.destroyHost()
+		result = runRecovery(recovery.Options{})
+		c.assertTrue(errors.Is(result.Err, recovery.ErrWritesMayBeLost), "without consent the result is %+v", result)
+		result = runRecovery(recovery.Options{IsDryRun: true, AcceptsLostWrites: true})
+		c.assertTrue(result.Err == nil && len(result.WaitingWitnesses) == 2, "the dry run has the result %+v", result)
+		c.RunFor(time.Minute)
+		c.assertWaitsFor(followers[0], leader)
+
+		result = runRecovery(recovery.Options{AcceptsLostWrites: true})
+		c.assertTrue(result.Err == nil && result.IsFinished && result.Generation == 0, "with consent the result is %+v", result)
+		c.assertFirstObjectIs(1)
+	})
+}
