@@ -238,7 +238,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "vote not forfeited after restart", file: "core/multiraft/restart.go", tests: "VoteInFlight",
-		original: "r.forfeitVote(round.highestTerm)", replacement: "",
+		original: "r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))", replacement: "",
 	},
 	{
 		name: "floor includes a learner that cannot campaign", file: "core/multiraft/restart.go", tests: "UnawarePromotedLearner",

@@ -86,13 +86,13 @@ func TestFourRestoredWitnessesWaitForTheFifth(t *testing.T) {
 func TestFloorOutlastsTheFresherVoterAndAKill(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {
-		c.eraseWatermarksInPolls()
+		c.eraseWatermarksInMessages()
 		leader, followers := c.storeWithoutLastFollowers()
 		c.dropMessages(isRaftTraffic)
 		c.startPeersExcept()
 		c.RunFor(5 * time.Second)
 		leader.crashPeer(false)
-		c.eraseWatermarksInPolls()
+		c.eraseWatermarksInMessages()
 		c.RunFor(time.Minute)
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.assertWaitsFor(followers[0], leader)
@@ -103,11 +103,16 @@ func TestFloorOutlastsTheFresherVoterAndAKill(t *testing.T) {
 	})
 }
 
-// eraseWatermarksInPolls replaces any earlier filter.
-func (c *cluster) eraseWatermarksInPolls() {
+// eraseWatermarksInMessages replaces any earlier filter.
+func (c *cluster) eraseWatermarksInMessages() {
 	c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-		if state, isState := message.(*protocol.ReplicaState); isState {
-			state.Watermarks = nil
+		switch message := message.(type) {
+		case *protocol.ReplicaState:
+			message.Watermarks = nil
+		case *protocol.RaftBatch:
+			for index := range message.Packets {
+				message.Packets[index].Watermarks = nil
+			}
 		}
 		return false
 	})

@@ -31,6 +31,7 @@ const (
 type poll struct {
 	newest       protocol.Route
 	asked        []protocol.PeerID
+	repeated     []protocol.PeerID
 	answers      pollAnswers
 	highestTerm  uint64
 	barrier      logTail // The entry that a leader has committed for this boot, or zero.
@@ -74,6 +75,17 @@ func (r *Replica) startPoll(admission *reactor.Request) {
 		}
 	}
 	r.evaluatePoll(round)
+}
+
+// repeatPoll asks a voter that has just shown that it runs, at most once more in each round.
+func (r *Replica) repeatPoll(voter protocol.Member) {
+	if round := r.poll; round == nil {
+		r.schedulePoll(0)
+	} else if !round.isFinal && round.answers[voter.Replica] == nil && !slices.Contains(round.repeated, voter.Peer) {
+		round.repeated = append(round.repeated, voter.Peer)
+		round.asked = slices.DeleteFunc(round.asked, func(peer protocol.PeerID) bool { return peer == voter.Peer })
+		r.askPeer(round, voter.Peer)
+	}
 }
 
 func (r *Replica) askMembers(round *poll, route protocol.Route) {
@@ -260,8 +272,14 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	state := h.GetReplicaState(query.Group)
-	if replica := h.GetReplica(query.Group); replica != nil && replica.leadership != nil {
+	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
+	// Without this, the voters that started first would stay untrusted for a pollInterval in which their group already serves.
+	if replica != nil && replica.isCheckingRestart() && !replica.isTrusted {
+		if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember && replica.lastAnswers[member.Replica] == nil && !member.IsLearner {
+			replica.repeatPoll(member)
+		}
+	}
+	if replica != nil && replica.leadership != nil {
 		if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember {
 			replica.leadership.recordPoll(member.Replica)
 			if query.WaitingBoot != 0 {
