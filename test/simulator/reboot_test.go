@@ -82,17 +82,19 @@ func TestFourRestoredWitnessesWaitForTheFifth(t *testing.T) {
 	})
 }
 
-// No peer has evidence of the rollback, so only the floor keeps the restored witness from voting.
+// The rebooted followers cannot know whether they acknowledged the entry that only the leader has.
 func TestFloorOutlastsTheFresherVoterAndAKill(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {
-		c.eraseWatermarksInMessages()
-		leader, followers := c.storeWithoutLastFollowers()
-		c.dropMessages(isRaftTraffic)
-		c.startPeersExcept()
-		c.RunFor(5 * time.Second)
+		leader, followers := c.getRoles()
+		c.holdMessages(isRaftTraffic)
+		c.proposeEntry(leader)
+		for _, follower := range followers {
+			follower.rebootPeer()
+		}
+		c.RunFor(10 * time.Second)
 		leader.crashPeer(false)
-		c.eraseWatermarksInMessages()
+		c.passMessages()
 		c.RunFor(time.Minute)
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.assertWaitsFor(followers[0], leader)
@@ -100,21 +102,6 @@ func TestFloorOutlastsTheFresherVoterAndAKill(t *testing.T) {
 		followers[1].restartPeer()
 		c.RunFor(time.Minute)
 		c.assertResult(c.readFirstObject(), resultRefused)
-	})
-}
-
-// eraseWatermarksInMessages replaces any earlier filter.
-func (c *cluster) eraseWatermarksInMessages() {
-	c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-		switch message := message.(type) {
-		case *protocol.ReplicaState:
-			message.Watermarks = nil
-		case *protocol.RaftBatch:
-			for index := range message.Packets {
-				message.Packets[index].Watermarks = nil
-			}
-		}
-		return false
 	})
 }
 

@@ -40,11 +40,20 @@ func runPausedScript(t *testing.T, size shape, script func(*cluster)) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
 		c.RunFor(2 * time.Second)
+		c.waitForTrustedReplicas()
 		script(c)
 		c.endFaults()
 		c.setRotationPaused(false)
 		c.checkConvergence()
 	})
+}
+
+// waitForTrustedReplicas waits for the end of the first restart check, which a lost message delays.
+func (c *cluster) waitForTrustedReplicas() {
+	isUntrusted := func(h *host) bool { return h.node.Witness.GetReplicaState(0).IsUntrusted }
+	if slices.ContainsFunc(c.hosts, isUntrusted) {
+		c.waitForCondition(15*time.Second, "every replica is trusted", func() bool { return !slices.ContainsFunc(c.hosts, isUntrusted) })
+	}
 }
 
 // endFaults heals the network, and resumes or restarts every host that is not destroyed.

@@ -80,7 +80,7 @@ func (r *Replica) startPoll(admission *reactor.Request) {
 // repeatPoll asks a voter that has just shown that it runs, at most once more in each round.
 func (r *Replica) repeatPoll(voter protocol.Member) {
 	if round := r.poll; round == nil {
-		r.schedulePoll(0)
+		r.pollTimer.RunWithin(0)
 	} else if !round.isFinal && round.answers[voter.Replica] == nil && !slices.Contains(round.repeated, voter.Peer) {
 		round.repeated = append(round.repeated, voter.Peer)
 		round.asked = slices.DeleteFunc(round.asked, func(peer protocol.PeerID) bool { return peer == voter.Peer })

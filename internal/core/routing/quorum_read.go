@@ -135,11 +135,16 @@ func (r *Router) startReadRounds(queue *quorumReadQueue) {
 func (d *readRound) askMajority() {
 	r := d.router
 	voters, hedgeDelay := r.rankVoters(d.group), time.Duration(0)
+	// A leader that has left one of the reads unanswered may not answer this round either.
+	lastRank, isLeaderLate := len(voters)/2, slices.ContainsFunc(d.reads, func(read *quorumRead) bool { return !read.fallbackTimer.IsRunning() })
+	if isLeaderLate && slices.Index(voters, r.GetLeader(d.group)) <= lastRank {
+		lastRank++
+	}
 	for rank, peer := range voters {
 		if rank == len(voters)/2 {
 			hedgeDelay = r.getReadHedgeDelay(peer, voters[min(rank+1, len(voters)-1)])
 		}
-		if rank <= len(voters)/2 || r.needsMeasurement(peer, voters[len(voters)/2]) {
+		if rank <= lastRank || r.needsMeasurement(peer, voters[len(voters)/2]) {
 			d.askVoter(peer)
 		}
 	}
