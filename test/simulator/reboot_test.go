@@ -8,6 +8,7 @@ import (
 
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 var threeVoterShape = shape{peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
@@ -206,4 +207,19 @@ func TestRecoveryAdmitsAWaitingMajorityOnlyWithConsent(t *testing.T) {
 		c.assertTrue(result.Err == nil && result.IsFinished && result.Generation == 0, "with consent the result is %+v", result)
 		c.assertFirstObjectIs(1)
 	})
+}
+
+func TestKnownIssueRebootBesideADeadWitnessStopsItsGroup(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		leader.crashPeer(false)
+		followers[0].rebootPeer()
+		c.RunFor(2 * time.Minute)
+		if c.readFirstObject().result == resultRefused {
+			violation = errors.New("two of three witnesses run on intact disks, and their group refuses a read")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
