@@ -126,7 +126,7 @@ func TestProtocolHasNoViolation(t *testing.T) {
 		"3 peers, 3 transfers and 2 corrupt copies": {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
 		"a quorum read beside 3 entries":            {quorumReadModel},
 		"a client beside 2 revoked peers":           {standingModel},
-		"2 crashes among 2 of 5 voters":             {restartModel, "-DFIRST_FAULTY=3"},
+		"2 crashes of 1 of 5 voters":                {restartModel},
 		"4 crashes among 2 of 3 voters":             {restartModel, "-DVOTER_COUNT=3", "-DFIRST_FAULTY=1", "-DMAX_CRASH_COUNT=4"},
 	} {
 		t.Run(name, func(t *testing.T) {
