@@ -28,17 +28,20 @@ const (
 
 // getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
 func (h *Holder) getPacingPeriod() time.Duration {
-	// A path that was slow before an evacuation is no sign that the evacuation saturates anything.
-	period := max(evacuationGain*(h.reactor.GetLatency()-max(toleratedLatency, h.scheduler.usualLatency)), minEvacuationPeriod)
+	// A path that was slow before an evacuation is no sign that the evacuation saturates anything. An idle holder has
+	// few samples, so the error of usualLatency grows with it.
+	latency := h.reactor.GetLatency()
+	period := max(evacuationGain*(latency-max(toleratedLatency, h.scheduler.usualLatency*3/2)), minEvacuationPeriod)
 	switch self, _ := h.table.GetPeer(h.reactor.Self); {
 	case self.State == protocol.PeerDanger:
 		return 0
 	case h.table.IsAlerted(h.reactor.Self):
 		return min(period, maxAlertPeriod)
 	case h.isEvacuating():
-		return min(period, maxEvacuationPeriod)
+		// The last handoff may need two further round trips for declined offers.
+		return min(period, maxEvacuationPeriod-min(2*latency, maxEvacuationPeriod/5))
 	default:
-		return min(rotationGain*max(h.reactor.GetLatency()-toleratedLatency, 0), maxRotationPeriod)
+		return min(rotationGain*max(latency-toleratedLatency, 0), maxRotationPeriod)
 	}
 }
 

@@ -32,6 +32,7 @@ type poll struct {
 	newest       protocol.Route
 	asked        []protocol.PeerID
 	repeated     []protocol.PeerID
+	retried      []protocol.PeerID
 	answers      pollAnswers
 	highestTerm  uint64
 	barrier      logTail // The entry that a leader has committed for this boot, or zero.
@@ -88,6 +89,22 @@ func (r *Replica) repeatPoll(voter protocol.Member) {
 	}
 }
 
+// scheduleRetry asks a voter whose call has failed once more, if a silent peer keeps the round running.
+// Until it has that answer, the replica cannot take the place of a voter that fails.
+func (r *Replica) scheduleRetry(round *poll, peer protocol.PeerID) {
+	member, isMember := round.newest.FindPeer(peer)
+	if !isMember || r.isTrusted || !r.isCheckingRestart() || slices.Contains(round.retried, peer) {
+		return
+	}
+	round.retried = append(round.retried, peer)
+	r.host.reactor.RunAfter(pollInterval/2, func() {
+		if r.poll == round && !r.isDeleted && round.answers[member.Replica] == nil {
+			round.asked = slices.DeleteFunc(round.asked, func(asked protocol.PeerID) bool { return asked == peer })
+			r.askPeer(round, peer)
+		}
+	})
+}
+
 func (r *Replica) askMembers(round *poll, route protocol.Route) {
 	if route.Position > round.newest.Position {
 		round.newest = route
@@ -115,7 +132,9 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 		if r.poll != round || r.isDeleted {
 			return
 		}
-		if err == nil && answer.Route.Group == r.group {
+		if err != nil {
+			r.scheduleRetry(round, peer)
+		} else if answer.Route.Group == r.group {
 			if !answer.IsRetired {
 				round.answers[answer.Replica] = answer
 			}
