@@ -38,8 +38,7 @@ func (h *Holder) getPacingPeriod() time.Duration {
 	case h.table.IsAlerted(h.reactor.Self):
 		return min(period, maxAlertPeriod)
 	case h.isEvacuating():
-		// The last handoff may need two further round trips for declined offers.
-		return min(period, maxEvacuationPeriod-min(2*latency, maxEvacuationPeriod/5))
+		return min(period, maxEvacuationPeriod)
 	default:
 		return min(rotationGain*max(latency-toleratedLatency, 0), maxRotationPeriod)
 	}

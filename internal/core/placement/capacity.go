@@ -21,6 +21,8 @@ const (
 	loadTolerance     = 0.15
 	headroomTolerance = 0.25
 	loadSampleCount   = 16
+	// MaxBalancedLatency is the reply time above which an evacuation takes the first peer with capacity.
+	MaxBalancedLatency = 300 * time.Millisecond
 )
 
 // Scale compares peers with different uplinks as receivers of one transfer.
@@ -34,6 +36,11 @@ type Scale struct {
 // GetUploadBudget returns the upload time that rotation can use in one epoch.
 func (s Scale) GetUploadBudget() time.Duration {
 	return time.Duration(MaxUploadShare * float64(s.Epoch))
+}
+
+// GetCapacityLimit returns the limit that admits every peer that the transfer does not overfill.
+func (s Scale) GetCapacityLimit() protocol.ShareLimit {
+	return protocol.ShareLimit{ByteCount: int64(s.getByteCap()), UploadDuration: s.GetUploadBudget()}
 }
 
 func (s Scale) getByteCap() float64 {
