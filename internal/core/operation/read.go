@@ -208,7 +208,9 @@ func (r *Read) askHolder(peer protocol.PeerID) {
 		return
 	}
 	r.enterState(awaitingHolder)
+	deadlineTimer := r.client.reactor.RunAfter(r.retrier.getRemaining(), r.Cancel)
 	r.client.CheckPresence(peer, r.options.Object, func(err error) {
+		deadlineTimer.Stop()
 		switch {
 		case r.done == nil:
 		case r.retrier.isExpired():
