@@ -70,11 +70,18 @@ func newMessageFixture(t *testing.T) *messageFixture {
 	return f
 }
 
+// LoadWatermark makes each restart one without a reboot.
+func (*messageFixture) LoadWatermark(protocol.GroupID) VolatileWatermark {
+	return VolatileWatermark{Replica: localID}
+}
+
+func (*messageFixture) SaveWatermark(protocol.GroupID, VolatileWatermark) {}
+
 func (f *messageFixture) restartHost() {
 	r := reactor.New(reactor.Config{Self: localID, Clock: f, Network: f, Random: rand.New(rand.NewPCG(uint64(f.now), 2)), Logger: slog.New(slog.DiscardHandler)})
 	var err error
 	f.Host, err = NewHost(Config{
-		Reactor: r, Table: directory.NewTable(directory.Archive{GroupCount: 2}), Log: f, Records: f.records,
+		Reactor: r, Table: directory.NewTable(directory.Archive{GroupCount: 2}), Log: f, Records: f.records, VolatileWatermarks: f,
 		BeginLeadership: func(*Leader) LeaderObserver { return idleObserver{} }, HandleLeaderChange: func(*Replica) {},
 	})
 	testassert.RequireNoError(f.t, err)
