@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 var costPeerCount = flag.Int("cost-peer-count", 300, "smaller population of TestPeerCostDoesNotGrowWithThePopulation")
@@ -107,9 +109,8 @@ func (c *cluster) runSplit() {
 }
 
 // measurePeerCosts simulates an archive with as many groups for each peer as one of 12,000 peers has.
-// It has few objects, because in a small archive the batches of one group would often meet on one holder and merge.
-func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
-	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: 2 * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
+func measurePeerCosts(t *testing.T, peerCount, objectsPerPeer int) map[string]peerCost {
+	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: objectsPerPeer * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
 	m := &costMeter{t: t, phaseCosts: map[string]peerCost{}}
 	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 		m.cluster = c
@@ -131,19 +132,32 @@ func measurePeerCosts(t *testing.T, peerCount int) map[string]peerCost {
 	return m.phaseCosts
 }
 
-func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
-	t.Parallel()
+func checkCostGrowth(t *testing.T, objectsPerPeer int) error {
 	const populationFactor, maxFactor = 4, 1.3
 	var smaller map[string]peerCost
 	var runs sync.WaitGroup
-	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount) })
-	larger := measurePeerCosts(t, *costPeerCount*populationFactor)
+	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount, objectsPerPeer) })
+	larger := measurePeerCosts(t, *costPeerCount*populationFactor, objectsPerPeer)
 	runs.Wait()
+	var violations []error
 	for phase, costs := range smaller {
 		for quantity, cost := range costs {
 			if factor := larger[phase][quantity] / cost; factor > maxFactor {
-				t.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactor)
+				violations = append(violations,
+					fmt.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactor))
 			}
 		}
 	}
+	return errors.Join(violations...)
+}
+
+func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, checkCostGrowth(t, 2))
+}
+
+// In the smaller archive the batches of one group often meet on one holder and merge, which they do less in the larger one.
+func TestKnownIssuePeerCostGrowsWithThePopulation(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, checkCostGrowth(t, 6))
 }
