@@ -64,7 +64,8 @@ groups:
           summary: "{{ $labels.instance }} has no room for another batch."
 
       - alert: CustodyDiskRolledBack
-        expr: increase(custody_retired_replicas_total[15m]) > 0
+        # The count is raised before the first scrape of a process, so it shows no increase. A restart ends the alert.
+        expr: custody_retired_replicas_total > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} started on an old copy of its disk, or its disk ignores fsync."

@@ -19,7 +19,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 w
     -ldflags "-s -w -X custody/internal/base/version.release=$version" -o "$contents/" ./cmd/custody
   "$repository/scripts/copy-docs.sh" "$contents"
   if [[ $system == linux ]]; then
-    cp "$repository/packaging/custody.service" "$contents/"
+    cp "$repository"/packaging/{custody.service,custody-shutdown.conf} "$contents/"
   fi
   if [[ $system == windows ]]; then
     archives+=("$name.zip")

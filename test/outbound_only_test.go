@@ -204,6 +204,22 @@ func TestPeerMapsPortAndRemovesItOnStopping(t *testing.T) {
 	})
 }
 
+func TestPeerRemovesAMappingWhoseRenewalFailed(t *testing.T) {
+	t.Parallel()
+	findTool(t, "miniupnpd")
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(c *testcluster.Cluster) {
+		peer := c.JoinPeerInHome(homenet.Spec{PortMapping: homenet.MappingNATPMP})
+		waitForRecord(c, peer, isDialable)
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.DropsInbound, router.DropsMappingRequests = true, true })
+		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.IsOutboundOnly })
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.DropsMappingRequests = false })
+		c.StopPeer(peer)
+		if leases := peer.Host.Home.ListPortMappings(); len(leases) > 0 {
+			t.Errorf("the router still has the leases %q", leases)
+		}
+	})
+}
+
 func TestClientWithOnlyIPv4ReadsFromPeersListedByIPv6(t *testing.T) {
 	t.Parallel()
 	homes := homenet.Population{AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}

@@ -31,12 +31,12 @@ func joinWithInvitation(t *testing.T, cluster *testcluster.Cluster, invitation a
 
 const duplicateCause = "is already running on another machine"
 
-func expectRefusedStart(t *testing.T, cluster *testcluster.Cluster, dataDirectory string) {
+func expectRefusedStart(t *testing.T, cluster *testcluster.Cluster, dataDirectory, cause string) {
 	t.Helper()
 	command := cluster.NewCommand("peer", "--data-dir", dataDirectory)
 	testassert.RequireNoError(t, command.Start())
 	defer time.AfterFunc(testcluster.Timeout, func() { _ = command.Process.Kill() }).Stop()
-	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, duplicateCause)
+	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, cause)
 }
 
 func TestSecondPeerOfOneInvitationStops(t *testing.T) {
@@ -52,7 +52,7 @@ func TestSecondPeerOfOneInvitationStops(t *testing.T) {
 		}
 		return nil
 	})
-	expectRefusedStart(t, cluster, second.DataDirectory)
+	expectRefusedStart(t, cluster, second.DataDirectory, duplicateCause)
 	cluster.ExpectDocuments(documents)
 
 	// The second peer can start while the first is switched off, as after the loss of a disk.
@@ -176,7 +176,7 @@ func TestOutboundOnlyPeerIsUniqueAndRenewable(t *testing.T) {
 		waitUntilReachable()
 		duplicate := filepath.Join(t.TempDir(), "data")
 		cluster.RunCommand("join", "--invite", filepath.Join(peer.DataDirectory, "identity.toml"), "--data-dir", duplicate).ExpectExitCode(0)
-		expectRefusedStart(t, cluster, duplicate)
+		expectRefusedStart(t, cluster, duplicate, duplicateCause)
 
 		// The second peer has expired before it has a record or a relay.
 		peer = testassert.RequireValue(cluster.InvitePeerAt(testassert.RequireValue(cluster.AllocateHome(homenet.Spec{}))))

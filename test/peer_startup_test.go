@@ -152,6 +152,8 @@ func TestMetricsIncludeEveryAlertRuleInput(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	expectOutputText(t, string(metrics), "\ncustody_two_copy_seconds_bucket{")
 	expectOutputText(t, string(metrics), `custody_sent_messages_total{cause="CompareDirectory"}`)
+	// A start raises this count before the first scrape, so no rule may depend on its increase.
+	expectOutputText(t, string(rules), "expr: custody_retired_replicas_total > 0")
 	for _, name := range regexp.MustCompile(`custody_\w+`).FindAllString(string(rules), -1) {
 		expectOutputText(t, string(metrics), "\n"+name+" ")
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -100,5 +103,35 @@ func TestSequentialStopsDoNotCollectTheArchiveOnOnePeer(t *testing.T) {
 	}
 	if count, limit := len(listPeerCopies(t, last)), 3*documentCount/peerCount; count <= initialCount || count > limit {
 		t.Errorf("the last holder has %d copies, expected more than %d and at most %d", count, initialCount, limit)
+	}
+}
+
+func TestHangupHandsOffAndExitsWithAFailure(t *testing.T) {
+	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) {
+		// A child process inherits an ignored signal, but not a handled one.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+	peer := startSlowPeer(t)
+	peer.cluster.LimitUplink(peer.Peer, 0)
+	testassert.RequireNoError(t, peer.command.Process.Signal(syscall.SIGHUP))
+	peer.command.WaitForOutput().ExpectExitCode(1)
+	peer.waitForLogText("No document stays")
+	peer.cluster.ExpectDocuments(peer.documents)
+}
+
+func TestStoppingPeerOutlastsAnAbsenceOfReceivers(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 10 * time.Second
+	peer := startSlowPeer(t)
+	peer.cluster.LimitUplink(peer.Peer, 0)
+	receivers := slices.DeleteFunc(listNonWitnesses(peer.cluster), func(other *testcluster.Peer) bool { return other == peer.Peer })
+	killEachPeer(receivers)
+	testassert.RequireNoError(t, peer.command.Process.Signal(syscall.SIGTERM))
+	time.Sleep(outageDuration)
+	startEachPeer(peer.cluster, receivers)
+	peer.command.WaitForOutput().ExpectExitCode(0)
+	if count := len(listPeerCopies(t, peer.Peer)); count != 0 {
+		t.Fatalf("%d copies stayed, expected none", count)
 	}
 }

@@ -67,6 +67,7 @@ func (e *evacuation) reportStart(ctx context.Context) error {
 	if progress.IsEmpty {
 		return e.reportCompletion(progress)
 	}
+	e.reportUnconfirmedDanger(progress)
 	return e.app.printResult(newDiskReport(progress), "%s\n"+keepRunningHints+"\nTo be told when it is safe to switch off, run: %s",
 		e.describeProgress(progress), e.flag.formatCommand("danger --wait"))
 }
@@ -76,10 +77,19 @@ func (e *evacuation) reportClearance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !progress.IsRunning {
+		table, _ := e.directory.ReadTable() // The peer would start with the same entries.
+		id := e.directory.Identity.ID
+		progress.IsRevoked, progress.IsDraining, progress.IsAlerted = table.IsRevoked(id), table.IsDraining(id), table.IsAlerted(id)
+	}
 	message := "This peer is back in service."
 	switch {
 	case progress.State == protocol.PeerLeft:
 		return newExitError(exitFailure, errorOther, "this peer has left the archive: ask for a new invitation to join again")
+	case progress.IsRevoked:
+		message = "This peer is revoked, so it stays out of service. Ask the administrator for a new invitation."
+	case progress.IsDraining:
+		message = "The administrator is retiring this peer, so it stays out of service and keeps handing off."
 	case progress.IsAlerted:
 		message = "The administrator's alert still keeps this peer out of service. Only the administrator can clear it."
 	case !progress.IsRunning:

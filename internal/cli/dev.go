@@ -97,6 +97,9 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 	}
 	layout := admin.Layout(archiveDirectory)
 	indexes, err := options.provideArchive(ctx, layout)
+	if err == nil {
+		indexes, err = app.omitDepartedPeers(layout, indexes)
+	}
 	if err != nil {
 		return err
 	}

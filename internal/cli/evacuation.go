@@ -190,11 +190,22 @@ func (e *evacuation) reportCompletion(progress volunteer.Progress) error {
 				"NOT SAFE. The disk holds no document, but may still have the addresses of other peers (%v). Free space or repair the disk, and run this command again", err)
 		}
 	}
+	e.reportUnconfirmedDanger(progress)
+	if progress.State == protocol.PeerLeft && e.isLeaving && e.directory.IsDepartureUnconfirmed() {
+		return newExitError(exitRefused, errorIncomplete, "The disk holds nothing, so you can switch off, but the peer stopped before others confirmed that it has left. "+
+			"Ask the administrator to run `custody revoke --force %s`", e.directory.Identity.ID)
+	}
 	if progress.State == protocol.PeerLeft {
 		return e.app.printResult(newDiskReport(progress),
 			"SAFE: this peer has left the archive, and its disk holds nothing. You can switch off, and delete %s.", e.directory.Path)
 	}
 	return e.app.printResult(newDiskReport(progress), "SAFE: this disk holds no document and no witness log. You can switch off now.")
+}
+
+func (e *evacuation) reportUnconfirmedDanger(progress volunteer.Progress) {
+	if progress.State == protocol.PeerDanger && (progress.IsStateUnconfirmed || !progress.IsRunning) {
+		e.app.printNotice("warning: the administrator may not see this report until the peer runs and reaches other peers. Tell them yourself if you can.")
+	}
 }
 
 func (e *evacuation) reportDamage(progress volunteer.Progress) error {
@@ -285,6 +296,10 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return "Some documents' witnesses cannot be reached. Check the internet connection; the peer keeps trying."
 	case progress.Obstacle == volunteer.ObstacleNoReceiver:
 		return "No eligible receiver: the other peers are unreachable, full or in danger. The peer keeps trying."
+	case progress.IsEmpty && e.directory.Identity.CheckExpiry() != nil:
+		return "The disk is empty, but the certificate has expired, so the peer cannot announce that it has left. Ask the administrator to renew or revoke it."
+	case progress.IsEmpty && progress.IsStateUnconfirmed:
+		return "The disk is empty, but other peers have not confirmed that this one leaves. Check the internet connection; the peer keeps trying."
 	case progress.IsEmpty:
 		return "The other peers are being told that this one has left."
 	case progress.HasUnlabelledBytes:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 	"custody/internal/operator/admin"
 	"custody/internal/operator/localarchive"
 	"custody/internal/operator/roster"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
 )
 
 type hostOptions struct {
@@ -72,6 +75,9 @@ func runHost(ctx context.Context, app *application, options *hostOptions, peerAr
 	if options.isCreateOnly {
 		return app.printResult(map[string][]int{"indexes": indexes}, "%d data directories are in %s", len(indexes), options.archiveDirectory)
 	}
+	if indexes, err = app.omitDepartedPeers(layout, indexes); err != nil {
+		return err
+	}
 	return app.runLocalPeers(ctx, layout, indexes, peerArguments, func(peers []*localarchive.Peer) error {
 		rows := make([]hostedPeerRow, len(peers))
 		for position, peer := range peers {
@@ -124,6 +130,22 @@ func (o *hostOptions) selectIndexes(indexes []int, source string) ([]int, error)
 	})
 	if len(indexes) == 0 {
 		return nil, newUsageError("no peer in %s matches --address %q, --first %d and --count %d", source, o.host, o.firstIndex, o.peerCount)
+	}
+	return indexes, nil
+}
+
+// omitDepartedPeers removes the indexes of the peers that have left the archive, and so cannot start.
+func (a *application) omitDepartedPeers(layout admin.Layout, indexes []int) ([]int, error) {
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
+		directory := datadir.Directory{Path: layout.GetPeerDirectory(index)}
+		if state, err := directory.ReadState(); err != nil || state != protocol.PeerLeft {
+			return false
+		}
+		a.printNotice("The peer in %s has left the archive, and is not started.", directory.Path)
+		return true
+	})
+	if len(indexes) == 0 {
+		return nil, errors.New("every selected peer has left the archive")
 	}
 	return indexes, nil
 }

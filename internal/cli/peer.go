@@ -40,7 +40,8 @@ func newPeerCommand(app *application) *cobra.Command {
 		Long: `Run the peer, and print a line that starts with "ready". Flags override peer.toml in the data directory.
 
 On SIGTERM or Ctrl-C the peer hands off documents for as long as that makes progress, and for at most
---stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.`,
+--stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.
+SIGHUP stops it in the same way, with exit code 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runPeer(command, app, &options) },
 	}
@@ -70,6 +71,11 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	signal.Ignore(syscall.SIGPIPE)
 	secondSignal, stopWatching := watchSecondSignal()
 	defer stopWatching()
+	hangups := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(hangups, syscall.SIGHUP)
+		defer signal.Stop(hangups)
+	}
 	logger := app.createLogger(options.logLevel)
 	running, err := peer.Start(peer.Config{
 		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: logger,
@@ -83,7 +89,11 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 		app.printNotice("This peer's recorded state is %s, so it hands off everything and accepts nothing.", record.State)
 	}
 	printErr := app.printLine("ready: peer %s at %s", record.ID, record.Address)
-	return errors.Join(running.Run(command.Context()), printErr)
+	if err = errors.Join(running.Run(command.Context()), printErr); err == nil && len(hangups) > 0 {
+		// A hangup is no stop request, so the exit code makes a service manager start the peer again.
+		return newExitError(exitFailure, errorInterrupted, "the peer has stopped after SIGHUP: start it again")
+	}
+	return err
 }
 
 // watchSecondSignal returns a channel that the second SIGINT or SIGTERM closes. The third has its default effect.

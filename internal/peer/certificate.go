@@ -57,10 +57,11 @@ func (p *Peer) maintainCertificate() {
 
 // checkAnnouncement keeps an expired peer from retiring itself, which would give up its copies, and from returning after it has left.
 func checkAnnouncement(table *directory.Table, caller protocol.Caller, record protocol.PeerRecord) *protocol.Error {
+	known, _ := table.GetPeer(caller.ID)
 	switch {
 	case record.ID != caller.ID:
 		return protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", record.ID, caller.ID)
-	case caller.IsRestricted() && (record.State == protocol.PeerLeft) != table.IsRetired(caller.ID):
+	case caller.IsRestricted() && (record.State == protocol.PeerLeft) != (known.State == protocol.PeerLeft):
 		return protocol.NewStandingDenial(caller)
 	}
 	return nil

@@ -1,11 +1,26 @@
 package peer
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
+
+func TestRevocationIsNoDepartureInAnAnnouncement(t *testing.T) {
+	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+	table := directory.NewTable(directory.Archive{GroupCount: 1, OrderKey: publicKey})
+	table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1})
+	testassert.RequireValue(table.MergeOrder(directory.SignOrder(privateKey, protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}})))
+	caller := protocol.Caller{ID: 1, Role: protocol.RolePeer, Standing: protocol.StandingExpired}
+	for state, isAccepted := range map[protocol.PeerState]bool{protocol.PeerDanger: true, protocol.PeerLeft: false} {
+		if refusal := checkAnnouncement(table, caller, protocol.PeerRecord{ID: 1, Revision: 2, State: state}); (refusal == nil) != isAccepted {
+			t.Errorf("the refusal of state %s is %v", state, refusal)
+		}
+	}
+}
 
 func TestExpiredPeerCannotAnnounceADepartureOrAReturn(t *testing.T) {
 	for _, testCase := range []struct {

@@ -24,6 +24,11 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 	if err := p.applyDamageOrders(request); err != nil {
 		return control.Report{}, err
 	}
+	if _, err := awaitResult(p, func(deliver func(struct{}, error)) {
+		p.stateAnnouncer.runAfterConfirmation(func() { deliver(struct{}{}, nil) })
+	}); err != nil {
+		return control.Report{}, err
+	}
 	report, err := awaitResult(p, func(deliver func(control.Report, error)) {
 		p.tableSaver.runAfterReduction(func() {
 			report := p.createReport()
@@ -56,11 +61,13 @@ func (p *Peer) applyDamageOrders(request control.Request) (err error) {
 
 func (p *Peer) createReport() control.Report {
 	report := control.Report{
-		Status:         p.collectStatus(false),
-		IsAlerted:      p.table.IsAlerted(p.GetID()),
-		IsRevoked:      p.table.IsRevoked(p.GetID()),
-		HasWitnessLog:  !p.node.Witness.IsEmpty(),
-		OtherPeerCount: p.table.GetEligibleCount(),
+		Status:             p.collectStatus(false),
+		IsAlerted:          p.table.IsAlerted(p.GetID()),
+		IsDraining:         p.table.IsDraining(p.GetID()),
+		IsRevoked:          p.table.IsRevoked(p.GetID()),
+		IsStateUnconfirmed: !p.stateAnnouncer.isConfirmed(),
+		HasWitnessLog:      !p.node.Witness.IsEmpty(),
+		OtherPeerCount:     p.table.GetEligibleCount(),
 	}
 	if p.table.IsEligible(p.GetID()) {
 		report.OtherPeerCount--

@@ -18,6 +18,8 @@ const (
 	duplicateCallTimeout = 2 * time.Second
 	// ownRecordFanout is the number of peers that are asked for, or told, this peer's record.
 	ownRecordFanout = 8
+	// rendezvousPeriod is how long a process stays attached to a relay, so that a suspected duplicate can call it.
+	rendezvousPeriod = 30 * time.Second
 )
 
 func newDuplicateError(id protocol.PeerID, address string) error {
@@ -25,15 +27,18 @@ func newDuplicateError(id protocol.PeerID, address string) error {
 		"so stop that peer first, or ask the administrator for a new invitation", id, address)
 }
 
-// refuseDuplicateStart returns an error if a process with this peer's ID answers at an earlier address. It runs before this
-// process announces address, from when on the archive would look for that process's copies here.
-func (p *Peer) refuseDuplicateStart(address string) error {
+// refuseDuplicateStart returns an error if a process with this peer's ID answers at its last address, or has left the archive.
+// It runs before this process listens, so that it can also ask the address that it will announce, as a copied data directory does.
+func (p *Peer) refuseDuplicateStart() error {
 	previous := getOwnRecord(p.table, p.GetID())
 	if previous.Record.ID == 0 {
 		previous = p.fetchOwnRecord()
 	}
-	if previous.Record.ID == 0 || previous.Record.Address == address {
+	if previous.Record.ID == 0 {
 		return nil
+	}
+	if previous.Record.State == protocol.PeerLeft && p.disk.store.GetUsage().CopyCount == 0 {
+		return fmt.Errorf("peer %s has left the archive, and its invitation cannot be used again: ask the administrator for a new one", p.GetID())
 	}
 	if _, err := p.callRecord(p.lifetime, previous, &protocol.Ping{}); err == nil {
 		return newDuplicateError(p.GetID(), previous.Record.Address)
@@ -97,7 +102,9 @@ type duplicateMonitor struct {
 	peer       *Peer
 	nonce      uint64
 	isChecking bool
-	isYielding bool
+	// rendezvousAt is the earliest time of the next attachment to the rendezvous relays.
+	rendezvousAt reactor.Instant
+	isYielding   bool
 	// initialCopyCount still counts after a start has handed off the copies that the other process reported as missing.
 	initialCopyCount int
 }
@@ -144,10 +151,65 @@ func (m *duplicateMonitor) handleChange(change directory.Change) {
 		other, err = protocol.CastReply[*protocol.Instance](p.callRecord(p.lifetime, suspect, local))
 		return err
 	}, func(err error) {
-		if m.isChecking = false; err == nil {
+		if err != nil && suspect.Record.AbsentSince == 0 {
+			m.callThroughRendezvous(local)
+		} else if m.isChecking = false; err == nil {
 			m.resolveConflict(local, other)
 		}
 	})
+}
+
+// callThroughRendezvous serves two processes that other peers can reach, but that cannot reach each other. Both derive the
+// same relays from their ID. Each calls through them, and attaches to them if that finds no other process.
+func (m *duplicateMonitor) callThroughRendezvous(local *protocol.Instance) {
+	p := m.peer
+	target := getRendezvousRecord(p.table, p.GetID())
+	var other *protocol.Instance
+	p.runInBackground(func() (err error) {
+		other, err = protocol.CastReply[*protocol.Instance](p.callRecord(p.lifetime, target, local))
+		return err
+	}, func(err error) {
+		if m.isChecking = false; err == nil {
+			m.resolveConflict(local, other)
+		} else if now := p.host.Reactor.GetNow(); now >= m.rendezvousAt {
+			m.rendezvousAt = now + rendezvousPeriod
+			m.attachToRendezvous(target.Relays)
+		}
+	})
+}
+
+// attachToRendezvous skips the peer's regular relays, at which a second attachment would replace the first.
+func (m *duplicateMonitor) attachToRendezvous(relays []protocol.PeerRecord) {
+	p := m.peer
+	regular := p.node.Gossip.GetSelf().Reachability.Relays
+	for _, relay := range relays {
+		if slices.Contains(regular[:], relay.ID) {
+			continue
+		}
+		p.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(p.lifetime, rendezvousPeriod)
+			defer cancel()
+			if lifetime, err := p.host.Endpoint.AttachRelay(ctx, relay.ID, protocol.AttachRelay{}); err == nil {
+				<-lifetime.Done()
+			}
+		})
+	}
+}
+
+// getRendezvousRecord returns a record of id that is reached through the first dialable and eligible peers after it.
+func getRendezvousRecord(table *directory.Table, id protocol.PeerID) *protocol.OwnRecord {
+	own := &protocol.OwnRecord{Record: protocol.PeerRecord{ID: id, Reachability: protocol.Reachability{IsOutboundOnly: true}}}
+	for candidate := range table.IterateRing(id + 1) {
+		if candidate == id || !table.IsEligible(candidate) || table.IsOutboundOnly(candidate) {
+			continue
+		}
+		record, _ := table.GetPeer(candidate)
+		own.Record.Reachability.Relays[len(own.Relays)] = candidate
+		if own.Relays = append(own.Relays, record); len(own.Relays) == protocol.RelayCount {
+			break
+		}
+	}
+	return own
 }
 
 // resolveConflict first hands off the copies of a process that yields, because no other disk has them.

@@ -76,6 +76,7 @@ type Peer struct {
 	table                  *directory.Table
 	node                   *node.Node
 	tableSaver             *tableSaver
+	stateAnnouncer         *stateAnnouncer
 	holdDuration, overlap  protocol.Histogram
 	backgroundRequestCount int
 	savedEstimate          bandwidth.Estimate
@@ -108,6 +109,10 @@ func (p *Peer) startServices() (err error) {
 	}
 	p.stateSince = p.disk.GetStateTime()
 	p.control = control.NewServer(p.disk.Path, p.answerControlRequest)
+	p.table = contents.table
+	if err := p.refuseDuplicateStart(); err != nil {
+		return err
+	}
 	listener, err := transport.Listen(p.config.Settings.Listen)
 	if err != nil {
 		return err
@@ -128,7 +133,6 @@ func (p *Peer) startServices() (err error) {
 }
 
 func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err error) {
-	p.table = contents.table
 	bound := listener.Addr().(*net.TCPAddr)
 	address := chooseAddress(p.config.Settings, bound, p.table, p.GetID())
 	self := protocol.PeerRecord{
@@ -136,7 +140,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		Domain: cmp.Or(p.disk.Invitation.Domain, chooseDefaultDomain(address, p.table, p.GetID())), SoftwareVersion: version.Get(),
 		Reachability: chooseReachability(bound, p.table, p.GetID()),
 	}
-	if err := cmp.Or(directory.ValidatePeer(self), p.refuseDuplicateStart(address)); err != nil {
+	if err := directory.ValidatePeer(self); err != nil {
 		return err
 	}
 	p.shaper = transport.NewShaper()
@@ -160,6 +164,8 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		p.table.Observe(func(directory.Change) { p.updateConnectionLimit() })
 		p.updateConnectionLimit()
 		p.logEvacuation()
+		p.stateAnnouncer = &stateAnnouncer{peer: p}
+		p.stateAnnouncer.startAnnouncement()
 		processors := newProcessorTuner(p.host.Reactor.Clock)
 		p.host.OnEvent = processors.recordEvent
 		p.scheduleMaintenance(&heapTuner{}, processors)

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"time"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
 const (
-	// departureDelay lets gossip carry the state "left" to other peers before the process ends.
+	// departureDelay lets running requests end before the process of a peer that has left does.
 	departureDelay         = 2 * time.Second
 	evacuationPollInterval = 250 * time.Millisecond
 )
@@ -28,13 +29,17 @@ func (p *Peer) applyRecordedState() error {
 	if err != nil {
 		state = protocol.PeerDanger
 	}
-	var isEmpty bool
+	var mayLeave bool
 	p.host.Run(func() {
 		p.announceState(state)
-		isEmpty = p.isEmpty()
+		// A peer that has left cannot start again, so it first shows that it can announce a state. An expired one may not announce "left".
+		mayLeave = p.isEmpty() && p.stateAnnouncer.isConfirmed() && (p.disk.Identity.CheckExpiry() == nil || p.node.IsRevoked())
 	})
-	if state != protocol.PeerLeaving || !isEmpty {
+	if state != protocol.PeerLeaving || !mayLeave {
 		return nil
+	}
+	if err := fsutil.IgnoreUnwritable(p.disk.BeginDeparture()); err != nil {
+		return err
 	}
 	err = p.disk.UpdateState(func(previous protocol.PeerState) protocol.PeerState {
 		if state = previous; state == protocol.PeerLeaving { // A command may have cancelled the departure meanwhile.
@@ -61,9 +66,20 @@ func (p *Peer) announceState(state protocol.PeerState) {
 	p.logger.Info("state changed", "state", state.String())
 	p.stateSince = p.host.Reactor.Clock.GetWallTime()
 	p.node.SetState(state)
+	p.stateAnnouncer.startAnnouncement()
 	if state == protocol.PeerLeft {
-		p.tableSaver.runAfterReduction(func() { p.host.Reactor.RunAfter(departureDelay, func() { p.stop(errLeft) }) })
+		p.tableSaver.runAfterReduction(func() {}) // The addresses go at once, also if no peer acknowledges the state.
 	}
+}
+
+// finishDeparture ends the process once other peers have acknowledged the state "left". It must be called inside an event.
+func (p *Peer) finishDeparture() {
+	p.runInBackground(p.disk.ConfirmDeparture, func(err error) {
+		if err != nil {
+			p.logger.Warn("recording the confirmation of the departure failed", "error", err)
+		}
+		p.tableSaver.runAfterReduction(func() { p.host.Reactor.RunAfter(departureDelay, func() { p.stop(errLeft) }) })
+	})
 }
 
 func (p *Peer) handleDirectoryChange(change directory.Change) {

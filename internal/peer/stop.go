@@ -11,7 +11,7 @@ const (
 	stopPollInterval = 20 * time.Millisecond
 	// stopStallTimeout ends a stop without progress. It exceeds the time in which a slow link empties a socket buffer.
 	stopStallTimeout = time.Minute
-	// stopRetryPeriod is how long a stop retries after the holder has found no receiver or no majority.
+	// stopRetryPeriod replaces stopStallTimeout for a revoked peer, which can send only during a salvage.
 	stopRetryPeriod = 3 * time.Second
 )
 
@@ -37,13 +37,16 @@ func (p *Peer) drainCopies() {
 			isFinal = true
 		}
 		var status holder.Status
-		var isComplete bool
-		p.host.Run(func() { status, isComplete = p.node.Holder.GetStatus(), p.node.IsStopComplete() })
+		var isComplete, isRevoked bool
+		p.host.Run(func() {
+			status, isComplete, isRevoked = p.node.Holder.GetStatus(), p.node.IsStopComplete(), p.node.IsRevoked()
+		})
 		if work := p.streamedByteCount.Load() + status.WipedCount; work != previousWork {
 			previousWork, progressAt = work, time.Now()
 		}
 		idleDuration := time.Since(progressAt)
-		canProgress := status.CopyCount > len(status.Damaged) && (p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
+		// A search without a receiver or a majority proves nothing about the next one.
+		canProgress := status.CopyCount > len(status.Damaged) && (!isRevoked || p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
 		if isFinal = isFinal || isComplete && !canProgress || idleDuration >= stopStallTimeout; isFinal {
 			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount)
 		}

@@ -25,6 +25,10 @@ type Router struct {
 	BlocksDialling bool
 	// DropsHairpin silently drops the host's connections to the public address, which the router otherwise refuses.
 	DropsHairpin bool
+	// DropsInbound silently drops the connections that others open to the host, also at a mapped port.
+	DropsInbound bool
+	// DropsMappingRequests silently drops the host's NAT-PMP requests.
+	DropsMappingRequests bool
 	// MaxPacketSize, if not zero, makes the router drop larger packets without an ICMP message.
 	MaxPacketSize int
 }
@@ -67,6 +71,12 @@ func (h *Home) formatRules(router Router) string {
 	}
 	if router.DropsHairpin {
 		addChain("hairpin", "filter hook input priority 0", fmt.Sprintf("ip daddr %s drop", h.PublicAddress))
+	}
+	if router.DropsInbound {
+		addChain("inbound", "filter hook forward priority 0", `iifname "wan" ct state new drop`)
+	}
+	if router.DropsMappingRequests {
+		addChain("mapping_requests", "filter hook input priority 0", "udp dport 5351 drop")
 	}
 	if router.MaxPacketSize > 0 {
 		addChain("large_packets", "filter hook forward priority 0", fmt.Sprintf("meta length > %d drop", router.MaxPacketSize))

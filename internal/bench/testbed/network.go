@@ -27,6 +27,12 @@ func (a *Archive) CutOff(peers ...*Peer) {
 	a.blockTraffic(func(first, second netip.Addr) bool { return hosts[first] || hosts[second] })
 }
 
+// CutLink blocks the traffic between two peers. It replaces the previous partition or cut.
+func (a *Archive) CutLink(left, right *Peer) {
+	hosts := collectHosts([]*Peer{left, right})
+	a.blockTraffic(func(first, second netip.Addr) bool { return first != second && hosts[first] && hosts[second] })
+}
+
 // CutOffClients blocks the traffic of every client, including Admin. It replaces the previous partition or cut.
 func (a *Archive) CutOffClients() {
 	a.blockTraffic(func(first, second netip.Addr) bool { return !isPeerHost(first) || !isPeerHost(second) })

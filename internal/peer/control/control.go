@@ -27,7 +27,9 @@ type Request struct {
 type Report struct {
 	Status             protocol.PeerStatus
 	IsAlerted          bool // The administrator has put the peer in danger.
+	IsDraining         bool // By an order of the administrator.
 	IsRevoked          bool
+	IsStateUnconfirmed bool // Too few other peers have acknowledged the state of Status.Record.
 	HasWitnessLog      bool
 	OtherPeerCount     int // Eligible peers other than this one.
 	Damaged            []DamagedCopy

@@ -65,7 +65,9 @@ type Monitor struct {
 	checkRequests, relayRequests chan struct{}
 
 	// The following fields belong to the goroutine that checks.
-	mapping       *portmap.Mapping
+	mapping *portmap.Mapping
+	// staleMapping is no longer renewed, but the router has not confirmed its removal. Some routers grant only permanent leases.
+	staleMapping  *portmap.Mapping
 	nextMappingAt time.Time
 	failureCount  int
 	observedIPv4  netip.AddrPort // In the last conclusive check.
@@ -166,7 +168,8 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 			found.ipv4 = mapped
 		}
 	}
-	if found.ipv4.isObserved() && !found.ipv4.isReached && (m.failureCount > 0 || self.Reachability.IsOutboundOnly) {
+	if found.ipv4.isObserved() && !found.ipv4.isReached && (m.failureCount > 0 || self.Reachability.IsOutboundOnly) && (m.mapping != nil || self.Reachability.IsOutboundOnly) {
+		// The removal of only a stale mapping would delay the announcement of relays.
 		m.removeMapping(ctx)
 	}
 	m.observedIPv4 = found.ipv4.address
@@ -224,7 +227,9 @@ func (m *Monitor) createMapping(ctx context.Context, announced string) bool {
 	}
 	m.nextMappingAt = time.Now().Add(fullCheckInterval / 2)
 	port := getPort(announced)
-	if port == m.ListenPort {
+	if m.staleMapping != nil {
+		port = m.staleMapping.ExternalPort // The new mapping then replaces it.
+	} else if port == m.ListenPort {
 		port = firstMappedPort + rand.N[uint16](mappedPortCount)
 	}
 	ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
@@ -232,6 +237,8 @@ func (m *Monitor) createMapping(ctx context.Context, announced string) bool {
 	var err error
 	if m.mapping, err = portmap.Create(ctx, m.ListenPort, port); err != nil {
 		m.Logger.Debug("the router maps no port", "error", err)
+	} else if m.staleMapping != nil && m.staleMapping.ExternalPort == m.mapping.ExternalPort {
+		m.staleMapping = nil
 	}
 	return err == nil
 }
@@ -241,20 +248,25 @@ func (m *Monitor) renewMapping(ctx context.Context) {
 	defer cancel()
 	if m.mapping != nil && m.mapping.Renew(ctx) != nil && m.failureCount > 0 {
 		// A router that has restarted may serve UPnP on another port.
-		m.mapping, m.nextMappingAt = nil, time.Time{}
+		m.mapping, m.staleMapping, m.nextMappingAt = nil, m.mapping, time.Time{}
 	}
 }
 
+// removeMapping also removes the stale mapping. A mapping whose removal fails becomes the stale one.
 func (m *Monitor) removeMapping(ctx context.Context) {
-	if m.mapping == nil {
-		return
+	mappings := []*portmap.Mapping{m.staleMapping, m.mapping}
+	m.staleMapping, m.mapping = nil, nil
+	for _, mapping := range mappings {
+		if mapping == nil {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
+		if err := mapping.Remove(ctx); err != nil {
+			m.Logger.Warn("removing the port mapping failed", "port", mapping.ExternalPort, "error", err)
+			m.staleMapping = mapping
+		}
+		cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, mappingTimeout)
-	defer cancel()
-	if err := m.mapping.Remove(ctx); err != nil {
-		m.Logger.Warn("removing the port mapping failed", "port", m.mapping.ExternalPort, "error", err)
-	}
-	m.mapping = nil
 }
 
 func getPort(address string) uint16 {

@@ -48,6 +48,9 @@ type Progress struct {
 	State              protocol.PeerState
 	IsRunning          bool
 	IsAlerted          bool
+	IsDraining         bool // By an order of the administrator.
+	IsRevoked          bool
+	IsStateUnconfirmed bool // The peer runs, and too few other peers have acknowledged State.
 	IsEmpty            bool // The disk has no copy and no custody log.
 	CopyCount          int  // Includes Damaged.
 	ByteCount          int64
@@ -104,7 +107,8 @@ func (m *Monitor) GetProgress(ctx context.Context) (Progress, error) {
 func convertReport(report *control.Report) Progress {
 	status := report.Status
 	progress := Progress{
-		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsEmpty: status.IsEmpty,
+		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsStateUnconfirmed: report.IsStateUnconfirmed, IsEmpty: status.IsEmpty,
+		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
 		DamagedLabelCount: report.DamagedLabelCount, HasUnlabelledBytes: report.HasUnlabelledBytes, WriteError: report.WriteError,

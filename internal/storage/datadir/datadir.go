@@ -8,6 +8,7 @@
 //	directory      the peers, routes and orders that were last known; see Retention
 //	witness/       the witness log
 //	copies/        the copies
+//	unconfirmed-departure  exists while no other peer has acknowledged the state left
 //	lock           locked by the running peer
 //	control.sock   the socket of package control; an empty file while the peer is stopped
 package datadir

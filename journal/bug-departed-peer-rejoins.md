@@ -1,0 +1,8 @@
+# The invitation of a peer that had left could be used again
+
+- **Found by:** A reading of the code.
+- **Symptom:** The new process revived an ID that clients and witnesses treat as retired for good.
+- **Cause:** Only the state file of the first data directory refused a start.
+- **Fix:** A peer without a record of its own asks its contacts, and refuses to start if they know it as left. A restored backup of the data directory, which has such a record, still rejoins: asking at every start would make all peers call the same contacts.
+- **Cost:** None.
+- **Test:** `TestInvitationOfAPeerThatLeftIsRefused`.

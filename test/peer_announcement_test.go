@@ -1,0 +1,173 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"custody/internal/access/profile"
+	"custody/internal/bench/homenet"
+	"custody/internal/core/directory"
+	"custody/internal/network/session"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// startWithEmptyPeer returns a peer that has no copy and no replica.
+func startWithEmptyPeer(t *testing.T) (*testcluster.Cluster, *testcluster.Peer) {
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, UsesProxy: true})
+	return cluster, listNonWitnesses(cluster)[0]
+}
+
+// countPeersWithState returns how many of the other peers have state in their record of peer.
+func countPeersWithState(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer, state protocol.PeerState) (count int) {
+	for _, other := range cluster.GetPeers() {
+		if other != peer {
+			testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), other.ID))
+			cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+				if record, _ := table.GetPeer(peer.ID); record.State == state {
+					count++
+				}
+			})
+		}
+	}
+	return count
+}
+
+func TestLeaveWaitsUntilOtherPeersConfirmIt(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	cluster.CutOff(peer)
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "leave", "--timeout", "8s").ExpectExitCode(4).Stderr, "have not confirmed")
+	cluster.RestartPeer(peer)
+	cluster.Heal()
+	runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
+	if countPeersWithState(t, cluster, peer, protocol.PeerLeft) == 0 {
+		t.Error("no other peer knows that the peer has left")
+	}
+}
+
+func TestLeaveReportsADepartureThatNoPeerConfirmed(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	// These are the files of a peer that is killed just after it has recorded the state "left".
+	peer.Kill()
+	locked := testassert.RequireValue(testassert.RequireValue(datadir.Open(peer.DataDirectory)).Lock())
+	testassert.RequireNoError(t, errors.Join(locked.BeginDeparture(), locked.WriteState(protocol.PeerLeft), locked.Close()))
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(4).Stderr, "revoke --force "+peer.ID.String())
+}
+
+func TestDangerReportOutlivesItsPeer(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	cluster.CutOff(peer)
+	const warning = "may not see this report"
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0).Stderr, warning)
+	cluster.Heal()
+	cluster.WaitUntil("danger prints no warning", func(context.Context) error {
+		runOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+		if output := runOnPeerDirectory(cluster, peer, "danger").ExpectExitCode(0); output.Stderr != "" {
+			return errors.New(output.Stderr)
+		}
+		peer.Kill()
+		return nil
+	})
+	if countPeersWithState(t, cluster, peer, protocol.PeerDanger) == 0 {
+		t.Error("no other peer knows of the danger")
+	}
+}
+
+func TestClearedDangerDoesNotReturnADrainedOrRevokedPeerToService(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	waitForClearMessage := func(expected string) {
+		cluster.WaitUntil("danger --clear prints "+expected, func(context.Context) error {
+			if output := runOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0); !strings.Contains(output.Stdout, expected) {
+				return errors.New(output.Stdout)
+			}
+			return nil
+		})
+	}
+	key := testassert.RequireValue(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())).GetOrderSigningKey())
+	order := directory.SignOrder(key, protocol.Order{Serial: 1, Kind: protocol.OrderDrain, Peers: []protocol.PeerID{peer.ID}})
+	testassert.RequireValue(session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}))
+	waitForClearMessage("is retiring this peer")
+	peer.Kill()
+	waitForClearMessage("is retiring this peer")
+	cluster.StartPeer(peer)
+	cluster.RunCommand("revoke", peer.ID.String(), "--force").ExpectExitCode(0)
+	waitForClearMessage("is revoked")
+}
+
+func TestInvitationOfAPeerThatLeftIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 6})
+	invitation := inviteProfile(t, cluster, "peer")
+	first, second := joinWithInvitation(t, cluster, invitation), joinWithInvitation(t, cluster, invitation)
+	cluster.StartPeer(first)
+	runOnPeerDirectory(cluster, first, "leave").ExpectExitCode(0)
+	for _, peer := range slices.Repeat(cluster.GetPeers()[:5], 2) {
+		testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), peer.ID))
+	}
+	expectRefusedStart(t, cluster, second.DataDirectory, "has left the archive")
+}
+
+func TestCopiedDataDirectoryDoesNotStartBesideItsOriginal(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	// The copy listens elsewhere, and announces the address of the original.
+	copied := testassert.RequireValue(datadir.Open(cluster.CopyDataDirectory(peer)))
+	config := testassert.RequireValue(copied.ReadConfig())
+	config.Listen = testassert.RequireValue(cluster.AllocateHost()).Listen.String()
+	testassert.RequireNoError(t, copied.WriteConfig(config))
+	expectRefusedStart(t, cluster, copied.Path, duplicateCause)
+}
+
+func TestDuplicatesThatCannotReachEachOtherMeetAtARelay(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, Weight: 7}
+	testcluster.RunInHomes(t, options, homenet.Population{}, func(cluster *testcluster.Cluster) {
+		invitation := inviteProfile(t, cluster, "peer")
+		first, second := joinWithInvitation(t, cluster, invitation), joinWithInvitation(t, cluster, invitation)
+		cluster.CutLink(first, second)
+		cluster.StartPeer(first)
+		waitForRecord(cluster, first, isDialable)
+		// While it is dialable, the first peer has no relay through which the second could call it.
+		waitForListedPeer(cluster, first, "the peer is dialable", func(row admin.Peer) bool { return row.IsDialable })
+		first.Kill()
+		cluster.StartPeer(second)
+		waitForRecord(cluster, second, isDialable)
+		cluster.StartPeer(first)
+		cluster.WaitUntil("one process stops", func(context.Context) error {
+			if first.IsRunning() && second.IsRunning() {
+				return errors.New("both are running")
+			}
+			return nil
+		})
+		logs := append(testassert.RequireValue(os.ReadFile(first.LogPath)), testassert.RequireValue(os.ReadFile(second.LogPath))...)
+		expectOutputText(t, string(logs), duplicateCause)
+		if !first.IsRunning() && !second.IsRunning() {
+			t.Error("both processes have stopped")
+		}
+	})
+}
+
+func TestHostAndDevSkipAPeerThatHasLeft(t *testing.T) {
+	t.Parallel()
+	testcluster.ReservePeers(t, 6)
+	firstPort, layout := reservePortBlock(t), admin.Layout(filepath.Join(t.TempDir(), "archive"))
+	dev := []string{"dev", "--dir", string(layout), "--peers", "6", "--witnesses", "3", "--groups", "1", "--base-port", strconv.Itoa(firstPort + 2)}
+	interrupt := startLauncherCommand(t, dev...)
+	runPlainCommand(t, 0, "leave", "--data-dir", layout.GetPeerDirectory(3))
+	interrupt()
+	startLauncherCommand(t, dev...)()
+	startLauncherCommand(t, "host", "--dir", string(layout), "--", "--stop-timeout", "0s")()
+}
