@@ -3,6 +3,6 @@
 - **Found by:** An independent tester of the dashboard, in a browser.
 - **Symptom:** The intact copies of that holder were not checked.
 - **Cause:** An I/O error fails a whole `VerifyCopies` request.
-- **Fix:** `audit` bisects such a request, which also works with peers of earlier releases. Still open: `status` does not count that copy until a read or a handoff fails, because one I/O error may be transient and `status` reads no copy.
+- **Fix:** `audit` bisects such a request, which also works with peers of earlier releases.
 - **Cost:** Two requests for each level of the bisection.
-- **Test:** `TestReadErrorHidesOnlyItsOwnCopy`, `TestKnownIssueStatusOmitsACopyWithAReadError`.
+- **Test:** `TestReadErrorHidesOnlyItsOwnCopy`.

@@ -62,18 +62,19 @@ func TestStatusCountsACorruptCopyThatStatHasSeen(t *testing.T) {
 	expectAgreedDamage(t, cluster, 1)
 }
 
-// status reads no copy, and a check reports no damage for an I/O error, which may be transient.
-func TestKnownIssueStatusOmitsACopyWithAReadError(t *testing.T) {
+func TestStatusCountsACopyWithAReadErrorUntilItIsReadable(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesBreakpoints: true})
-	storeGeneratedDocuments(cluster, 1)
+	storeGeneratedDocuments(cluster, 3)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderReadsCopy))
 	audit, status := runReportCommand[admin.AuditReport](t, cluster, 4, "audit"), runReportCommand[admin.Status](t, cluster, 0, "status")
-	var violation error
-	if status.StrandedCount != audit.StrandedCount {
-		violation = fmt.Errorf("status counts %d stranded documents, and audit %d", status.StrandedCount, audit.StrandedCount)
+	listedCount := strings.Count(cluster.RunCommand("ls", "--stranded", "--json").Stdout, "\n")
+	if audit.StrandedCount != 3 || status.StrandedCount != 3 || listedCount != 3 || status.LostCount != 0 {
+		t.Errorf("audit counts %d stranded documents, ls %d, and status %d and %d lost ones, expected 3 and none",
+			audit.StrandedCount, listedCount, status.StrandedCount, status.LostCount)
 	}
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderReadsCopy))
+	cluster.WaitForSurvey("no document is stranded", func(survey *admin.Survey) bool { return survey.Status.StrandedCount == 0 })
 }
 
 // An Issuer without a register records nothing, as release 0.1.0 did.
@@ -88,6 +89,8 @@ func TestKnownIssueCredentialsOmitsAProfileOfTheFirstRelease(t *testing.T) {
 	if !strings.Contains(cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, id.String()) {
 		violation = errors.New("credentials lacks a reader that has access")
 	}
+	cluster.RunCommand("renew", path).ExpectExitCode(0)
+	expectOutputText(t, cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, id.String())
 	testassert.ExpectKnownIssue(t, violation)
 }
 

@@ -36,7 +36,11 @@ func expectRefusedStart(t *testing.T, cluster *testcluster.Cluster, dataDirector
 	command := cluster.NewCommand("peer", "--data-dir", dataDirectory)
 	testassert.RequireNoError(t, command.Start())
 	defer time.AfterFunc(testcluster.Timeout, func() { _ = command.Process.Kill() }).Stop()
-	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, cause)
+	output := command.WaitForOutput().ExpectExitCode(1)
+	expectOutputText(t, output.Stderr, cause)
+	if output.Stdout != "" {
+		t.Errorf("the peer printed %q, expected it not to become ready", output.Stdout)
+	}
 }
 
 func TestSecondPeerOfOneInvitationStops(t *testing.T) {

@@ -77,6 +77,7 @@ type Peer struct {
 	node                   *node.Node
 	tableSaver             *tableSaver
 	stateAnnouncer         *stateAnnouncer
+	failedProbes           failedProbes
 	holdDuration, overlap  protocol.Histogram
 	backgroundRequestCount int
 	savedEstimate          bandwidth.Estimate

@@ -1,12 +1,8 @@
 package peer
 
 import (
-	"errors"
-	"io"
-
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
-	"custody/internal/storage/blobstore"
 )
 
 // maxBackgroundRequestCount bounds the control requests that wait for the disk or the network.
@@ -66,18 +62,16 @@ func (d requestDisk) SaveOrders(done func(isSaved bool)) {
 }
 
 func (d requestDisk) ProbeCopies(refs []protocol.CopyRef, done func([]protocol.Code, error)) {
-	codes := make([]protocol.Code, len(refs))
-	d.peer.runInBackground(func() error {
-		for index, ref := range refs {
-			switch err := d.peer.disk.store.CopyRange(io.Discard, d.peer.getGroup(ref.Object), ref, 0, 1); {
-			case errors.Is(err, blobstore.ErrWiped) || errors.Is(err, blobstore.ErrMissing):
-				codes[index] = protocol.CodeMissing
-			case errors.Is(err, blobstore.ErrCorrupt) && !errors.Is(err, blobstore.ErrReadFailed):
-				codes[index] = protocol.CodeCorrupt
-			case err != nil:
+	codes, succeededCount := make([]protocol.Code, len(refs)), 0
+	d.peer.runInBackground(func() (err error) {
+		for ; succeededCount < len(refs); succeededCount++ {
+			if codes[succeededCount], err = d.peer.probeCopy(refs[succeededCount]); err != nil {
 				return err
 			}
 		}
 		return nil
-	}, func(err error) { done(codes, err) })
+	}, func(err error) {
+		d.peer.recordProbes(refs[:succeededCount], refs[succeededCount:min(succeededCount+1, len(refs))])
+		done(codes, err)
+	})
 }

@@ -71,6 +71,7 @@ type HolderCounters struct {
 	UplinkLimit        int64  // The lower of UploadRate and the volunteer's limit.
 	ReadByteCount      uint64 // The bodies of ReadCount.
 	OverdueCount       int    // Copies past the grace period although their groups answer. It is not cumulative.
+	UnreadableCount    int    // Documents outside DamagedCount whose last probe failed with an I/O error. It is not cumulative.
 }
 
 // WitnessCounters describes a peer's witness replicas.

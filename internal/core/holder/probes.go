@@ -9,3 +9,9 @@ func (h *Holder) ReportFailedProbe(ref protocol.CopyRef, damage protocol.Code) {
 		h.ReportDamage(held.batch.group.id, damage, []protocol.CopyRef{ref})
 	}
 }
+
+// HasUndamagedCopy reports whether the holder has a copy that it knows neither as damaged nor as obsolete.
+func (h *Holder) HasUndamagedCopy(ref protocol.CopyRef) bool {
+	held := h.findCopy(ref)
+	return held != nil && held.state != stateDamaged && !held.isObsolete()
+}

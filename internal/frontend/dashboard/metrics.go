@@ -43,7 +43,7 @@ func (s *snapshot) collectMetrics(output chan<- prometheus.Metric) {
 	addGauge("documents", "Documents. Like every count of documents, it omits the groups without a majority.", float64(status.ObjectCount))
 	addGauge("bytes", "Sealed size of the documents.", float64(status.ByteCount))
 	addGauge("lost_documents", "Documents whose holder is revoked, or whose copy is missing or corrupt.", float64(status.LostCount))
-	addGauge("stranded_documents", "Documents whose holder does not answer.", float64(status.StrandedCount))
+	addGauge("stranded_documents", "Documents whose holder does not answer, or fails to read them.", float64(status.StrandedCount))
 	addGauge("overdue_documents", "Documents held past epoch + 60 s, including stranded and lost ones.", float64(status.OverdueCount))
 	addGauge("pending_transfers", "Handoffs and stores in progress.", float64(status.PendingTransferCount))
 	addGauge("groups", "Witness groups.", float64(status.GroupCount))

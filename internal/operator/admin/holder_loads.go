@@ -58,6 +58,7 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		}
 		switch {
 		case peer.IsReachable || peer.isUnpolled:
+			peer.StrandedCount = min(peer.unreadableCount, load.objectCount-load.lostCount)
 		case peer.State.IsRetired():
 			peer.LostCount = load.objectCount
 		default:

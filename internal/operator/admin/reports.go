@@ -129,6 +129,7 @@ type Peer struct {
 	reportBasis        ReportBasis
 	name               string // From the local register. Set only for a peer in danger.
 	uptime             time.Duration
+	unreadableCount    int64  // As in protocol.HolderCounters.
 	deniesOverdue      bool   // See Settings.deniesOverdue.
 	sentCount          uint64 // Copies handed off during uptime.
 	isUnpolled         bool

@@ -147,7 +147,7 @@ func findUnavailableGroups(s *Survey) health.Finding {
 func findBlockedEvacuations(s *Survey) health.Finding {
 	count := countMatches(s.Peers, func(peer *Peer) bool {
 		// A drain order replaces the state, but not the danger.
-		return (peer.State == StateDanger || peer.IsAlerted || peer.HasReportedDanger) && peer.StrandedCount > 0
+		return (peer.State == StateDanger || peer.IsAlerted || peer.HasReportedDanger) && !peer.IsReachable && peer.StrandedCount > 0
 	})
 	return reportCount(count, "unreachable peer", health.LevelFailed, "evacuation_blocked",
 		"documents remain on %s in danger",
@@ -173,7 +173,7 @@ func findEvacuations(s *Survey) health.Finding {
 
 func findStrandedDocuments(s *Survey) health.Finding {
 	return reportCount(s.Status.StrandedCount, "document", health.LevelWarning, "documents_stranded",
-		"%s stranded: the holder does not answer, and may only be switched off",
+		"%s stranded: the holder does not answer, and may only be switched off, or its disk fails reads",
 		"wait, or have the holders switched on. 'custody ls --stranded' lists the documents and their holders")
 }
 

@@ -1,11 +1,14 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"custody/internal/access/profile"
 	"custody/internal/base/fsutil"
@@ -17,6 +20,8 @@ const (
 	DefaultListenAddress = ":7100"
 	// minUploadRate is the lowest limit at which a few concurrent streams do not time out.
 	minUploadRate units.Rate = 64e3 / 8
+	// minStorageSize refuses a limit whose unit was left out, such as 10 for 10 GB.
+	minStorageSize units.Size = 100e3
 )
 
 // Config holds the settings of peer.toml.
@@ -53,8 +58,8 @@ func (c Config) Validate() error {
 	if _, _, isValid := splitAddress(c.Metrics); c.Metrics != "" && !isValid {
 		return fmt.Errorf("metrics is %q, expected HOST:PORT", c.Metrics)
 	}
-	if c.MaxStorage < 0 {
-		return fmt.Errorf("max_storage is %d, expected a size such as '10 GB', or 0", c.MaxStorage)
+	if c.MaxStorage != 0 && c.MaxStorage < minStorageSize {
+		return fmt.Errorf("max_storage is %d bytes, expected at least %s with a unit, such as '10 GB', or 0", c.MaxStorage, minStorageSize)
 	}
 	if c.MaxUpload != 0 && c.MaxUpload < minUploadRate {
 		return fmt.Errorf("max_upload is %d bytes per second, expected at least '%s', or 0", c.MaxUpload, minUploadRate)
@@ -71,7 +76,7 @@ func splitAddress(address string) (host string, port uint64, isValid bool) {
 	if err == nil {
 		port, err = strconv.ParseUint(portText, 10, 16)
 	}
-	return host, port, err == nil
+	return host, port, err == nil && !strings.ContainsFunc(host, unicode.IsSpace)
 }
 
 // ReadConfig reads peer.toml.
@@ -82,13 +87,25 @@ func (d *Directory) ReadConfig() (Config, error) {
 		return Config{}, err
 	}
 	file := configFile{Config: Config{Listen: DefaultListenAddress}}
-	if err = profile.DecodeTOML(text, formatVersion, &file); err == nil {
-		err = file.Validate()
+	if err := profile.DecodeTOML(text, formatVersion, &file); err != nil {
+		return Config{}, fmt.Errorf("%s: %w; settings are written like max_storage = '10 GB', listen = ':7100' and disable_port_mapping = true", path, err)
 	}
-	if err != nil {
+	if err := cmp.Or(checkRateUnit(text), file.Validate()); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return file.Config, nil
+}
+
+// checkRateUnit refuses a max_upload that is a TOML integer, which the decoder would take for bytes per second.
+func checkRateUnit(text []byte) error {
+	var values map[string]any
+	err := profile.DecodeTOML(text, formatVersion, &values)
+	for key, value := range values {
+		if number, isInteger := value.(int64); isInteger && number != 0 && strings.EqualFold(key, "max_upload") {
+			return fmt.Errorf("max_upload is %d without a unit, expected bits as in '20 Mbit/s', or bytes as in '2.5 MB/s'", number)
+		}
+	}
+	return err
 }
 
 // WriteConfig durably replaces peer.toml.
