@@ -1,8 +1,11 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +20,7 @@ import (
 	"custody/test/testcluster"
 )
 
-// expectAgreedDamage compares the lost and stranded documents of status, audit and ls --stranded.
+// expectAgreedDamage compares the lost and stranded documents of status, audit, ls --stranded and /metrics.
 func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount int64) {
 	const strandedCount int64 = 0
 	t.Helper()
@@ -28,6 +31,31 @@ func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount in
 	if expected := []int64{lostCount, strandedCount, lostCount, strandedCount, lostCount + strandedCount}; !slices.Equal(actual, expected) {
 		t.Errorf("lost and stranded by status, by audit, and their sum by ls are %v, expected %v", actual, expected)
 	}
+	expectOutputText(t, scrapeArchiveMetrics(t, cluster),
+		fmt.Sprintf("\ncustody_archive_lost_documents %d\n", lostCount), fmt.Sprintf("\ncustody_archive_stranded_documents %d\n", strandedCount))
+}
+
+// scrapeArchiveMetrics returns /metrics of a new dashboard.
+func scrapeArchiveMetrics(t *testing.T, cluster *testcluster.Cluster) (metrics string) {
+	t.Helper()
+	url, kill := startHTTPServer(t, "dashboard", "--profile", cluster.GetAdminProfilePath())
+	defer kill()
+	url, token, _ := strings.Cut(url, "/#token=")
+	cluster.WaitUntil("the first survey has ended", func(ctx context.Context) error {
+		request := testassert.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if metrics = string(body); response.StatusCode != http.StatusOK {
+			return errors.New(metrics)
+		}
+		return err
+	})
+	return metrics
 }
 
 func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
@@ -73,6 +101,7 @@ func TestStatusCountsACopyWithAReadErrorUntilItIsReadable(t *testing.T) {
 		t.Errorf("audit counts %d stranded documents, ls %d, and status %d and %d lost ones, expected 3 and none",
 			audit.StrandedCount, listedCount, status.StrandedCount, status.LostCount)
 	}
+	expectOutputText(t, scrapeArchiveMetrics(t, cluster), "\ncustody_archive_stranded_documents 3\n", "\ncustody_archive_lost_documents 0\n")
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderReadsCopy))
 	cluster.WaitForSurvey("no document is stranded", func(survey *admin.Survey) bool { return survey.Status.StrandedCount == 0 })
 }

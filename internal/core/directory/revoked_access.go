@@ -28,6 +28,9 @@ func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Mess
 	if denial := protocol.Authorize(caller, body); denial != nil {
 		return denial
 	}
+	if namesKeptVersions(body) && caller.Role&(protocol.RolePeer|protocol.RoleAdministrator) == 0 {
+		return protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit a query of kept versions", caller.Role, caller.ID)
+	}
 	switch body := body.(type) {
 	case *protocol.CheckCopies:
 		return nil
@@ -36,6 +39,17 @@ func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Mess
 	default:
 		return t.AuthorizeTransfer(caller, t.GetSalvage(caller.ID).Receiver)
 	}
+}
+
+// namesKeptVersions reports whether body asks for versions that a recovery has kept, which may be deleted or refused ones.
+func namesKeptVersions(body protocol.Message) bool {
+	switch body := body.(type) {
+	case *protocol.ListRecords:
+		return body.ListsKept
+	case *protocol.ConfirmRead:
+		return body.KeptVersion != 0
+	}
+	return false
 }
 
 // MayProxyRevoked reports whether proxy may pass body on in the name of a revoked peer. A witness cannot
