@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -139,4 +140,16 @@ func TestRevokedPeerKeepsBytesWhoseLabelsReadAsZeros(t *testing.T) {
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), make([]byte, len(labels)), 0o600))
 	cluster.StartPeer(holder)
 	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "15s").ExpectExitCode(4)
+}
+
+func TestDiscardErasesUnlabelledBytesThatNoGroupCanJudge(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	peer := listNonWitnesses(cluster)[0]
+	killEachPeer(append(cluster.GetWitnesses(0), peer))
+	// A kill during the first transfer leaves these bytes.
+	testassert.RequireNoError(t, os.WriteFile(filepath.Join(filepath.Dir(getLabelsPath(peer)), "objects.v1"), bytes.Repeat([]byte{1}, 1<<16), 0o600))
+	cluster.StartPeer(peer)
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "danger", "--wait", "--timeout", "25s").ExpectExitCode(4).Stderr, "without a label", "--discard-damaged")
+	expectOutputText(t, runOnPeerDirectory(cluster, peer, "danger", "--discard-damaged").ExpectExitCode(0).Stdout, "Erasing encrypted bytes", "SAFE")
 }

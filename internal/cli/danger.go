@@ -26,7 +26,7 @@ With --wait, the exit code is 0 once the disk holds nothing, 1 if only missing o
 remain, and 4 at --timeout. Without --timeout it is also 4 if the peer is not running.
 
 --discard-damaged implies --wait. Once everything else has left, it lists and erases what can be neither sent
-nor judged: missing and corrupt documents, damaged labels, and copies that a rebuilt group does not know.`,
+nor judged: missing and corrupt documents, damaged labels, bytes without a label, and copies that a rebuilt group does not know.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDanger(command.Context(), app, &options) },
 	}

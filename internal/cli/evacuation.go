@@ -25,6 +25,8 @@ const (
 	peerStartTimeout = 3 * time.Second
 	// readErrorTimeout is how long the command waits for a disk that returns I/O errors to recover.
 	readErrorTimeout = 20 * time.Second
+	// unlabelledBytesTimeout is how long the command waits for the witnesses to name the documents that such bytes may belong to.
+	unlabelledBytesTimeout = 15 * time.Second
 
 	unlabelledBytesText = "encrypted bytes without a label"
 	keepRunningHints    = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
@@ -71,6 +73,7 @@ type evacuation struct {
 
 	discardsDamaged bool
 	readErrorSince  time.Time       // Zero unless the obstacle is a read error.
+	unlabelledSince time.Time       // Zero unless the disk has unlabelled bytes and no copy.
 	listedLines     map[string]bool // What listDamage has printed.
 
 	lastMessage     string
@@ -126,7 +129,8 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 		// The last sample is not cut short, so that it describes the peer and not the timeout.
 		progress, err := e.monitor.GetProgress(context.WithoutCancel(ctx))
 		isDamageFinal := e.trackReadErrors(progress) && progress.HasOnlyDamagedCopies()
-		if err == nil && e.discardsDamaged && progress.State != protocol.PeerActive && (isDamageFinal || progress.Obstacle == volunteer.ObstacleStopped) {
+		isDiscardDue := e.trackUnlabelledBytes(progress) || isDamageFinal || progress.Obstacle == volunteer.ObstacleStopped
+		if err == nil && e.discardsDamaged && progress.State != protocol.PeerActive && isDiscardDue {
 			err = volunteer.DiscardDamaged(context.WithoutCancel(ctx), e.directory, progress, e.listDiscarded)
 		}
 		if progress.IsRunning {
@@ -163,6 +167,20 @@ func (e *evacuation) trackReadErrors(progress volunteer.Progress) bool {
 		e.readErrorSince = time.Now()
 	}
 	return time.Since(e.readErrorSince) > readErrorTimeout
+}
+
+// trackUnlabelledBytes reports whether a running peer has had only unlabelled bytes for unlabelledBytesTimeout.
+func (e *evacuation) trackUnlabelledBytes(progress volunteer.Progress) bool {
+	if !progress.IsRunning || !progress.HasUnlabelledBytes || progress.CopyCount+progress.DamagedLabelCount > 0 {
+		e.unlabelledSince = time.Time{}
+	} else if e.unlabelledSince.IsZero() {
+		e.unlabelledSince = time.Now()
+	}
+	return e.areUnlabelledBytesOverdue()
+}
+
+func (e *evacuation) areUnlabelledBytesOverdue() bool {
+	return !e.unlabelledSince.IsZero() && time.Since(e.unlabelledSince) > unlabelledBytesTimeout
 }
 
 // isComplete waits for a departing peer to exit, because only then have the others learned that it has left.
@@ -284,6 +302,11 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return fmt.Sprintf("The disk refuses writes (%s). Free space, or repair the disk; the peer keeps trying.", progress.WriteError)
 	case progress.Obstacle == volunteer.ObstacleReadError:
 		return "The disk returns read errors. Check it and its cable; the peer keeps trying."
+	case progress.HasUnlabelledBytes && (progress.IsRevoked || e.areUnlabelledBytesOverdue()):
+		return fmt.Sprintf("These bytes have no key, and are usually the rest of an interrupted transfer. Only the witnesses can rule out a document, "+
+			"but a group does not answer, or this peer is revoked. To erase the bytes anyway, run `%s`.", e.flag.formatCommand("danger --discard-damaged"))
+	case progress.HasUnlabelledBytes:
+		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."
 	case progress.Obstacle == volunteer.ObstacleRevoked:
 		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", e.directory.Identity.ID)
 	case progress.Obstacle == volunteer.ObstacleUndecided:
@@ -302,8 +325,6 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return "The disk is empty, but other peers have not confirmed that this one leaves. Check the internet connection; the peer keeps trying."
 	case progress.IsEmpty:
 		return "The other peers are being told that this one has left."
-	case progress.HasUnlabelledBytes:
-		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."
 	case progress.CopyCount == len(progress.Damaged):
 		return "Other peers are taking over the witness logs. That usually takes seconds, if enough peers are available."
 	}

@@ -20,6 +20,9 @@ const (
 // startNotificationDelay is how long after its first connection a peer expects each group to have named the copies that it lists there.
 const startNotificationDelay = 10 * time.Second
 
+// maxStartQueryCount bounds the concurrent queries of a peer that must hear from every group.
+const maxStartQueryCount = 32
+
 // damageState follows the copies and labels that the disk could not read.
 type damageState struct {
 	record     DamageRecord
@@ -59,14 +62,21 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 // hasFoundLabels tells that the disk had copies at the start.
 func (h *Holder) awaitNotifications(groups []protocol.GroupID, hasFoundLabels bool) {
 	if len(groups) > 0 {
-		routing.Call(h.router, groups[0], &protocol.CheckCopies{}, h.router.ScaleTimeout(groups[0], queryTimeout), func(_ *protocol.CopyStatuses, err error) {
-			// No group notifies a revoked peer, so one that found no label at all keeps its bytes.
-			if err == nil && (hasFoundLabels || !h.table.IsRevoked(h.reactor.Self)) {
-				h.awaitNotifications(groups[1:], hasFoundLabels)
-			} else {
-				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(groups, hasFoundLabels) })
-			}
-		})
+		queried := groups[:min(len(groups), maxStartQueryCount)]
+		remaining, pendingCount, hasFailed := slices.Clone(groups[len(queried):]), len(queried), false
+		for _, id := range queried {
+			routing.Call(h.router, id, &protocol.CheckCopies{}, h.router.ScaleTimeout(id, queryTimeout), func(_ *protocol.CopyStatuses, err error) {
+				// No group notifies a revoked peer, so one that found no label at all keeps its bytes.
+				if err != nil || !hasFoundLabels && h.table.IsRevoked(h.reactor.Self) {
+					remaining, hasFailed = append(remaining, id), true
+				}
+				if pendingCount--; pendingCount == 0 && hasFailed {
+					h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(remaining, hasFoundLabels) })
+				} else if pendingCount == 0 {
+					h.awaitNotifications(remaining, hasFoundLabels)
+				}
+			})
+		}
 		return
 	}
 	h.reactor.RunAfter(startNotificationDelay, func() {
