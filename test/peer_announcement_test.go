@@ -128,7 +128,9 @@ func TestCopiedDataDirectoryDoesNotStartBesideItsOriginal(t *testing.T) {
 	config := testassert.RequireValue(copied.ReadConfig())
 	config.Listen = testassert.RequireValue(cluster.AllocateHost()).Listen.String()
 	testassert.RequireNoError(t, copied.WriteConfig(config))
-	expectRefusedStart(t, cluster, copied.Path, duplicateCause)
+	if output := expectRefusedStart(t, cluster, copied.Path, duplicateCause); output.Stdout != "" {
+		t.Errorf("the copy printed %q, expected it not to become ready", output.Stdout)
+	}
 }
 
 func TestDuplicatesThatCannotReachEachOtherMeetAtARelay(t *testing.T) {

@@ -31,16 +31,14 @@ func joinWithInvitation(t *testing.T, cluster *testcluster.Cluster, invitation a
 
 const duplicateCause = "is already running on another machine"
 
-func expectRefusedStart(t *testing.T, cluster *testcluster.Cluster, dataDirectory, cause string) {
+func expectRefusedStart(t *testing.T, cluster *testcluster.Cluster, dataDirectory, cause string) testcluster.Output {
 	t.Helper()
 	command := cluster.NewCommand("peer", "--data-dir", dataDirectory)
 	testassert.RequireNoError(t, command.Start())
 	defer time.AfterFunc(testcluster.Timeout, func() { _ = command.Process.Kill() }).Stop()
 	output := command.WaitForOutput().ExpectExitCode(1)
 	expectOutputText(t, output.Stderr, cause)
-	if output.Stdout != "" {
-		t.Errorf("the peer printed %q, expected it not to become ready", output.Stdout)
-	}
+	return output
 }
 
 func TestSecondPeerOfOneInvitationStops(t *testing.T) {

@@ -67,7 +67,7 @@ func (a *stateAnnouncer) runRound(announcement *stateAnnouncement, roundCount in
 	r, recipients := a.peer.host.Reactor, a.chooseRecipients(roundCount > 0)
 	pendingCount := len(recipients) + 1
 	finishCall := func() {
-		if pendingCount--; pendingCount == 0 && !(announcement == a.current && len(announcement.confirmers) >= stateConfirmationCount) {
+		if pendingCount--; pendingCount == 0 && len(announcement.confirmers) < stateConfirmationCount {
 			r.RunAfter(r.AddJitter(announcementBackoff.GetDelay(roundCount)), func() { a.runRound(announcement, roundCount+1) })
 		}
 	}
