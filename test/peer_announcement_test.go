@@ -173,3 +173,14 @@ func TestHostAndDevSkipAPeerThatHasLeft(t *testing.T) {
 	startLauncherCommand(t, dev...)()
 	startLauncherCommand(t, "host", "--dir", string(layout), "--", "--stop-timeout", "0s")()
 }
+
+func TestDefaultDomainFollowsThePublicAddress(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(cluster *testcluster.Cluster) {
+		peer := joinWithInvitation(t, cluster, inviteProfile(t, cluster, "peer"))
+		testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(cluster.AllocateHome(homenet.Spec{}))))
+		cluster.StartPeer(peer)
+		expected := peer.Host.Home.PublicAddress.String()
+		waitForListedPeer(cluster, peer, "the domain is "+expected, func(row admin.Peer) bool { return row.Domain == expected })
+	})
+}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"strconv"
@@ -41,6 +42,14 @@ func chooseDefaultDomain(address string, table *directory.Table, self protocol.P
 	}
 	host, _, _ := net.SplitHostPort(address)
 	return host
+}
+
+// updateDefaultDomain makes the domain follow the announced address, unless the invitation has one. It must be called inside an event.
+func (p *Peer) updateDefaultDomain() {
+	self := p.node.Gossip.GetSelf()
+	if domain := cmp.Or(p.disk.Invitation.Domain, chooseDefaultDomain(self.Address, p.table, p.GetID())); domain != self.Domain {
+		p.node.Gossip.UpdateSelf(func(record *protocol.PeerRecord) { record.Domain = domain })
+	}
 }
 
 // findSourceHost returns the local IP address from which known peers are reached.

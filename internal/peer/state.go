@@ -85,6 +85,7 @@ func (p *Peer) finishDeparture() {
 func (p *Peer) handleDirectoryChange(change directory.Change) {
 	if change.Kind == directory.ChangeOrder || change.Kind == directory.ChangePeer && change.Peer == p.GetID() {
 		p.logEvacuation()
+		p.host.Reactor.Defer(p.updateDefaultDomain)
 	}
 }
 
