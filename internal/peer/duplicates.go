@@ -57,7 +57,7 @@ func getOwnRecord(table *directory.Table, id protocol.PeerID) *protocol.OwnRecor
 	return own
 }
 
-// fetchOwnRecord returns the first reply of the invitation's contacts, or a zero value.
+// fetchOwnRecord returns the first record that a contact of the invitation has, or a zero value. Gossip may not have reached each contact.
 func (p *Peer) fetchOwnRecord() *protocol.OwnRecord {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
@@ -71,7 +71,7 @@ func (p *Peer) fetchOwnRecord() *protocol.OwnRecord {
 		})
 	}
 	for range contacts {
-		if reply := <-replies; reply != nil {
+		if reply := <-replies; reply != nil && reply.Record.ID != 0 {
 			return reply
 		}
 	}
