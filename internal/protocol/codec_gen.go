@@ -367,6 +367,76 @@ func (z *AnnounceRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AppliedWrite) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Request)[:])
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AppliedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Request)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AppliedWrite) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z AttachRelay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -1400,8 +1470,8 @@ func (z *CopyNotification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 3
@@ -1426,6 +1496,10 @@ func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasUnsavedFences)
 	o = msgp.AppendBool(o, z.HasDamagedLabels)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnmergedGroups)))
+	for za0003 := range z.UnmergedGroups {
+		o = msgp.AppendUint32(o, uint32(z.UnmergedGroups[za0003]))
+	}
 	return
 }
 
@@ -1550,6 +1624,31 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnmergedGroups")
+			return
+		}
+		if cap(z.UnmergedGroups) >= int(zb0006) {
+			z.UnmergedGroups = (z.UnmergedGroups)[:zb0006]
+		} else {
+			z.UnmergedGroups = make([]GroupID, zb0006)
+		}
+		for za0003 := range z.UnmergedGroups {
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnmergedGroups", za0003)
+					return
+				}
+				z.UnmergedGroups[za0003] = GroupID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1568,7 +1667,7 @@ func (z *CopyPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	}
-	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.UnmergedGroups) * (msgp.Uint32Size))
 	return
 }
 
@@ -4123,8 +4222,8 @@ func (z *GroupResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o, err = z.Replicas[za0001].MarshalMsg(o)
@@ -4142,6 +4241,7 @@ func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.SupportsKeptVersions)
+	o = msgp.AppendBool(o, z.SupportsExtendedEvidence)
 	return
 }
 
@@ -4204,6 +4304,14 @@ func (z *GroupStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsExtendedEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsExtendedEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4226,7 +4334,7 @@ func (z *GroupStates) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -5352,8 +5460,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 38
+	o = append(o, 0xdc, 0x0, 0x26)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -5468,6 +5576,29 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.AcceptedLossCount)
 	o = msgp.AppendBool(o, z.ConfirmsAbsence)
 	o = msgp.AppendUint64(o, uint64(z.UnprovenBelow))
+	o = msgp.AppendBool(o, z.HasExtendedEvidence)
+	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0015 := range z.Logs {
+		o, err = z.Logs[za0015].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0015)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DoubtedVersions)))
+	for za0016 := range z.DoubtedVersions {
+		o, err = z.DoubtedVersions[za0016].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DoubtedVersions", za0016)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+	for za0017 := range z.Forks {
+		o = msgp.AppendUint64(o, uint64(z.Forks[za0017]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.UncomparedBelow))
 	return
 }
 
@@ -5979,6 +6110,105 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasExtendedEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasExtendedEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedGeneration")
+				return
+			}
+			z.ReplacedGeneration = Generation(zb0028)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0029 uint32
+		zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs")
+			return
+		}
+		if cap(z.Logs) >= int(zb0029) {
+			z.Logs = (z.Logs)[:zb0029]
+		} else {
+			z.Logs = make([]LogSummary, zb0029)
+		}
+		for za0015 := range z.Logs {
+			bts, err = z.Logs[za0015].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs", za0015)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0030 uint32
+		zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DoubtedVersions")
+			return
+		}
+		if cap(z.DoubtedVersions) >= int(zb0030) {
+			z.DoubtedVersions = (z.DoubtedVersions)[:zb0030]
+		} else {
+			z.DoubtedVersions = make([]CopyRef, zb0030)
+		}
+		for za0016 := range z.DoubtedVersions {
+			bts, err = z.DoubtedVersions[za0016].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DoubtedVersions", za0016)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0031 uint32
+		zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks")
+			return
+		}
+		if cap(z.Forks) >= int(zb0031) {
+			z.Forks = (z.Forks)[:zb0031]
+		} else {
+			z.Forks = make([]Position, zb0031)
+		}
+		for za0017 := range z.Forks {
+			{
+				var zb0032 uint64
+				zb0032, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forks", za0017)
+					return
+				}
+				z.Forks[za0017] = Position(zb0032)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0033 uint64
+			zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncomparedBelow")
+				return
+			}
+			z.UncomparedBelow = Version(zb0033)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6029,7 +6259,15 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0013 := range z.KeptVersions {
 		s += 1 + z.KeptVersions[za0013].Record.Msgsize() + msgp.Uint8Size
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0015 := range z.Logs {
+		s += z.Logs[za0015].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0016 := range z.DoubtedVersions {
+		s += z.DoubtedVersions[za0016].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Forks) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -6691,6 +6929,72 @@ func (z *LogEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LogSummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Applied))
+	o = msgp.AppendUint64(o, z.LastTerm)
+	o = msgp.AppendUint64(o, z.LastIndex)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied")
+				return
+			}
+			z.Applied = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LogSummary) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z MajorityDelay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -6855,8 +7159,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -6881,6 +7185,43 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.WithheldBelow))
 	o = msgp.AppendUint64(o, uint64(z.UnprovenBelow))
 	o = msgp.AppendBool(o, z.KeepsVersions)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0005 := range z.Logs {
+		o, err = z.Logs[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+	for za0006 := range z.Forks {
+		o = msgp.AppendUint64(o, uint64(z.Forks[za0006]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.UncomparedBelow))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Histories)))
+	for za0007 := range z.Histories {
+		o, err = z.Histories[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Histories", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+	for za0008 := range z.Outcomes {
+		o, err = z.Outcomes[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes", za0008)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyOutcomes)))
+	for za0009 := range z.KeyOutcomes {
+		o, err = z.KeyOutcomes[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyOutcomes", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -7015,6 +7356,127 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs")
+			return
+		}
+		if cap(z.Logs) >= int(zb0008) {
+			z.Logs = (z.Logs)[:zb0008]
+		} else {
+			z.Logs = make([]LogSummary, zb0008)
+		}
+		for za0005 := range z.Logs {
+			bts, err = z.Logs[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks")
+			return
+		}
+		if cap(z.Forks) >= int(zb0009) {
+			z.Forks = (z.Forks)[:zb0009]
+		} else {
+			z.Forks = make([]Position, zb0009)
+		}
+		for za0006 := range z.Forks {
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forks", za0006)
+					return
+				}
+				z.Forks[za0006] = Position(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncomparedBelow")
+				return
+			}
+			z.UncomparedBelow = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Histories")
+			return
+		}
+		if cap(z.Histories) >= int(zb0012) {
+			z.Histories = (z.Histories)[:zb0012]
+		} else {
+			z.Histories = make([]WriteHistory, zb0012)
+		}
+		for za0007 := range z.Histories {
+			bts, err = z.Histories[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Histories", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes")
+			return
+		}
+		if cap(z.Outcomes) >= int(zb0013) {
+			z.Outcomes = (z.Outcomes)[:zb0013]
+		} else {
+			z.Outcomes = make([]RequestOutcome, zb0013)
+		}
+		for za0008 := range z.Outcomes {
+			bts, err = z.Outcomes[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcomes", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyOutcomes")
+			return
+		}
+		if cap(z.KeyOutcomes) >= int(zb0014) {
+			z.KeyOutcomes = (z.KeyOutcomes)[:zb0014]
+		} else {
+			z.KeyOutcomes = make([]RequestOutcome, zb0014)
+		}
+		for za0009 := range z.KeyOutcomes {
+			bts, err = z.KeyOutcomes[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyOutcomes", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7029,11 +7491,26 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MergeSurvivor) Msgsize() (s int) {
-	s = 1 + z.Witness.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	s = 3 + z.Witness.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Objects {
 		s += z.Objects[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RecoveryHorizons) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Logs {
+		s += z.Logs[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Forks) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0007 := range z.Histories {
+		s += z.Histories[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Outcomes {
+		s += z.Outcomes[za0008].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.KeyOutcomes {
+		s += z.KeyOutcomes[za0009].Msgsize()
+	}
 	return
 }
 
@@ -11839,10 +12316,11 @@ func (z *RenewCertificate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Count)
 	o = msgp.AppendBool(o, z.SupportsKeptVersions)
+	o = msgp.AppendBool(o, z.SupportsExtendedEvidence)
 	return
 }
 
@@ -11871,6 +12349,14 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SupportsExtendedEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupportsExtendedEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11885,7 +12371,7 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReplicaCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -13827,8 +14313,8 @@ func (z *StreamHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -13854,6 +14340,10 @@ func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Limits")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DoubtedVersions)))
+	for za0003 := range z.DoubtedVersions {
+		o = msgp.AppendUint64(o, uint64(z.DoubtedVersions[za0003]))
 	}
 	return
 }
@@ -13971,6 +14461,31 @@ func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DoubtedVersions")
+			return
+		}
+		if cap(z.DoubtedVersions) >= int(zb0008) {
+			z.DoubtedVersions = (z.DoubtedVersions)[:zb0008]
+		} else {
+			z.DoubtedVersions = make([]Version, zb0008)
+		}
+		for za0003 := range z.DoubtedVersions {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DoubtedVersions", za0003)
+					return
+				}
+				z.DoubtedVersions[za0003] = Version(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13989,7 +14504,7 @@ func (z *SurvivorObject) Msgsize() (s int) {
 	for za0002 := range z.KeptVersions {
 		s += 1 + z.KeptVersions[za0002].Record.Msgsize() + msgp.Uint8Size
 	}
-	s += z.Limits.Msgsize()
+	s += z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.DoubtedVersions) * (msgp.Uint64Size))
 	return
 }
 
@@ -15141,6 +15656,99 @@ func (z *WitnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WitnessRecord) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Writes {
+		s += z.Writes[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WriteHistory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Start))
+	o = msgp.AppendUint64(o, uint64(z.Applied))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
+	for za0001 := range z.Writes {
+		o, err = z.Writes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied")
+				return
+			}
+			z.Applied = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes")
+			return
+		}
+		if cap(z.Writes) >= int(zb0004) {
+			z.Writes = (z.Writes)[:zb0004]
+		} else {
+			z.Writes = make([]AppliedWrite, zb0004)
+		}
+		for za0001 := range z.Writes {
+			bts, err = z.Writes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WriteHistory) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}

@@ -134,6 +134,8 @@ type CopyPage struct {
 	HasUnsavedFences bool
 	// HasDamagedLabels means that the disk may have further copies, which the volunteer has not given up.
 	HasDamagedLabels bool
+	// UnmergedGroups are those of which the peer still has a ledger from before the generation of their fence.
+	UnmergedGroups []GroupID
 }
 
 // VerifyCopies asks which of at most MaxCopyRefCount copies are absent from a peer's disk.

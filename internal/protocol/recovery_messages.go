@@ -20,9 +20,10 @@ type PollGroups struct {
 
 // GroupStates has an element for each requested group of which the peer has a replica, or has granted a claim.
 type GroupStates struct {
-	Replicas             []ReplicaState
-	Claims               []GenerationClaim // The last one of each group.
-	SupportsKeptVersions bool              // As in ReplicaState.
+	Replicas                 []ReplicaState
+	Claims                   []GenerationClaim // The last one of each group.
+	SupportsKeptVersions     bool              // As in ReplicaState.
+	SupportsExtendedEvidence bool              // As in ReplicaCount.
 }
 
 // ClaimGenerations asks a peer to grant claims. The reply is ClaimGrants, once the grants are durable.
@@ -44,8 +45,8 @@ type SavedGenerations struct {
 	HasLostClaims bool              // As in ClaimGrants.
 }
 
-// MergeSurvivor adds one page of an awaited witness's ledger to the generation that has replaced its own. The reply is Done.
-// It is refused with CodeNotFound if Witness is not awaited, and with CodeSuperseded if it must start again at the first page.
+// MergeSurvivor adds one page of a witness's ledger to the generation that has replaced its own. The reply is Done.
+// It is refused with CodeNotFound if the group needs no such ledger, and with CodeSuperseded if it must start again at the first page.
 type MergeSurvivor struct {
 	Witness Member
 	// The page covers the IDs from Start on and below End. Start is zero in the first page, and End in the last.
@@ -58,6 +59,27 @@ type MergeSurvivor struct {
 	WithheldBelow    Version    // As in LedgerSnapshot.
 	UnprovenBelow    Version    // As in LedgerSnapshot.
 	KeepsVersions    bool       // The witness runs a release that lists displaced versions.
+
+	// A ledger without HasExtendedEvidence ignores the following fields.
+	Logs            []LogSummary // As in LedgerSnapshot.
+	Forks           []Position   // As in LedgerSnapshot.
+	UncomparedBelow Version      // As in LedgerSnapshot.
+	// Histories has one element for each of Logs, in the first page only. The outcomes, as in LedgerSnapshot, may span several pages.
+	Histories             []WriteHistory
+	Outcomes, KeyOutcomes []RequestOutcome
+}
+
+// WriteHistory lists every store and delete that a replica has applied in one generation, from Start through Applied.
+type WriteHistory struct {
+	Start, Applied Position
+	Writes         []AppliedWrite
+}
+
+// AppliedWrite identifies a RequestOutcome.
+type AppliedWrite struct {
+	Request  RequestID
+	Position Position
+	Transfer TransferID // Zero for a delete.
 }
 
 // SurvivorObject is what a surviving replica knows about one object.
@@ -67,6 +89,7 @@ type SurvivorObject struct {
 	UndecidedTransfers []TransferID
 	KeptVersions       []KnownVersion
 	Limits             VerdictLimits
+	DoubtedVersions    []Version // As in LedgerSnapshot.
 }
 
 // Verdict is what a rebuilt group may do with one version of an object. Of two verdicts the higher holds.

@@ -38,6 +38,22 @@ type LedgerSnapshot struct {
 	AcceptedLossCount int            // As in RecordProgress.
 	ConfirmsAbsence   bool           // As in RecordProgress.
 	UnprovenBelow     Version        // As in VerdictLimits, for every object.
+	// HasExtendedEvidence means that every member of the rebuilt group supports the following fields, undecided
+	// outcomes, and the merge of a witness that is not awaited. Without it they are zero.
+	HasExtendedEvidence bool
+	ReplacedGeneration  Generation   // The one that the latest recovery succeeds.
+	Logs                []LogSummary // One for each generation that had a survivor.
+	// DoubtedVersions are not served, because the freshest log of their generation refuses or ends them. Sorted, without transfers.
+	DoubtedVersions []CopyRef
+	// Forks are the positions from which two survivors' histories differ. No outcome of that generation is known from there on. Sorted.
+	Forks           []Position
+	UncomparedBelow Version // As UnprovenBelow, and also for the ledgers that are merged later.
+}
+
+// LogSummary describes the surviving logs of one generation.
+type LogSummary struct {
+	Applied             Position // The highest that is known to be committed.
+	LastTerm, LastIndex uint64   // Of the freshest log.
 }
 
 // VerdictLimits make the lower versions of one object VerdictWithheld.

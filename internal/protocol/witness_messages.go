@@ -145,6 +145,8 @@ type ProbeMembership struct {
 type ReplicaCount struct {
 	Count                int
 	SupportsKeptVersions bool // As in ReplicaState.
+	// SupportsExtendedEvidence means that the peer can replicate a ledger with LedgerSnapshot.HasExtendedEvidence.
+	SupportsExtendedEvidence bool
 }
 
 // CreateReplica makes a peer create an empty replica. The reply is Member.

@@ -38,8 +38,12 @@ var mutations = []mutation{
 		original: "r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit", replacement: "false",
 	},
 	{
-		name: "responsive survivor is not merged", file: "core/recovery/plan.go", tests: "CombinedRecoveryFaultSeeds",
-		original: "if other.peer != origin.peer &&", replacement: "if false &&",
+		name: "responsive survivor is not merged", file: "core/recovery/merge.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "\n\tsendPage(0)", replacement: "\n\treplica.DeleteSuperseded()",
+	},
+	{
+		name: "peer with an unmerged ledger counts as asked", file: "core/recovery/merge.go", tests: "NoPeerKnows",
+		original: "g.postponedPeers[member.Peer] = true", replacement: "_ = member",
 	},
 	{
 		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "SkipsANumber",
@@ -48,6 +52,26 @@ var mutations = []mutation{
 	{
 		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "CombinedRecoveryFaultSeeds",
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
+	},
+	{
+		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "PreconditionHasFailed",
+		original: "return code == protocol.CodePreconditionFailed || code == protocol.CodeDenied", replacement: "return code == protocol.CodeInternal",
+	},
+	{
+		name: "recovery forgets requests", file: "core/ledger/recovery.go", tests: "InterruptedRecoverySeeds",
+		original: "l.outcomes.horizon, l.keys.horizon = route.Position, route.Position", replacement: "l.outcomes = outcomeWindow{horizon: route.Position}",
+	},
+	{
+		name: "ledger under a new replica ID is dropped", file: "core/ledger/merge.go", tests: "InterruptedRecoverySeeds",
+		original: "s.isAwaited(page.Witness) || s.isExtended &&", replacement: "slices.Contains(s.awaitedWitnesses, page.Witness) || false &&",
+	},
+	{
+		name: "ledger of an unknown witness is dropped", file: "core/ledger/merge.go", tests: "NoPeerKnows",
+		original: "s.isExtended && s.isClosed", replacement: "false",
+	},
+	{
+		name: "merge waits for three voters", file: "core/witness/leadership.go", tests: "OnlySurvivors",
+		original: "!isMerge ||", replacement: "true || !isMerge ||",
 	},
 	{
 		name: "unconfirmed delete wipes", file: "core/ledger/recovery.go", tests: "TruncatedDelete",
@@ -83,7 +107,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "only the newest version is offered", file: "core/recovery/candidates.go", tests: "NoSecondAnswer",
-		original: "return left.label.Version == right.label.Version", replacement: "return true",
+		original: "return left.label.Version == right.label.Version && left.label.Digest == right.label.Digest", replacement: "return true",
 	},
 	{
 		name: "resumed peer answers before its check", file: "core/standing/monitor.go", tests: "ResumedLeaderAnswersNobody",
@@ -330,8 +354,8 @@ var mutations = []mutation{
 		original: "append(state.horizons, l.applied)", replacement: "state.horizons",
 	},
 	{
-		name: "unapplied delete ignored", file: "core/ledger/recovery.go", tests: "SurvivorHasNotApplied",
-		original: "l.applyUnconfirmedDelete(command)", replacement: "_ = command",
+		name: "unapplied delete ignored", file: "core/multiraft/superseded.go", tests: "SurvivorHasNotApplied",
+		original: "log.Entries = append(log.Entries, decoded)", replacement: "_ = decoded",
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
@@ -366,7 +390,7 @@ var mutations = []mutation{
 		original: "if !page.HasUnsavedFences {", replacement: "if true {",
 	},
 	{
-		name: "unapplied store hides its delete", file: "core/ledger/recovery.go", tests: "UnappliedStore",
+		name: "unapplied store hides its delete", file: "core/ledger/unconfirmed.go", tests: "UnappliedStore",
 		original: "index = max(index, since.GetIndex())", replacement: "",
 	},
 	{

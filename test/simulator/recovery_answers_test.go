@@ -119,7 +119,7 @@ func TestRecoveryKeepsUnappliedDeleteOfUnappliedStore(t *testing.T) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		_, followers := c.getRoles()
 		survivor := followers[0]
-		firstRecordIndex := len(survivor.disk.records)
+		firstRecordIndex, overwritten := len(survivor.disk.records), c.oracle.objects[c.objects[0]].record.Label.GetRef()
 		c.assertResult(c.storeFirstObject(), resultOK)
 		c.getHolder(c.objects[0]).crashPeer(false)
 		c.assertResult(c.deleteFirstObject(), resultOK)
@@ -129,6 +129,7 @@ func TestRecoveryKeepsUnappliedDeleteOfUnappliedStore(t *testing.T) {
 		c.endFaults()
 		c.requirePlan().requireFinish()
 		c.assertResult(c.readFirstObject(), resultNotFound)
+		c.assertTrue(isObsolete(c.oracle.groups[0].ledger, overwritten), "copy %+v is not obsolete, although the delete proves its successor committed", overwritten)
 	})
 }
 

@@ -34,7 +34,7 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 		request.Reply(&protocol.DirectoryDigests{})
 	})
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollGroups) {
-		request.Reply(&protocol.GroupStates{SupportsKeptVersions: true})
+		request.Reply(&protocol.GroupStates{SupportsExtendedEvidence: true})
 	})
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollReplica) { request.Reply(&protocol.ReplicaState{}) })
 	reactor.Handle(r, func(request reactor.Request, message *protocol.ClaimGenerations) {
@@ -43,7 +43,7 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 	reactor.Handle(r, func(request reactor.Request, message *protocol.RecoverGroup) {
 		route := protocol.Route{Group: message.Group, Position: protocol.NewPosition(message.Generation, 1), Members: []protocol.Member{{Peer: id, Replica: 1}}}
 		a.ledgers[route.Group] = ledger.New(protocol.Route{})
-		a.ledgers[route.Group].BeginGeneration(route, 0, nil)
+		a.ledgers[route.Group].BeginGeneration(route, 0, ledger.UnconfirmedLog{})
 		request.Reply(&route)
 	})
 	reactor.Handle(r, func(request reactor.Request, query *protocol.ListCopies) {

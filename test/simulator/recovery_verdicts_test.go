@@ -252,7 +252,7 @@ func TestRebuiltGroupHasOnlyUpgradedWitnesses(t *testing.T) {
 			})
 		}
 		reactor.Intercept(survivor.process.Reactor, func(request reactor.Request, _ *protocol.PollGroups, _ func(reactor.Request, *protocol.PollGroups)) {
-			request.Reply(&protocol.GroupStates{Replicas: []protocol.ReplicaState{*survivor.node.Witness.GetReplicaState(0)}, SupportsKeptVersions: !isOutdated[survivor]})
+			request.Reply(&protocol.GroupStates{Replicas: []protocol.ReplicaState{*survivor.node.Witness.GetReplicaState(0)}, SupportsExtendedEvidence: !isOutdated[survivor]})
 		})
 		run := c.startRecovery(survivor, recovery.Options{})
 		run.runThrough(recovery.StepBootstrap)

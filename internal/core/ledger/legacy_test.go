@@ -18,7 +18,7 @@ func TestGenerationOfTheEarlierReleaseReplaysWithItsRules(t *testing.T) {
 	f.deleteObject("deleted")
 	moved := f.prepareHandoff(peerB, 1, first, "a").Transfer
 	f.commitObjects(peerB, moved, "a")
-	pages := testassert.RequireValue(f.CreateMergePages(witness, nil))
+	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
 	f.Ledger = origin
 	f.beginGeneration()
 	f.recovery.kept = nil

@@ -9,7 +9,8 @@ import (
 )
 
 // A generation starts from one replica. Each other witness of the lost one may know of outcomes that this
-// replica missed, so the group awaits it, and stays closed until every such ledger is merged.
+// replica missed, so the group awaits it, and stays closed until every such ledger is merged. Until it
+// opens, it also merges the ledger of any other peer, such as a witness whose appointment no survivor knew.
 
 // mergePageSize is the size in bytes after which a MergeSurvivor takes no further object.
 const mergePageSize = 64 << 10
@@ -31,48 +32,97 @@ func (l *Ledger) AwaitWitnesses(witnesses []protocol.Member) {
 // IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version is gone.
 func (l *Ledger) IsAwaitingWitness() bool { return len(l.recovery.awaitedWitnesses) > 0 }
 
-func (s *mergeState) releaseWitnesses(released ...protocol.Member) {
-	s.awaitedWitnesses = slices.DeleteFunc(slices.Clone(s.awaitedWitnesses), func(member protocol.Member) bool { return slices.Contains(released, member) })
+// isSameWitness ignores the replica ID, because an interrupted recovery gives the ledger of its bootstrap member a new one.
+func (s *recoveryState) isSameWitness(left, right protocol.Member) bool {
+	return left == right || s.isExtended && left.Peer == right.Peer
 }
 
-func (s *mergeState) checkAwaited(witness protocol.Member) *protocol.Error {
-	if !slices.Contains(s.awaitedWitnesses, witness) {
-		return protocol.NewError(protocol.CodeNotFound, "replica %d of peer %s is not awaited", witness.Replica, witness.Peer)
+func (s *recoveryState) releaseWitnesses(released ...protocol.Member) {
+	for _, witness := range released {
+		s.awaitedWitnesses = slices.DeleteFunc(slices.Clone(s.awaitedWitnesses), func(member protocol.Member) bool { return s.isSameWitness(member, witness) })
 	}
-	return nil
 }
 
-// CreateMergePages returns the commands that merge this ledger into the next generation. deletes are as in BeginGeneration.
-func (l *Ledger) CreateMergePages(witness protocol.Member, deletes []*protocol.Delete) ([]*protocol.MergeSurvivor, error) {
-	converted, err := DecodeSnapshot(l.EncodeSnapshot())
-	if err != nil {
-		return nil, err
+func (s *recoveryState) isAwaited(witness protocol.Member) bool {
+	return slices.ContainsFunc(s.awaitedWitnesses, func(member protocol.Member) bool { return s.isSameWitness(member, witness) })
+}
+
+// checkMerge accepts a ledger that is not awaited only while the group is closed, because it could end a version
+// that an open group has served, and only if no finished recovery has superseded it.
+func (s *recoveryState) checkMerge(page *protocol.MergeSurvivor) *protocol.Error {
+	if s.isAwaited(page.Witness) || s.isExtended && s.isClosed && protocol.Version(getApplied(page)) >= s.withheldBelow {
+		return nil
 	}
-	generation := l.applied.GetGeneration()
-	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(generation+1, 0)}, generation, deletes)
+	return protocol.NewError(protocol.CodeNotFound, "replica %d of peer %s is not awaited", page.Witness.Replica, page.Witness.Peer)
+}
+
+func getApplied(page *protocol.MergeSurvivor) protocol.Position {
+	return slices.Max(append([]protocol.Position{0}, page.RecoveryHorizons...))
+}
+
+// MayBeInOtherHistory reports whether an obsolete copy may be current for a survivor whose ledger the first run of the recovery still awaits.
+func (l *Ledger) MayBeInOtherHistory(ref protocol.CopyRef) bool {
+	return l.IsAwaitingWitness() && len(l.recovery.askedPeers) == 0 && l.isInherited(protocol.Position(ref.Transfer))
+}
+
+// CreateMergePages returns the commands that merge this ledger into the next generation.
+func (l *Ledger) CreateMergePages(witness protocol.Member, log UnconfirmedLog) ([]*protocol.MergeSurvivor, error) {
+	converted, generation := l.cloneLedger(), l.applied.GetGeneration()
+	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(generation+1, 0)}, generation, log)
 	state := &converted.recovery
 	template := protocol.MergeSurvivor{
 		Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons,
 		WithheldBelow: state.withheldBelow, UnprovenBelow: state.unprovenBelow, KeepsVersions: true,
+		Logs: state.logs, Forks: state.forks, UncomparedBelow: state.uncomparedBelow,
 	}
-	page, pageSize := new(template), 0
-	pages := []*protocol.MergeSurvivor{page}
-	for _, known := range converted.listSurvivorObjects() {
-		if id := known.Record.Label.Object; pageSize >= mergePageSize {
-			page.End = id
-			page, pageSize = new(template), 0
-			page.Start, pages = id, append(pages, page)
-		}
+	builder := mergePageBuilder{template: template, pages: []*protocol.MergeSurvivor{new(template)}}
+	for _, log := range state.logs {
+		builder.pages[0].Histories = append(builder.pages[0].Histories, converted.outcomes.describeHistory(log.Applied))
+	}
+	// A page asserts that its range has no other object, and End cannot be zero before the last page.
+	// The outcomes therefore follow the object with ID zero, in pages whose range is empty.
+	objects, secondID := converted.listSurvivorObjects(), protocol.ObjectID{len(protocol.ObjectID{}) - 1: 1}
+	if len(objects) > 0 && objects[0].Record.Label.Object.IsLess(secondID) {
+		builder.pages[0].Objects, objects = []protocol.SurvivorObject{*objects[0]}, objects[1:]
+	}
+	for _, recorded := range converted.outcomes.ordered {
+		page := builder.reserveSpace(secondID, recorded.Msgsize())
+		page.Outcomes = append(page.Outcomes, *recorded)
+	}
+	for _, recorded := range converted.keys.ordered {
+		page := builder.reserveSpace(secondID, recorded.Msgsize())
+		page.KeyOutcomes = append(page.KeyOutcomes, *recorded)
+	}
+	for _, known := range objects {
 		encoded, err := known.MarshalMsg(nil)
 		if err != nil {
 			return nil, err
 		}
-		page.Objects, pageSize = append(page.Objects, *known), pageSize+len(encoded)
+		page := builder.reserveSpace(known.Record.Label.Object, len(encoded))
+		page.Objects = append(page.Objects, *known)
 	}
-	return pages, nil
+	return builder.pages, nil
 }
 
-// listSurvivorObjects returns every object that has a record, a kept version, a tombstone or an undecided copy, in ID order.
+type mergePageBuilder struct {
+	template     protocol.MergeSurvivor
+	pages        []*protocol.MergeSurvivor
+	lastPageSize int
+}
+
+// reserveSpace returns the page for size further bytes. If the last page is full, a new one starts at nextID.
+func (b *mergePageBuilder) reserveSpace(nextID protocol.ObjectID, size int) *protocol.MergeSurvivor {
+	page := b.pages[len(b.pages)-1]
+	if b.lastPageSize >= mergePageSize {
+		page.End = nextID
+		page, b.lastPageSize = new(b.template), 0
+		page.Start, b.pages = nextID, append(b.pages, page)
+	}
+	b.lastPageSize += size
+	return page
+}
+
+// listSurvivorObjects returns every object that has a record, a kept version, a tombstone, an undecided copy or a doubt, in ID order.
 func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 	objects := map[protocol.ObjectID]*protocol.SurvivorObject{}
 	getObject := func(id protocol.ObjectID) *protocol.SurvivorObject {
@@ -95,6 +145,11 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 		known.UndecidedTransfers = append(known.UndecidedTransfers, ref.Transfer)
 		slices.Sort(known.UndecidedTransfers)
 	}
+	for ref := range l.recovery.doubts {
+		known := getObject(ref.Object)
+		known.DoubtedVersions = append(known.DoubtedVersions, ref.Version)
+		slices.Sort(known.DoubtedVersions)
+	}
 	return slices.SortedFunc(maps.Values(objects), func(left, right *protocol.SurvivorObject) int {
 		return compareObjectIDs(left.Record.Label.Object, right.Record.Label.Object)
 	})
@@ -102,7 +157,7 @@ func (l *Ledger) listSurvivorObjects() []*protocol.SurvivorObject {
 
 func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*protocol.MergeSurvivor, *evidence)) protocol.Message {
 	state := &l.recovery
-	if refusal := state.checkAwaited(page.Witness); refusal != nil {
+	if refusal := state.checkMerge(page); refusal != nil {
 		return refusal
 	}
 	if page.Start != (protocol.ObjectID{}) && (state.mergingReplica != page.Witness.Replica || state.mergeCursor.IsLess(page.Start)) {
@@ -110,15 +165,34 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*
 	}
 	state.mergingReplica, state.mergeCursor = page.Witness.Replica, page.End
 	merged := decodeEvidence(page)
+	if state.isExtended {
+		l.mergeExtendedEvidence(page, &merged)
+	}
 	mergeObjects(page, &merged)
 	state.mergeExceptions(page, &merged)
 	if page.End == (protocol.ObjectID{}) {
 		state.base, state.horizons = max(state.base, merged.base), slices.Concat(state.horizons, merged.horizons)
 		state.withheldBelow, l.lastOutcome = max(state.withheldBelow, merged.withheldBelow), l.applied
 		state.unprovenBelow = max(state.unprovenBelow, merged.unprovenBelow)
+		for _, log := range merged.logs {
+			state.addLog(log)
+		}
 		state.releaseWitnesses(page.Witness)
 	}
 	return &protocol.Done{}
+}
+
+func (l *Ledger) mergeExtendedEvidence(page *protocol.MergeSurvivor, merged *evidence) {
+	state := &l.recovery
+	for _, history := range page.Histories {
+		l.compareHistories(history)
+	}
+	l.outcomes.addOutcomes(page.Outcomes)
+	l.keys.addOutcomes(page.KeyOutcomes)
+	state.addForks(page.Forks...)
+	state.uncomparedBelow = max(state.uncomparedBelow, page.UncomparedBelow)
+	merged.logs, merged.forks, merged.uncomparedBelow = page.Logs, state.forks, state.uncomparedBelow
+	state.mergeDoubts(page)
 }
 
 // decodeEvidence returns evidence that is valid for the objects in the range of page.
@@ -163,9 +237,13 @@ func listPageVersions(page *protocol.MergeSurvivor) versionsByObject {
 
 // mergeVersions adds the witness as a source of each object in the range of page that either ledger lists.
 func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged *evidence) {
-	versions, applied := listPageVersions(page), slices.Max(append([]protocol.Position{0}, merged.horizons...))
-	if protocol.Version(applied) < l.recovery.unprovenBelow {
-		merged.weakenEvidence(l.recovery.unprovenBelow, versions)
+	versions, applied := listPageVersions(page), getApplied(page)
+	firstProven := l.recovery.unprovenBelow
+	if !l.recovery.isAwaited(page.Witness) {
+		firstProven = max(firstProven, protocol.Version(protocol.NewPosition(l.recovery.replaced, 0)))
+	}
+	if protocol.Version(applied) < firstProven {
+		merged.weakenEvidence(firstProven, versions)
 	}
 	for _, known := range page.Objects {
 		if label := known.Record.Label; !page.KeepsVersions {
@@ -180,7 +258,10 @@ func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged *evidence) {
 	}
 	slices.SortFunc(ids, compareObjectIDs)
 	for _, id := range slices.Compact(ids) {
-		l.addSource(id, source{*merged, versions[id]})
+		own, added := l.getSource(id, l.findObject(id)), source{*merged, versions[id]}
+		l.recovery.limitSilence(own, added)
+		merged.limitSilence(added, own)
+		l.addSource(id, added)
 	}
 }
 

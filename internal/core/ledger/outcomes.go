@@ -31,7 +31,7 @@ func (w *outcomeWindow) recordOutcome(request protocol.RequestID, position proto
 	if len(w.ordered) == maxOutcomeCount {
 		oldest := w.ordered[0]
 		delete(w.byRequest, oldest.Request)
-		w.horizon, w.ordered = oldest.Position, w.ordered[1:]
+		w.horizon, w.ordered = max(w.horizon, oldest.Position), w.ordered[1:]
 	}
 	recorded := &protocol.RequestOutcome{Request: request, Position: position, Outcome: *outcome}
 	w.ordered, w.byRequest[request] = append(w.ordered, recorded), recorded
@@ -40,6 +40,9 @@ func (w *outcomeWindow) recordOutcome(request protocol.RequestID, position proto
 // findReply returns the reply to a request that has or may have taken effect, and nil for a new request.
 func (w *outcomeWindow) findReply(token protocol.WriteToken) protocol.Message {
 	if recorded := w.byRequest[token.Request]; recorded != nil {
+		if isUndecidedOutcome(&recorded.Outcome) {
+			return protocol.NewError(protocol.CodeOutcomeUnknown, "the request was in progress at position %d, when its group lost its majority", recorded.Position)
+		}
 		return &recorded.Outcome
 	}
 	if token.Since < w.horizon {

@@ -76,19 +76,25 @@ func (l *Ledger) getFirstUndecided() protocol.Position {
 
 // BeginGeneration turns the state of a surviving replica, or an empty ledger at position 0, into the first state of the generation
 // of route, which succeeds replaced. The survivor may lack committed entries, so each record is refused until Adopt confirms it.
-// deletes are those in the survivor's log that it does not know to be committed.
-func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generation, deletes []*protocol.Delete) {
-	state := &l.recovery
+func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generation, log UnconfirmedLog) {
+	state, projected := &l.recovery, l.projectLog(log)
+	l.cancelRefusedItems()
 	if !state.hasEvidence() {
 		state.evidence = newEvidence(l.getFirstUndecided())
 	}
 	state.isActive = true
 	l.upgradeRecovery()
 	state.retainsEvidence, state.horizons = false, append(state.horizons, l.applied)
+	if state.isExtended, state.replaced = true, replaced; l.applied != 0 {
+		state.addLog(protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.applied.GetIndex()})
+	}
+	inFlight := slices.Clone(l.transfers)
 	l.abandonTransfers()
-	for _, command := range deletes {
+	for _, command := range log.listDeletes() {
 		l.applyUnconfirmedDelete(command)
 	}
+	l.applyProjection(projected)
+	l.addUndecidedWrites(projected.Ledger, inFlight)
 	if l.applied != 0 && replaced > l.applied.GetGeneration() {
 		state.weakenEvidence(protocol.Version(protocol.NewPosition(replaced, 0)), state.kept)
 		state.mergeState = mergeState{}
@@ -100,7 +106,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	})
 	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 	l.applied, l.route, l.lastOutcome = route.Position, route, 0
-	l.outcomes, l.keys = outcomeWindow{horizon: route.Position}, outcomeWindow{horizon: route.Position}
+	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
 }
 
 // weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,
@@ -138,27 +144,6 @@ func (v versionsByObject) updateVersions(update func(*protocol.KnownVersion)) {
 	}
 }
 
-// GetProvenCommit returns the highest Raft index that the unapplied deletes in this replica's log prove to be committed.
-// A leader appends a delete only after it has applied the position in the delete's token.
-func (l *Ledger) GetProvenCommit(deletes []*protocol.Delete) (index uint64) {
-	for _, command := range deletes {
-		if since := command.Token.Since; since.GetGeneration() == l.applied.GetGeneration() {
-			index = max(index, since.GetIndex())
-		}
-	}
-	return index
-}
-
-// applyUnconfirmedDelete withholds the recorded version, and no later one. If the lost majority committed
-// the command, that version must not be served. If not, the client does not know its outcome, so it may seem to apply late.
-func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
-	target := l.findObject(command.Object)
-	if target == nil || l.outcomes.findReply(command.Token) != nil || l.checkPrecondition(command.Object, target, command.Precondition) != protocol.CodeOK {
-		return
-	}
-	l.withholdVersions(command.Object, target.Label.Version+1)
-}
-
 // CheckGeneration refuses a recovery command that was not prepared for this generation, or that would finish a closed one.
 // An earlier listing may lack copies that were made since, and name copies that were wiped since.
 // It also refuses a delete whose token is ahead of this ledger, on which GetProvenCommit relies.
@@ -170,7 +155,7 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
 	case *protocol.MergeSurvivor:
-		return cmp.Or(l.recovery.checkAwaited(command.Witness), l.checkUpgrade())
+		return cmp.Or(l.recovery.checkMerge(command), l.checkUpgrade())
 	case *protocol.DiscardVersions:
 		if !l.KeepsVersions() || l.recovery.isClosed {
 			return newInvalidError("group %d is closed or keeps no versions, expected an open, rebuilt group", l.route.Group)
@@ -219,6 +204,9 @@ func (l *Ledger) checkToken(token protocol.WriteToken) *protocol.Error {
 
 // IsRecovering reports whether some peer may hold a copy that the group has not been offered.
 func (l *Ledger) IsRecovering() bool { return l.recovery.isActive }
+
+// HasExtendedEvidence reports whether every member must support protocol.LedgerSnapshot.HasExtendedEvidence.
+func (l *Ledger) HasExtendedEvidence() bool { return l.recovery.isExtended }
 
 // isUnrecovered reports whether the ledger cannot vouch for an object. current is nil if it has no record.
 func (l *Ledger) isUnrecovered(id protocol.ObjectID, current *object) bool {
@@ -269,6 +257,7 @@ func (l *Ledger) finishRecovery() protocol.Message {
 	if state := &l.recovery; state.isActive {
 		*state = recoveryState{retainsEvidence: true, evidence: state.evidence, kept: state.kept}
 		state.withheldBelow = l.getFirstVersion()
+		clear(state.doubts)
 		state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VerdictWithheld) })
 	}
 	return &protocol.Done{}

@@ -7,14 +7,21 @@ import (
 	"custody/internal/protocol"
 )
 
+func newDeleteLog(deletes []*protocol.Delete) (log UnconfirmedLog) {
+	for _, command := range deletes {
+		log.Entries = append(log.Entries, protocol.LogEntry{Command: protocol.Operation{Message: command}})
+	}
+	return log
+}
+
 func (f *fixture) beginGeneration(deletes ...*protocol.Delete) {
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, f.GetApplied().GetGeneration(), deletes)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, f.GetApplied().GetGeneration(), newDeleteLog(deletes))
 }
 
 func (f *fixture) openGroup() { f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true}) }
 
 func newLabel(name string, transfer, version protocol.TransferID) protocol.Label {
-	return protocol.Label{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version)}
+	return protocol.Label{Object: getObjectID(name), Transfer: transfer, Version: protocol.Version(version), Digest: protocol.Digest(getDigest(name))}
 }
 
 func TestClosedGroupRefusesReadsAndWritesButRotates(t *testing.T) {

@@ -123,6 +123,11 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 			isComplete: snapshot.IsComplete, confirmsAbsence: snapshot.ConfirmsAbsence, acceptedLossCount: snapshot.AcceptedLossCount,
 		}
 		l.recovery.mergeState = mergeState{snapshot.AwaitedWitnesses, snapshot.MergingReplica, snapshot.MergeCursor}
+		l.recovery.isExtended, l.recovery.replaced, l.recovery.logs = snapshot.HasExtendedEvidence, snapshot.ReplacedGeneration, snapshot.Logs
+		l.recovery.forks, l.recovery.uncomparedBelow = snapshot.Forks, snapshot.UncomparedBelow
+		for _, ref := range snapshot.DoubtedVersions {
+			l.recovery.doubts[ref] = true
+		}
 		for _, ref := range snapshot.UndecidedCopies {
 			l.recovery.undecided[ref] = true
 		}

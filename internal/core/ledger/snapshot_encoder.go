@@ -93,9 +93,9 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		KeepsVersions: l.KeepsVersions(), KeptVersions: l.listKnownVersions(),
 		AwaitedPeers: l.recovery.awaitedPeers, ConfirmsAbsence: l.recovery.confirmsAbsence, AcceptedLossCount: l.recovery.acceptedLossCount,
 		AwaitedWitnesses: l.recovery.awaitedWitnesses, MergingReplica: l.recovery.mergingReplica, MergeCursor: l.recovery.mergeCursor,
-		UndecidedCopies: slices.SortedFunc(maps.Keys(l.recovery.undecided), func(left, right protocol.CopyRef) int {
-			return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), bytes.Compare(left.Object[:], right.Object[:]))
-		}),
+		UndecidedCopies: listSortedRefs(l.recovery.undecided), DoubtedVersions: listSortedRefs(l.recovery.doubts),
+		HasExtendedEvidence: l.recovery.isExtended, ReplacedGeneration: l.recovery.replaced, Logs: l.recovery.logs,
+		Forks: l.recovery.forks, UncomparedBelow: l.recovery.uncomparedBelow,
 	}
 	snapshot.Tombstones = slices.Collect(maps.Values(l.recovery.tombstones))
 	slices.SortFunc(snapshot.Tombstones, func(left, right protocol.Tombstone) int { return bytes.Compare(left.Object[:], right.Object[:]) })
@@ -103,4 +103,10 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		snapshot.Transfers = append(snapshot.Transfers, *pending)
 	}
 	return protocol.Encode(&snapshot)
+}
+
+func listSortedRefs(refs map[protocol.CopyRef]bool) []protocol.CopyRef {
+	return slices.SortedFunc(maps.Keys(refs), func(left, right protocol.CopyRef) int {
+		return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), compareObjectIDs(left.Object, right.Object), cmp.Compare(left.Version, right.Version))
+	})
 }

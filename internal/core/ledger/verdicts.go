@@ -15,12 +15,20 @@ type evidence struct {
 	horizons  []protocol.Position
 	undecided map[protocol.CopyRef]bool
 	// A committed write has ended every version of an object below the MinVersion of its tombstone.
-	tombstones                   map[protocol.ObjectID]protocol.Tombstone
-	withheldBelow, unprovenBelow protocol.Version // As in protocol.LedgerSnapshot.
+	tombstones map[protocol.ObjectID]protocol.Tombstone
+	// The remaining fields are as in protocol.LedgerSnapshot.
+	withheldBelow, unprovenBelow, uncomparedBelow protocol.Version
+	isExtended                                    bool
+	replaced                                      protocol.Generation
+	logs                                          []protocol.LogSummary
+	doubts                                        map[protocol.CopyRef]bool
+	forks                                         []protocol.Position
 }
 
 func newEvidence(base protocol.Position) evidence {
-	return evidence{base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Tombstone{}}
+	return evidence{
+		base: base, undecided: map[protocol.CopyRef]bool{}, tombstones: map[protocol.ObjectID]protocol.Tombstone{}, doubts: map[protocol.CopyRef]bool{},
+	}
 }
 
 // raiseTombstone keeps the higher value of each field.
@@ -35,6 +43,11 @@ func (e *evidence) raiseTombstone(id protocol.ObjectID, minVersion protocol.Vers
 // isDecided reports whether a surviving replica knew the outcome of a transfer for one object.
 func (e *evidence) isDecided(id protocol.ObjectID, transfer protocol.TransferID) bool {
 	position := protocol.Position(transfer)
+	if slices.ContainsFunc(e.forks, func(fork protocol.Position) bool {
+		return position.GetGeneration() == fork.GetGeneration() && position >= fork
+	}) {
+		return false
+	}
 	return position < e.base || !e.undecided[protocol.CopyRef{Object: id, Transfer: transfer}] &&
 		slices.ContainsFunc(e.horizons, func(horizon protocol.Position) bool {
 			return position.GetGeneration() == horizon.GetGeneration() && position <= horizon
@@ -67,7 +80,7 @@ func (s source) judgeVersion(id protocol.ObjectID, version protocol.Version) pro
 		return protocol.VerdictObsolete
 	case listed != nil:
 		return max(lowest, listed.Verdict)
-	case isDecided && version >= max(s.unprovenBelow, tombstone.Limits.UnprovenBelow):
+	case isDecided && version >= max(s.unprovenBelow, s.uncomparedBelow, tombstone.Limits.UnprovenBelow):
 		return protocol.VerdictObsolete
 	case isDecided || version < s.withheldBelow:
 		return protocol.VerdictWithheld
@@ -78,7 +91,7 @@ func (s source) judgeVersion(id protocol.ObjectID, version protocol.Version) pro
 
 // decideVersions is the only decision of a recovery, a merge, a salvage and the handoff of a kept copy. Each version
 // gets its highest verdict and its best copy, so neither the order nor a repetition of sources affects the result.
-// served is the highest candidate, or nil. kept has the other versions that the group must list, the highest first.
+// served is the highest candidate that is not doubted, or nil. kept has the other versions that the group must list, the highest first.
 func decideVersions(generation protocol.Generation, sources ...source) (served *protocol.Record, kept []protocol.KnownVersion) {
 	var copies []protocol.KnownVersion
 	for _, s := range sources {
@@ -96,11 +109,13 @@ func decideVersions(generation protocol.Generation, sources ...source) (served *
 				best.Record.Name, best.Record.Attributes = copies[0].Record.Name, copies[0].Record.Attributes
 			}
 		}
+		isDoubted := false
 		for _, s := range sources {
 			best.Verdict = max(best.Verdict, s.judgeVersion(label.Object, label.Version))
+			isDoubted = isDoubted || s.doubts[protocol.CopyRef{Object: label.Object, Version: label.Version}]
 		}
 		switch {
-		case best.Verdict == protocol.VerdictCandidate && served == nil:
+		case best.Verdict == protocol.VerdictCandidate && !isDoubted && served == nil:
 			served = &best.Record
 		case best.Verdict != protocol.VerdictObsolete || isDiscarded: // Only this list shows a discard.
 			kept = append(kept, best)

@@ -61,7 +61,7 @@ func (h toldHistory) listNextCommands() (commands []protocol.Command) {
 	}
 	if len(h.pending) < 2 {
 		for _, condition := range []protocol.Condition{protocol.ConditionNone, protocol.ConditionVersion} {
-			item := protocol.StoreItem{Object: id, Precondition: protocol.Precondition{Condition: condition}}
+			item := protocol.StoreItem{Object: id, Digest: protocol.Digest(getDigest(modelName)), Precondition: protocol.Precondition{Condition: condition}}
 			commands = append(commands, &protocol.PrepareStore{Token: token, Receiver: getReceiver(transfer), Items: []protocol.StoreItem{item}})
 		}
 	}
@@ -120,18 +120,20 @@ type finding struct {
 	version    protocol.Version
 	// The replica has an unapplied delete of deletedVersion, unless that is zero.
 	deletedVersion protocol.Version
-	rank           copyRank
-	addTo          func(*Ledger)
+	// refusedVersions has a bit for each pending store whose precondition fails at the end of the replica's log.
+	refusedVersions uint64
+	rank            copyRank
+	addTo           func(*Ledger)
 	// origin is the generation that starts from the replica, or nil.
 	origin *Ledger
 }
 
 // startGeneration awaits enough replicas for every merge and its repetition.
-func startGeneration(origin *Ledger, deletes ...*protocol.Delete) *Ledger {
+func startGeneration(origin *Ledger, log UnconfirmedLog) *Ledger {
 	replaced := origin.applied.GetGeneration()
-	origin.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, deletes)
+	origin.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, log)
 	for replica := range protocol.ReplicaID(*evidenceLimit + 1) {
-		origin.AwaitWitnesses([]protocol.Member{{Replica: replica + 1}})
+		origin.AwaitWitnesses([]protocol.Member{{Peer: protocol.PeerID(replica + 1), Replica: replica + 1}})
 	}
 	return origin
 }
@@ -141,16 +143,33 @@ func (h toldHistory) newReplicaFinding(t *testing.T, appliedCount int, deletes .
 	if len(deletes) > 0 {
 		deletedVersion = version
 	}
-	pages, err := survivor.CreateMergePages(protocol.Member{}, deletes)
+	log := newDeleteLog(deletes)
+	log.LastTerm = uint64(appliedCount) // A later leader has replaced the delete of a replica that has applied less.
+	pages, err := survivor.CreateMergePages(protocol.Member{}, log)
 	testassert.RequireNoError(t, err)
 	return finding{
 		description: fmt.Sprintf("replica with %d applied entries and %d deletes", appliedCount, len(deletes)),
-		entryCount:  appliedCount, version: version, deletedVersion: deletedVersion, origin: startGeneration(survivor, deletes...),
+		entryCount:  appliedCount, version: version, deletedVersion: deletedVersion, origin: startGeneration(survivor, log),
+		refusedVersions: h.findRefusedVersions(t, appliedCount, deletes),
 		addTo: func(l *Ledger) {
 			pages[0].Witness = l.recovery.awaitedWitnesses[0]
 			applyNext(l, witnessPeer, pages[0])
 		},
 	}
+}
+
+func (h toldHistory) findRefusedVersions(t *testing.T, appliedCount int, deletes []*protocol.Delete) (versions uint64) {
+	for _, label := range h.copies {
+		state := decodeLedger(t, h.snapshots[appliedCount])
+		for _, command := range deletes {
+			applyNext(state, writer, command)
+		}
+		reply := applyNext(state, getReceiver(label.Transfer), &protocol.Commit{Transfer: label.Transfer, IsVerified: true})
+		if outcome, isOutcome := reply.(*protocol.Outcome); isOutcome && outcome.Codes[0] == protocol.CodePreconditionFailed {
+			versions |= 1 << label.Version
+		}
+	}
+	return versions
 }
 
 func newCopyFinding(label protocol.Label, rank copyRank) finding {
@@ -190,7 +209,7 @@ type continuation struct {
 func (c continuation) applyTo(l *Ledger) {
 	applyNext(l, writer, &protocol.RecordProgress{OpensGroup: true, ConfirmsAbsence: true})
 	if id := getObjectID(modelName); c.writes {
-		applyNext(l, writer, &protocol.PrepareStore{Token: protocol.WriteToken{Since: l.applied}, Receiver: peerA, Items: []protocol.StoreItem{{Object: id}}})
+		applyNext(l, writer, &protocol.PrepareStore{Token: protocol.WriteToken{Request: protocol.RequestID{0, 1}, Since: l.applied}, Receiver: peerA, Items: []protocol.StoreItem{{Object: id}}})
 		applyNext(l, peerA, &protocol.Commit{Transfer: protocol.TransferID(l.applied), IsVerified: true})
 		applyNext(l, writer, &protocol.Delete{Token: protocol.WriteToken{Request: protocol.RequestID{1}, Since: l.applied}, Object: id})
 	}
@@ -201,7 +220,7 @@ func (c continuation) applyTo(l *Ledger) {
 	if c.missesGeneration {
 		replaced++
 	}
-	l.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, nil)
+	l.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, UnconfirmedLog{})
 }
 
 func (h toldHistory) listFindings(t *testing.T) (findings []finding) {
@@ -227,13 +246,18 @@ type recoveryResult struct {
 // getExpectedResult returns the result of the first recovery if next is nil.
 func (h toldHistory) getExpectedResult(findings []finding, next *continuation) (expected recoveryResult) {
 	knownCount, ranks := 0, map[protocol.Version]copyRank{}
+	var freshest finding
 	for _, found := range findings {
+		if found.entryCount > freshest.entryCount || found.entryCount == freshest.entryCount && found.deletedVersion != 0 {
+			freshest = found
+		}
 		knownCount, ranks[found.version] = max(knownCount, found.entryCount), max(ranks[found.version], found.rank)
 	}
 	for index, label := range h.copies {
 		rank, isFound := ranks[label.Version]
 		hasEnded := h.endCounts[index] <= knownCount
 		isWithheld := slices.ContainsFunc(findings, func(found finding) bool { return label.Version <= found.deletedVersion })
+		isWithheld = isWithheld || freshest.refusedVersions&(1<<label.Version) != 0
 		if next != nil {
 			recorded := h.getExpectedResult(findings, nil).recorded
 			isWithheld = isWithheld || hasEnded || next.writes || next.finishes && label.Version != recorded
@@ -315,7 +339,7 @@ func TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference(t *testing.T) {
 		}
 		findings := h.listFindings(t)
 		historyCount++
-		sequenceCount += h.checkSequences(t, startGeneration(New(protocol.Route{})), nil, findings)
+		sequenceCount += h.checkSequences(t, startGeneration(New(protocol.Route{}), UnconfirmedLog{}), nil, findings)
 		for _, found := range findings {
 			if found.origin != nil {
 				sequenceCount += h.checkSequences(t, found.origin, []finding{found}, findings)
@@ -341,7 +365,7 @@ func TestKeptVersionsKeepTheirVerdictsInAMerge(t *testing.T) {
 	adoptVersion("a", 40)
 	discard := &protocol.DiscardVersions{Versions: []protocol.CopyRef{newLabel("a", 0, 10).GetRef(), newLabel("a", 0, 30).GetRef()}}
 	f.expectCodes(f.applyCommand(writer, discard), protocol.CodeOK, protocol.CodeNotFound)
-	pages, err := f.CreateMergePages(witness, nil)
+	pages, err := f.CreateMergePages(witness, UnconfirmedLog{})
 	testassert.RequireNoError(t, err)
 
 	f.Ledger = outdated
@@ -361,10 +385,11 @@ func TestHandoffCarriesOneVersionOfAnObject(t *testing.T) {
 	for _, versions := range [][]protocol.TransferID{{10, 20}, {10, 30}, {30, 10}} {
 		f := newFixture(t)
 		f.beginGeneration()
-		f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", 30, 30)}})
+		f.adoptLabel(peerA, protocol.Label{Object: getObjectID("a"), Transfer: 30, Version: 30})
 		rescue := &protocol.PrepareHandoff{Receiver: peerB, IsRescue: true}
 		for _, version := range versions {
 			label := newLabel("a", version, version)
+			label.Digest = protocol.Digest{}
 			rescue.Copies, rescue.Labels = append(rescue.Copies, label.GetRef()), append(rescue.Labels, label)
 		}
 		f.expectCodes(f.applyCommand(peerA, rescue), protocol.CodeOK, protocol.CodeSuperseded)
@@ -378,7 +403,7 @@ func TestMergeRestoresNoVersionThatADeleteMayHaveEnded(t *testing.T) {
 	deleted, aborted := f.storeObjects(peerA, "a"), f.prepareStore(f.newStore(peerB, "a"))
 	survivor := decodeLedger(t, f.EncodeSnapshot())
 	f.applyCommand(writer, &protocol.Abort{Transfer: aborted})
-	pages, err := f.CreateMergePages(witness, nil)
+	pages, err := f.CreateMergePages(witness, UnconfirmedLog{})
 	testassert.RequireNoError(t, err)
 	f.Ledger = survivor
 	f.beginGeneration(&protocol.Delete{Token: f.newToken(), Object: getObjectID("a")})

@@ -81,6 +81,8 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 		listed := findVersion(l.getSource(label.Object, l.findObject(label.Object)).versions, label.Version)
 		isUnread := listed == nil || listed.Record.Damage == protocol.CodeUnrecovered
 		switch {
+		case listed != nil && l.recovery.isExtended && listed.Record.Label.Digest != label.Digest:
+			// No store has created this copy. A handoff would verify it against its own digest, and then wipe the true one.
 		case !isUnread && listed.Record.Label == label && listed.Verdict != protocol.VerdictObsolete:
 			codes[index] = protocol.CodeAlreadyApplied
 		case l.isInherited(protocol.Position(label.Transfer)):

@@ -19,10 +19,10 @@ func TestUpgradeKeepsTheLastReadableVersion(t *testing.T) {
 		func() { f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetRoute().Position}) },
 		func() { f.beginGeneration() },
 		func() {
-			page := testassert.RequireValue(f.CreateMergePages(witness, nil))[0]
+			page := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))[0]
 			page.KeepsVersions, page.WithheldBelow, page.Objects[0].Limits = false, 0, protocol.VerdictLimits{}
 			f.Ledger = New(protocol.Route{})
-			f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, nil)
+			f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 			f.AwaitWitnesses([]protocol.Member{witness})
 			f.applyCommand(witnessPeer, page)
 		},
@@ -44,7 +44,7 @@ func TestSurvivorThatMissedAGenerationWithholdsARefusedStore(t *testing.T) {
 	f.prepareHandoff(peerB, 1, first, "rotating")
 	refused := f.prepareStore(f.newStore(peerB, "a"))
 	f.applyCommand(writer, &protocol.Abort{Transfer: refused})
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, nil)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 	f.adoptLabel(peerB, newLabel("a", refused, refused))
 	f.adoptLabel(peerA, newLabel("a", first, first))
 	f.openGroup()
@@ -60,7 +60,7 @@ func TestRebuiltSurvivorThatMissedAGenerationWithholdsADeletedVersion(t *testing
 	f.applyCommand(writer, &protocol.FinishRecovery{})
 	deleted := f.storeObjects(peerA, "a")
 	f.expectCodes(f.deleteObject("a"), protocol.CodeOK)
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(3, 1)}, 2, nil)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(3, 1)}, 2, UnconfirmedLog{})
 	f.adoptLabel(peerA, newLabel("a", deleted, deleted))
 	f.openGroup()
 	if record, err := f.GetRecord(getObjectID("a")); err == nil {
@@ -119,9 +119,9 @@ func TestSecondSurvivorThatMissedAGenerationOnlyWithholds(t *testing.T) {
 	deleted := f.storeObjects(peerA, "a")
 	origin := decodeLedger(t, f.EncodeSnapshot())
 	f.deleteObject("a")
-	pages := testassert.RequireValue(f.CreateMergePages(witness, nil))
+	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
 	f.Ledger = origin
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, nil)
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 	f.AwaitWitnesses([]protocol.Member{witness})
 	f.applyCommand(witnessPeer, pages[0])
 	f.expectCopyStatus("a", deleted, deleted, orphaned)

@@ -3,8 +3,6 @@ package multiraft
 import (
 	"math/rand/v2"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"custody/internal/core/ledger"
 	"custody/internal/protocol"
 )
@@ -27,17 +25,17 @@ func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route) []byte {
 // the local replica, if there is one. done receives the new route once the replica is durable.
 func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced protocol.Generation, done func(protocol.Route)) {
 	group, generation := request.Group, request.Generation
-	var deletes []*protocol.Delete
+	var unconfirmed ledger.UnconfirmedLog
 	recovered := ledger.New(protocol.Route{Group: group})
 	if survivor := h.replicas[group]; survivor != nil {
 		h.deleteReplica(survivor)
 		if survivor.ledger != nil {
-			recovered, deletes = survivor.ledger, survivor.applyProvenEntries()
+			recovered, unconfirmed = survivor.ledger, survivor.applyProvenEntries()
 		}
 	}
 	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
 	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
-	recovered.BeginGeneration(route, replaced, deletes)
+	recovered.BeginGeneration(route, replaced, unconfirmed)
 	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
 	replica.isTrusted = true
@@ -49,17 +47,4 @@ func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced prot
 		done(route)
 	})
 	h.writer.startWrite()
-}
-
-func (s *replicaState) listUnappliedDeletes() (deletes []*protocol.Delete) {
-	for _, entry := range s.getEntries(s.getAppliedIndex()+1, s.getTail().index) {
-		var decoded protocol.LogEntry
-		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			assertNoError(protocol.Decode(entry.GetData(), &decoded))
-		}
-		if command, isDelete := decoded.Command.Message.(*protocol.Delete); isDelete {
-			deletes = append(deletes, command)
-		}
-	}
-	return deletes
 }

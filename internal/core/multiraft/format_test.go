@@ -82,7 +82,7 @@ func listFixtureCommands() []protocol.Command {
 func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
 	initial := ledger.New(protocol.Route{})
-	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, nil)
+	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, ledger.UnconfirmedLog{})
 	for _, command := range commands {
 		if page, isMerge := command.(*protocol.MergeSurvivor); isMerge {
 			initial.AwaitWitnesses([]protocol.Member{page.Witness})

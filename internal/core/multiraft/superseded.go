@@ -1,6 +1,11 @@
 package multiraft
 
-import "custody/internal/protocol"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"custody/internal/core/ledger"
+	"custody/internal/protocol"
+)
 
 // IsSuperseded reports whether the replica's generation has a running successor.
 // The replica is then stopped, and stays on the disk until DeleteSuperseded.
@@ -16,13 +21,25 @@ func (r *Replica) handleRemoval(newest protocol.Route) {
 	r.poll = &poll{isFinal: true}
 }
 
-// applyProvenEntries applies the entries that are known to be committed, and returns the deletes among the rest.
-func (r *Replica) applyProvenEntries() []*protocol.Delete {
-	provenCommit := r.ledger.GetProvenCommit(r.listUnappliedDeletes())
+// applyProvenEntries applies the entries that are known to be committed, and returns the rest.
+func (r *Replica) applyProvenEntries() ledger.UnconfirmedLog {
+	provenCommit := r.ledger.GetProvenCommit(r.getUnconfirmedLog())
 	r.commit = max(r.commit, min(provenCommit, r.getTail().index))
 	// Later entries may differ from those that the lost majority committed, and would make current copies obsolete.
 	assertNoError(r.applyThrough(r.commit))
-	return r.listUnappliedDeletes()
+	return r.getUnconfirmedLog()
+}
+
+func (r *Replica) getUnconfirmedLog() ledger.UnconfirmedLog {
+	log := ledger.UnconfirmedLog{LastTerm: r.getTail().term}
+	for _, entry := range r.getEntries(r.getAppliedIndex()+1, r.getTail().index) {
+		var decoded protocol.LogEntry
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			assertNoError(protocol.Decode(entry.GetData(), &decoded))
+		}
+		log.Entries = append(log.Entries, decoded)
+	}
+	return log
 }
 
 // CreateMergePages returns what a superseded replica contributes to the next generation.

@@ -68,7 +68,9 @@ func (r *Run) listCandidates(done func()) {
 				if len(unlisted) > 0 {
 					g.postponeReadErrors(copies)
 				}
-				g.candidates[object] = slices.CompactFunc(copies, func(left, right candidate) bool { return left.label.Version == right.label.Version })
+				g.candidates[object] = slices.CompactFunc(copies, func(left, right candidate) bool {
+					return left.label.Version == right.label.Version && left.label.Digest == right.label.Digest
+				})
 			}
 		}
 		done()
@@ -84,6 +86,11 @@ func (r *Run) listPages(peer protocol.PeerID, query protocol.ListCopies, done fu
 		for _, id := range page.SupersededGroups {
 			if g := r.groupsByID[id]; g != nil {
 				g.Err = protocol.NewError(protocol.CodeSuperseded, "another recovery has replaced generation %d of group %d, so repeat the command", g.Generation, id)
+			}
+		}
+		for _, id := range page.UnmergedGroups {
+			if g := r.groupsByID[id]; g != nil && !slices.Contains(g.unmergedWitnesses, protocol.Member{Peer: peer}) {
+				g.unmergedWitnesses = append(g.unmergedWitnesses, protocol.Member{Peer: peer})
 			}
 		}
 		for _, listed := range page.Copies {

@@ -71,7 +71,7 @@ func (r *Run) pollMembers(g *groupRun, members []protocol.Member, visit func(pro
 }
 
 func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
-	r.polledPeers[peer], r.upgradedPeers[peer] = true, states.SupportsKeptVersions
+	r.polledPeers[peer], r.upgradedPeers[peer] = true, states.SupportsExtendedEvidence
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
@@ -169,14 +169,19 @@ func (g *groupRun) findLostWitnesses() {
 }
 
 // checkLostWritesAreAccepted refuses to guess. The survivors are the same whether the lost voters acknowledged further writes or were idle.
-// Half of the voters suffice, because the others may not know which of their last entries committed.
+// A generation is planned only if no majority is alive. A voter that is away counts as lost, because no later step would notice its revocation.
 func (r *Run) checkLostWritesAreAccepted(g *groupRun) error {
-	voterCount := g.poll.route.CountVoters()
-	if r.options.AcceptsLostWrites || voterCount-len(g.LostWitnesses) > voterCount/2 {
+	if r.options.AcceptsLostWrites {
 		return nil
 	}
-	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked or have lost their log or a part of it: %v",
-		ErrWritesMayBeLost, len(g.LostWitnesses), voterCount, g.Group, g.LostWitnesses)
+	var missing []protocol.PeerID
+	for _, member := range g.poll.route.Members {
+		if !member.IsLearner && !g.poll.isAlive(member) {
+			missing = append(missing, member.Peer)
+		}
+	}
+	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked, did not answer, or have lost their log or a part of it: %v",
+		ErrWritesMayBeLost, len(missing), g.poll.route.CountVoters(), g.Group, missing)
 }
 
 func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {

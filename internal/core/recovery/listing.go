@@ -31,6 +31,9 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 			isWiping[ref] = true
 		}
 		s.addFence(s.config.Table.GetRoute(route.Group))
+		if hasEarlierLedger(s.config.Witness.GetReplicaState(route.Group), route.Position.GetGeneration()) {
+			page.UnmergedGroups = append(page.UnmergedGroups, route.Group)
+		}
 	}
 	if slices.ContainsFunc(query.Fences, s.config.Holder.IsWritingFencedCopies) {
 		reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is writing copies that its listing must include", s.config.Reactor.Self))

@@ -73,24 +73,36 @@ func (s *Service) mergeReplica(replica *multiraft.Replica) {
 	sendPage(0)
 }
 
-// awaitMerges waits until deadline for the awaited witnesses that answer, and releases those that can contribute nothing.
+func hasEarlierLedger(state *protocol.ReplicaState, generation protocol.Generation) bool {
+	return state.Replica != 0 && state.Route.Position.GetGeneration() < generation
+}
+
+// awaitMerges waits until deadline for the awaited and unmerged witnesses that answer, and releases those that can contribute nothing.
+// A peer that may still have its ledger then does not count as asked.
 func (r *Run) awaitMerges(g *groupRun, released []protocol.Member, deadline reactor.Instant, done func()) {
 	callGroup(r, g, &protocol.RecordProgress{Generation: g.Generation, ReleasedWitnesses: released}, done, func(progress *protocol.RecoveryProgress) {
-		events, awaited, hasReplica := r.config.Reactor, progress.AwaitedWitnesses, map[protocol.Member]bool{}
-		r.pollMembers(g, awaited, func(member protocol.Member, state *protocol.ReplicaState) {
-			hasReplica[member] = state.Replica == member.Replica
+		events, awaited, hasLedger := r.config.Reactor, progress.AwaitedWitnesses, map[protocol.PeerID]bool{}
+		polled := slices.Concat(awaited, g.unmergedWitnesses)
+		r.pollMembers(g, polled, func(member protocol.Member, state *protocol.ReplicaState) {
+			hasLedger[member.Peer] = hasEarlierLedger(state, g.Generation)
 		}, func() {
-			isMerging := func(member protocol.Member) bool { return hasReplica[member] && events.GetNow() < deadline }
+			isMerging := func(member protocol.Member) bool { return hasLedger[member.Peer] && events.GetNow() < deadline }
+			hasNoLedger := func(member protocol.Member) bool {
+				isPresent, hasAnswered := hasLedger[member.Peer]
+				return hasAnswered && !isPresent || r.config.Table.IsRetired(member.Peer)
+			}
 			releasable := slices.DeleteFunc(slices.Clone(awaited), func(member protocol.Member) bool {
-				isPresent, hasAnswered := hasReplica[member]
-				return isMerging(member) || (isPresent || !hasAnswered) && !r.options.AcceptsStale && !r.config.Table.IsRetired(member.Peer)
+				return isMerging(member) || !hasNoLedger(member) && !r.options.AcceptsStale
 			})
-			switch {
+			switch g.unmergedWitnesses = slices.DeleteFunc(g.unmergedWitnesses, hasNoLedger); {
 			case len(releasable) > 0:
 				r.awaitMerges(g, releasable, deadline, done)
-			case slices.ContainsFunc(awaited, isMerging):
+			case slices.ContainsFunc(polled, isMerging):
 				events.RunAfter(timing.TickInterval, func() { r.awaitMerges(g, nil, deadline, done) })
 			default:
+				for _, member := range g.unmergedWitnesses {
+					g.postponedPeers[member.Peer] = true
+				}
 				done()
 			}
 		})

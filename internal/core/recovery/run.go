@@ -117,7 +117,7 @@ type Run struct {
 	polledPeers       map[protocol.PeerID]bool // They have reported their replicas.
 	listedPeers       []protocol.PeerID        // They have saved the fences, and have listed all their copies.
 	damagedPeers      []protocol.PeerID
-	upgradedPeers     map[protocol.PeerID]bool // They support kept versions.
+	upgradedPeers     map[protocol.PeerID]bool // They support extended evidence.
 	skippedPeers      []protocol.PeerID        // An earlier run has asked them. Sorted.
 	// localWitness, unless nil, leads the only group of the run and executes its commands.
 	localWitness *witness.Service
@@ -130,6 +130,8 @@ type groupRun struct {
 	plan       *generationPlan // Nil if the run resumes a generation.
 	route      protocol.Route  // Of Generation, unless this is a dry run.
 	candidates map[protocol.ObjectID][]candidate
+	// unmergedWitnesses had a ledger of an earlier generation when they listed their copies. They have no replica IDs.
+	unmergedWitnesses []protocol.Member
 	// postponedPeers do not count as asked for this group, although they are among the listed peers.
 	postponedPeers map[protocol.PeerID]bool
 	// hasUnreadHeader means that a later run could read a header that this one could not.

@@ -36,11 +36,13 @@ func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc
 	}
 }
 
-// getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one.
+// getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
+// and for a copy that a survivor with another history may record.
 func (c *copyChecker) getCopyStatuses(copies []protocol.CopyRef) *protocol.CopyStatuses {
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
-		if ref.Object.GetGroup(groupCount) != c.group {
+		if ref.Object.GetGroup(groupCount) != c.group ||
+			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && c.leader.GetLedger().MayBeInOtherHistory(ref) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}

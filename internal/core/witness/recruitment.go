@@ -87,7 +87,7 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			}
 			if err == nil {
 				acceptedCount++
-				found, penalty := replicaCandidate{candidate, replicas.SupportsKeptVersions}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
+				found, penalty := replicaCandidate{candidate, *replicas}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
 				if !r.canReplicate(found) {
 					r.markOutdated(candidate)
 				} else if best.peer == 0 || penalty < bestPenalty {
@@ -108,12 +108,13 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 
 // replicaCandidate is a peer that has agreed to take a replica.
 type replicaCandidate struct {
-	peer                 protocol.PeerID
-	supportsKeptVersions bool
+	peer protocol.PeerID
+	protocol.ReplicaCount
 }
 
 func (r *repairer) canReplicate(candidate replicaCandidate) bool {
-	return candidate.supportsKeptVersions || !r.leader.GetLedger().KeepsVersions()
+	state := r.leader.GetLedger()
+	return (candidate.SupportsKeptVersions || !state.KeepsVersions()) && (candidate.SupportsExtendedEvidence || !state.HasExtendedEvidence())
 }
 
 // markStalled makes the next recruitments try every other candidate before peer.
@@ -205,7 +206,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsKeptVersions: true}
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsKeptVersions: true, SupportsExtendedEvidence: true}
 	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 

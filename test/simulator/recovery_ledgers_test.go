@@ -1,0 +1,240 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/ledger"
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+)
+
+func TestRecoveryRefusesAStoreWhosePreconditionHasFailed(t *testing.T) {
+	t.Parallel()
+	runScript(t, getRecoveryShape(), func(c *cluster) {
+		c.setRotationPaused(true)
+		_, followers := c.getRoles()
+		// The acknowledged store is prepared first, so it has the lower version.
+		winner, deliverCommit := c.deliverStore(true)
+		loser, _ := c.deliverStore(true)
+		c.assertTrue(loser != winner, "peer %s has received both stores", loser)
+		loser.crashPeer(false)
+		deliverCommit()
+		c.waitForCondition(5*time.Second, "the first store has committed", func() bool { return c.oracle.objects[c.objects[0]] != nil })
+		acknowledged := getValue(c.oracle.objects[c.objects[0]].record.Label.Digest)
+		c.RunFor(time.Second)
+		c.destroyWitnesses(followers[0])
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		c.assertFirstObjectIs(acknowledged)
+	})
+}
+
+// deleteBesideStoppedHolder returns a stopped peer that still has the copy of the deleted object.
+func (c *cluster) deleteBesideStoppedHolder() (holder *host) {
+	holder = c.getHolder(c.objects[0])
+	holder.crashPeer(false)
+	c.assertResult(c.deleteFirstObject(), resultOK)
+	c.RunFor(2 * time.Second)
+	return holder
+}
+
+// interruptBootstrap starts a generation on a survivor that is cut off before any other peer learns of it.
+func (c *cluster) interruptBootstrap(run *recoveryRun) (survivor *host, removeCut func()) {
+	survivor = c.hostsByID[run.requireThrough(recovery.StepClaim).getResult().Survivors[0]]
+	removeCut = c.addCut(func(from, _ protocol.PeerID) bool { return from == survivor.record.ID })
+	run.runThrough(recovery.StepBootstrap)
+	run.process.Crash(true)
+	return survivor, removeCut
+}
+
+func TestRepeatedRecoveryMergesTheLedgerOfAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.deleteBesideStoppedHolder()
+		c.destroyWitnesses(c.listWitnesses()[0])
+		holder.startPeer()
+		survivor, removeCut := c.interruptBootstrap(c.requirePlan())
+		result := c.startRecovery(holder, recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepFinish).getResult()
+		c.assertTrue(result.Generation > 1 && !result.IsOpen, "the result is %+v, expected a later generation that is closed", result)
+		c.oracle.objects[c.objects[0]].newest.isDeleted = true
+		removeCut()
+		c.waitUntilOpen()
+		c.resumeRecovery(survivor)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestRecoveryMergesTheLedgerOfAWitnessThatNoPeerKnows(t *testing.T) {
+	t.Parallel()
+	size := getRecoveryShape()
+	size.witnessCount = 3
+	runPausedScript(t, size, func(c *cluster) {
+		leader, followers := c.getRoles()
+		holder := c.getHolder(c.objects[0])
+		successor := c.findRunningHost(leader, followers[0], followers[1], holder)
+		// Repair leaves two reachable peers outside the group, so it may choose any of three.
+		others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != holder && h != successor })[:2]
+		candidates := append(others, successor)
+		c.isolateHosts(append([]*host{leader, followers[0]}, candidates...)...)
+		c.waitForCondition(10*time.Minute, "the far side has replaced a witness", func() bool { return !c.isWitness(followers[1], 0) && c.oracle.groups[0].route.CountVoters() == 3 })
+		successor = candidates[slices.IndexFunc(candidates, func(h *host) bool { return c.isWitness(h, 0) })]
+		for _, h := range candidates {
+			h.isDestroyed = h != successor
+		}
+		c.cuts = nil
+		c.addCut(func(from, to protocol.PeerID) bool {
+			isFar := func(peer protocol.PeerID) bool {
+				h := c.hostsByID[peer]
+				return h == nil || h == leader || h == followers[0] || slices.Contains(candidates, h)
+			}
+			return isFar(from) != isFar(to)
+		})
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.RunFor(2 * time.Second)
+		successor.crashPeer(false)
+		for _, h := range append(slices.DeleteFunc(candidates, func(h *host) bool { return h == successor }), leader, followers[0]) {
+			h.destroyHost()
+		}
+		c.clients[0].process.Crash(true)
+		c.clients[0], c.cuts = c.startClient(protocol.RoleWriter), nil
+		result := c.startRecovery(holder, recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepFinish).getResult()
+		c.assertTrue(!result.IsOpen && len(result.UnreachableWitnesses) == 0, "the result is %+v, expected a closed group that awaits no witness", result)
+		c.holdMessages(isGroupRequest[*protocol.MergeSurvivor])
+		successor.startPeer()
+		c.RunFor(3 * time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.passMessages()
+		c.resumeRecovery(successor)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestRecoveryFinishesIfOnlySurvivorsCanBecomeWitnesses(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.RunFor(2 * time.Second)
+		witnesses := c.listWitnesses()
+		c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != c.getHolder(c.objects[0]) })[0].destroyHost()
+		for _, h := range witnesses[:3] {
+			h.destroyHost()
+		}
+		// The three peers that remain are two survivors and the holder.
+		c.startRecovery(witnesses[3], recovery.Options{AcceptsLoss: true}).requireFinish()
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestStaleRecoveryStartsOnlyIfLostWritesAreAccepted(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		for _, h := range c.listWitnesses()[:3] {
+			h.crashPeer(false)
+		}
+		run := c.startRecoveryOn(c.startClient(protocol.RoleAdministrator), c.findRunningHost(), recovery.Options{AcceptsStale: true})
+		run.runThrough(recovery.StepBootstrap)
+		c.assertTrue(errors.Is(run.getResult().Err, recovery.ErrWritesMayBeLost), "the result is %+v, expected a refusal", run.getResult())
+	})
+}
+
+func TestInterruptedRecoverySeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawSleepingWitnessShape, runInterruptedScenario)
+	})
+}
+
+// runInterruptedScenario loses a majority under conditional writes, and stops the first runs of the recovery at any step,
+// together with a peer. The finished group must then agree with every survivor about preconditions and requests.
+func runInterruptedScenario(c *cluster) {
+	c.loadObjects(smallObjectSize)
+	requests := c.recordWriteRequests()
+	load := c.startWorkload(time.Second >> c.Random.IntN(4))
+	s := &recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0], lossCount: maxMajorityLossCount}
+	c.setRotationPaused(true)
+	if c.DrawChance(0.3) {
+		s.replaceWitness()
+	}
+	restartReceivers := s.crashReceivers()
+	_, knownLedgers, _ := s.loseMajorityAtAnOutcome()
+	load.stopWorkload()
+	restartReceivers()
+	c.RunFor(2 * time.Second) // A survivor writes its commit index within a tick.
+	var stopped []*host
+	for range 1 + c.Random.IntN(2) {
+		run := c.startRecovery(c.findRunningHost(), recovery.Options{})
+		last := recovery.StepClaim + recovery.Step(c.Random.IntN(1+c.Random.IntN(int(recovery.StepFinish-recovery.StepClaim))))
+		if run.runThrough(last) {
+			victim := c.findRunningHost()
+			if survivors := run.getResult().Survivors; len(survivors) > 0 && c.DrawChance(0.8) {
+				victim = c.hostsByID[survivors[0]]
+			}
+			removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == victim.record.ID })
+			run.startStep()
+			c.RunFor(c.DrawDuration(0, 2*time.Second>>c.Random.IntN(6)))
+			victim.crashPeer(false)
+			removeCut()
+			stopped = append(stopped, victim)
+			c.recordEvent("recovery killed with a peer", "step", last+1, "peer", victim)
+		}
+		run.process.Crash(true)
+	}
+	c.startRecovery(c.findRunningHost(), recovery.Options{}).runThrough(recovery.StepFinish)
+	c.setRotationPaused(false)
+	for _, h := range stopped {
+		h.startPeer()
+	}
+	s.finishUnderFaults(knownLedgers, func() {})
+	for _, known := range knownLedgers {
+		s.checkRefusalsAreKept(known)
+		s.checkRequestsAreRemembered(known, *requests)
+	}
+}
+
+// recordWriteRequests collects the request ID of each store and delete from now on.
+func (c *cluster) recordWriteRequests() *[]protocol.RequestID {
+	requests := new([]protocol.RequestID)
+	c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+		if request, isRequest := message.(*protocol.GroupRequest); isRequest && from == nil {
+			switch command := request.Body.Message.(type) {
+			case *protocol.PrepareStore:
+				*requests = append(*requests, command.Token.Request)
+			case *protocol.Delete:
+				*requests = append(*requests, command.Token.Request)
+			}
+		}
+		return false
+	})
+	return requests
+}
+
+// checkRefusalsAreKept checks that no record is of a store that requires a version whose end known has applied.
+func (s *recoveryScenario) checkRefusalsAreKept(known *ledger.Ledger) {
+	for pending := range known.IterateTransfers() {
+		for _, item := range pending.Items {
+			recorded, _ := known.FindRecordedCopy(item.Object)
+			actual, _ := s.group.ledger.FindRecordedCopy(item.Object)
+			isRefused := item.Precondition.Version != 0 && item.Precondition.Version != recorded.Version
+			s.assertTrue(!isRefused || actual.Version != protocol.Version(pending.ID), "copy %+v is current, although it requires version %d", actual, item.Precondition.Version)
+		}
+	}
+}
+
+// checkRequestsAreRemembered checks that the group takes no request for new whose outcome known has recorded.
+func (s *recoveryScenario) checkRequestsAreRemembered(known *ledger.Ledger, requests []protocol.RequestID) {
+	recovered, err := ledger.DecodeSnapshot(s.group.ledger.EncodeSnapshot())
+	s.assertNoError(err)
+	isRepeated := func(state *ledger.Ledger, request protocol.RequestID) bool {
+		retry := &protocol.Delete{Token: protocol.WriteToken{Request: request, Since: state.GetApplied()}, Object: protocol.ObjectID{0xff}}
+		outcome, isOutcome := state.Apply(state.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: protocol.Operation{Message: retry}}).(*protocol.Outcome)
+		return !isOutcome || outcome.IsRepeated
+	}
+	for _, request := range requests {
+		wasRecorded, isRecorded := isRepeated(known, request), isRepeated(recovered, request)
+		s.assertTrue(!wasRecorded || isRecorded, "request %x would apply again, although a witness recorded its outcome", request)
+	}
+}
