@@ -74,16 +74,11 @@ func TestRecoveryMergesTheLedgerOfAWitnessThatNoPeerKnows(t *testing.T) {
 	runPausedScript(t, size, func(c *cluster) {
 		leader, followers := c.getRoles()
 		holder := c.getHolder(c.objects[0])
-		successor := c.findRunningHost(leader, followers[0], followers[1], holder)
 		// Repair leaves two reachable peers outside the group, so it may choose any of three.
-		others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != holder && h != successor })[:2]
-		candidates := append(others, successor)
+		candidates := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != holder })[:3]
 		c.isolateHosts(append([]*host{leader, followers[0]}, candidates...)...)
 		c.waitForCondition(10*time.Minute, "the far side has replaced a witness", func() bool { return !c.isWitness(followers[1], 0) && c.oracle.groups[0].route.CountVoters() == 3 })
-		successor = candidates[slices.IndexFunc(candidates, func(h *host) bool { return c.isWitness(h, 0) })]
-		for _, h := range candidates {
-			h.isDestroyed = h != successor
-		}
+		successor := candidates[slices.IndexFunc(candidates, func(h *host) bool { return c.isWitness(h, 0) })]
 		c.cuts = nil
 		c.addCut(func(from, to protocol.PeerID) bool {
 			isFar := func(peer protocol.PeerID) bool {
