@@ -5,4 +5,4 @@
 - **Cause:** They did not exclude each other.
 - **Fix:** They run one at a time, after any unknown outcome is resolved.
 - **Cost:** An abort may wait.
-- **Test:** None in the repository. The case that showed it passes on real processes.
+- **Test:** `TestGatewayAppliesEitherTheAbortOrTheCompletion`.

@@ -5,4 +5,4 @@
 - **Cause:** The recorded failure answered every later call.
 - **Fix:** A token follows a sequence of request IDs past recorded failures.
 - **Cost:** `Outcome.IsRepeated` is appended. An older leader still replays the failure to another process.
-- **Test:** `TestGatewayAndTokensReportWhatWasStored`.
+- **Test:** `TestGatewayAndTokensReportWhatWasStored`, `TestDeleteTokenReplaysNoFailure`.

@@ -1,8 +1,12 @@
 # Clients joined two versions
 
-- **Found by:** Independent testing of the S3 gateway and the clients, on real processes.
-- **Symptom:** After an overwrite ended a download, rclone and boto3 resumed it.
-- **Cause:** They resume without a condition.
-- **Fix:** A download is held in memory; beyond its limits the continuation is refused. It stays open across a gateway restart.
-- **Cost:** Up to 512 MiB, and 20 s before the first byte.
-- **Test:** None in the repository. The case that showed it passes on real processes.
+- **Found by:** An independent tester of the S3 gateway, on real processes. Another broke the first fix by a restart of the gateway.
+- **Symptom:** After an overwrite ended a download, rclone and boto3 resumed it, and reported success for a file with both versions.
+- **Cause:** They resume without a condition: rclone with a bare `Range`, boto3 by writing the whole object over its partial file.
+- **Fix:** Three rules.
+  1. A download is held in memory, so an overwrite does not end it.
+  2. Beyond the limits of that memory, or when rclone's connection breaks, the gateway refuses that client's continuation for 2 minutes.
+  3. A restarted gateway has seen no break. But rclone always lists or HEADs an object before it reads it, and does neither before it resumes. So it gets a range inside a version of the last hour only if this process has described that version to it.
+- **Cost:** Up to 512 MiB, and 20 s before the first byte. Up to two million hashes for rule 3. After a restart, or with two gateways behind one address, `rclone mount` can get 412 for a seek in a new document until it lists it again.
+- **Test:** `TestGatewayFinishesTheDownloadOfAReplacedVersion`, `TestDownloadThatTheHolderEndsEarlyHasNoContinuation`, `TestGatewayRefusesRcloneTheRestOfAnotherVersion`, `TestRcloneJoinsNoVersionsAfterAGatewayRestart`.
+- **Still open:** If its connection breaks and the new version is shorter than what it has received, boto3's `download_file` keeps the old tail. Its second request equals any first `get_object`, so refusing it would refuse every read after a client has closed a response early. `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload`. Rule 3 also cannot tell two rclone processes of one machine apart: one that lists the new version between the restart and the resumption admits the other.

@@ -5,4 +5,4 @@
 - **Cause:** Tokens were not bound to the request, and were consulted last.
 - **Fix:** A token names the whole request and is resolved first, on any client. An unresolved attempt gives `OutcomeUnknown`.
 - **Cost:** One more call to the group for a possible retry.
-- **Test:** `TestGatewayAndTokensReportWhatWasStored`.
+- **Test:** `TestGatewayAndTokensReportWhatWasStored`, `TestGatewayRefusesNoRetryOfAnAppliedWrite`, `TestTokenResolvesOnAnotherClient`.

@@ -5,4 +5,4 @@
 - **Cause:** The store was unconditional.
 - **Fix:** It requires the version that was read.
 - **Cost:** A race gets 409.
-- **Test:** None in the repository. The case that showed it passes on real processes.
+- **Test:** `TestGatewayCopyOntoItselfUndoesNoWrite`.

@@ -5,4 +5,4 @@
 - **Cause:** The digest was computed from the file.
 - **Fix:** The file is checked against a CRC of the written bytes.
 - **Cost:** One CRC for each pass.
-- **Test:** None in the repository. The case that showed it passes on real processes.
+- **Test:** `TestDamagedSpoolGetsNoDigest`.

@@ -5,4 +5,4 @@
 - **Cause:** A plain key continued any snapshot.
 - **Fix:** Only a marker with the suffix of this process does.
 - **Cost:** Other markers gather again.
-- **Test:** None in the repository. The case that showed it passes on real processes.
+- **Test:** `TestGatewayContinuesOnlyTheRequestedListing`.

@@ -5,4 +5,4 @@
 - **Cause:** The key was taken for a bucket, and the body ignored.
 - **Fix:** CreateBucket refuses the body or headers of an upload. A host name that begins with a bucket is refused.
 - **Cost:** Such a name of the gateway itself needs `--hostname`.
-- **Test:** `TestGatewayAndTokensReportWhatWasStored`, without the host check.
+- **Test:** `TestGatewayAndTokensReportWhatWasStored`, `TestGatewayRefusesPartlyUnderstoodWrites`, `TestGatewayAcceptsItsOwnHostName`.

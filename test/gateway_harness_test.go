@@ -177,22 +177,29 @@ func readResponse(response *http.Response, err error) s3Response {
 
 // sendRequest signs a request and sends it once. Each header has the form "Name: value".
 func (g *s3Gateway) sendRequest(method, path, body string, headers ...string) s3Response {
-	request, err := http.NewRequestWithContext(g.t.Context(), method, g.Endpoint+path, strings.NewReader(body))
+	return readResponse(g.openResponse(g.t.Context(), method, path, body, headers...))
+}
+
+// openResponse is sendRequest for a caller that reads and closes the body.
+func (g *s3Gateway) openResponse(ctx context.Context, method, path, body string, headers ...string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, g.Endpoint+path, strings.NewReader(body))
 	if err != nil {
-		return readResponse(nil, err)
+		return nil, err
 	}
 	for _, header := range headers {
-		name, value, _ := strings.Cut(header, ": ")
-		request.Header.Add(name, value)
+		if name, value, _ := strings.Cut(header, ": "); name == "Host" {
+			request.Host = value // The connection still goes to Endpoint.
+		} else {
+			request.Header.Add(name, value)
+		}
 	}
 	if request.Header.Get("X-Amz-Content-Sha256") == "" {
 		digest := sha256.Sum256([]byte(body))
 		request.Header.Set("X-Amz-Content-Sha256", hex.EncodeToString(digest[:]))
 	}
 	credentials := aws.Credentials{AccessKeyID: g.AccessKey, SecretAccessKey: g.SecretKey}
-	err = v4.NewSigner().SignHTTP(g.t.Context(), credentials, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now())
-	if err != nil {
-		return readResponse(nil, err)
+	if err := v4.NewSigner().SignHTTP(ctx, credentials, request, request.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()); err != nil {
+		return nil, err
 	}
-	return readResponse(http.DefaultClient.Do(request))
+	return http.DefaultClient.Do(request)
 }

@@ -3,10 +3,12 @@ package test
 import (
 	"context"
 	"fmt"
+	"html"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -156,13 +158,9 @@ func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
 			_, err := gateway.tryTool(nil, rclone, append(arguments, options...)...)
 			return err
 		}
-		gateway.sendRequest(http.MethodGet, "/"+a.lostNames[0], "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
-		gateway.sendRequest(http.MethodHead, "/"+a.lostNames[0], "").expectResult(t, http.StatusOK, "")
-		testassert.RequireNoError(t, tryRclone("delete", "--min-age", "1000d", "custody:scans"))
-		for _, name := range a.lostNames {
-			_, err := a.Client.StatRecord(t.Context(), name)
-			testassert.RequireNoError(t, err)
-		}
+		testassert.RequireNoError(t, tryRclone("delete", "--min-age", "1d", "--use-server-modtime", "custody:scans"))
+		testassert.RequireNoError(t, tryRclone("dedupe", "--by-hash", "--dedupe-mode", "first", "custody:scans"))
+		a.expectPlaceholders(t, gateway, fault)
 		modes := []string{"--checksum", "--fast-list"}
 		if fault.isPermanent() { // Otherwise see TestKnownIssueUnreachableDocumentHasItsTrueSize.
 			modes = append(modes, "--size-only")
@@ -177,6 +175,64 @@ func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
 	})
 }
 
+// expectPlaceholders checks every field that the gateway states of each unreadable document.
+func (a *damagedArchive) expectPlaceholders(t *testing.T, gateway *s3Gateway, fault holderFault) {
+	t.Helper()
+	listing, etags := html.UnescapeString(gateway.repeatRequest(http.MethodGet, "/scans", "").body), map[string]bool{}
+	for _, name := range a.lostNames {
+		record := testassert.RequireValue(a.Client.StatRecord(t.Context(), name))
+		trueETag, expectedSize := strconv.Quote(record.GetETag()), record.Size
+		if fault.isPermanent() {
+			expectedSize++
+		}
+		header := gateway.sendRequest(http.MethodHead, "/"+name, "", "If-None-Match: "+trueETag).expectResult(t, http.StatusOK, "").header
+		etag := header.Get("ETag")
+		if etag == trueETag || etags[etag] || len(etag) != len(trueETag) || !strings.Contains(listing, etag) || strings.Contains(listing, trueETag) ||
+			header.Get("Last-Modified") != record.ModifiedAt.Format(http.TimeFormat) || header.Get("Content-Length") != strconv.FormatInt(expectedSize, 10) {
+			t.Errorf("header of %s is %v, expected a unique false ETag that is also listed, the time %s and the size %d", name, header, record.ModifiedAt, expectedSize)
+		}
+		etags[etag] = true
+	}
+	for _, condition := range []string{"Accept: */*", "If-None-Match: *", "If-Modified-Since: " + time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)} {
+		gateway.sendRequest(http.MethodGet, "/"+a.lostNames[0], "", condition).expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+	}
+}
+
+func TestRcloneMovesNoOriginalOntoAnUnreadableDocument(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	for _, fault := range []holderFault{holderFaults[0], holderFaults[2]} {
+		for _, flag := range []string{"--update", "--modify-window=2s"} {
+			t.Run(fault.name+" "+flag, func(t *testing.T) {
+				t.Parallel()
+				a := startDamagedArchive(t, fault)
+				gateway := startGateway(t, a.GetClientProfilePath())
+				gateway.runTool(nil, rclone, "move", flag, a.source, "custody:scans", "--config", gateway.writeConfig("rclone"))
+				writeFileTree(t, a.source, a.files)
+				a.expectRepair(t)
+			})
+		}
+	}
+}
+
+func TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	a := startDamagedArchive(t, holderFaults[2])
+	gateway := startGateway(t, a.GetClientProfilePath())
+	for relative := range a.files {
+		testassert.RequireNoError(t, os.Chtimes(filepath.Join(a.source, relative), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	for _, flag := range []string{"--ignore-existing", "--update"} {
+		var violation error
+		_, err := gateway.tryTool(nil, rclone, "copy", flag, a.source, "custody:scans", "--config", gateway.writeConfig("rclone"))
+		if err == nil && a.runAsWriter(t, "verify", "scans").ExitCode == 1 {
+			violation = fmt.Errorf("copy %s succeeded, and documents are still lost", flag)
+		}
+		testassert.ExpectKnownIssue(t, violation)
+	}
+}
+
 func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
 	t.Parallel()
 	aws := findTool(t, "aws")
@@ -188,6 +244,10 @@ func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
 		if fault.isPermanent() {
 			testassert.RequireErrorText(t, err, "download failed")
 		} else { // See TestKnownIssueUnreachableDocumentHasItsTrueSize.
+			_, err := gateway.tryTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "s3://scans", t.TempDir())
+			testassert.RequireErrorText(t, err, "download failed")
+			gateway.runTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", a.source, "s3://scans")
+			a.expectPlaceholders(t, gateway, fault) // The documents may be intact, so the sync must not have replaced them.
 			record := testassert.RequireValue(a.Client.StatRecord(t.Context(), a.lostNames[0]))
 			a.RunCommand("revoke", record.Holder.String(), "--force").ExpectExitCode(0)
 			a.WaitUntil("the gateway reports the empty document as lost", func(context.Context) error {

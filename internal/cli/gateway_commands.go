@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,8 @@ import (
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
 )
+
+const renewalCheckInterval = 2 * time.Second
 
 func newGatewayCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{newGatewayCommand(app), newS3ConfigCommand(app), newDashboardCommand(app)}
@@ -55,7 +59,32 @@ func (a *application) openServerConnection(ctx context.Context, profilePath stri
 		opened.Close()
 		return nil, err
 	}
-	return &serverConnection{profile: loaded, admin: opened, client: archive, logger: logger}, nil
+	connection := &serverConnection{profile: loaded, admin: opened, client: archive, logger: logger}
+	go connection.followRenewals(profilePath)
+	return connection, nil
+}
+
+// followRenewals adopts each renewed certificate in the profile, until the session is closed. It logs each distinct failure once.
+func (c *serverConnection) followRenewals(profilePath string) {
+	connection, lastFailure := c.admin.GetSession(), ""
+	for ticks := time.Tick(renewalCheckInterval); ; {
+		select {
+		case <-connection.GetStopSignal():
+			return
+		case <-ticks:
+		}
+		if status, err := os.Stat(profilePath); err != nil || !status.Mode().IsRegular() {
+			continue // A profile from a pipe or a removed disk cannot be read again.
+		}
+		loaded, err := profile.Load(profilePath)
+		if err == nil {
+			err = connection.RenewCertificate(loaded.Credentials.Certificate)
+		}
+		if err != nil && err.Error() != lastFailure {
+			lastFailure = err.Error()
+			c.logger.Warn("the profile has no valid renewal of the certificate in use; run 'custody renew', or restart for other credentials", "cause", err)
+		}
+	}
 }
 
 func (c *serverConnection) closeSession() {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,13 +46,12 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 	defer source.Close()
 	return app.runWithDocument(ctx, name, func(archive *client.Client) error {
 		body := bufio.NewReader(source)
+		storeDocument := func() (client.Info, error) { return archive.Put(ctx, name, body, options) }
 		switch _, err := body.Peek(1); {
 		case err != nil && !errors.Is(err, io.EOF):
 			return err
 		case err != nil && !isForced:
-			if options.Precondition, err = guardEmptyStore(ctx, archive, name, options.Precondition); err != nil {
-				return err
-			}
+			storeDocument = func() (client.Info, error) { return app.storeEmptyDocument(ctx, archive, name, options) }
 		}
 		var progress byteProgress
 		options.OnSent = progress.byteCount.Store
@@ -59,13 +60,36 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 			return checkSource()
 		}
 		bar := app.startProgressBar(progress.getState)
-		info, err := archive.Put(ctx, name, body, options)
+		info, err := storeDocument()
 		bar.removeBar()
 		if err != nil {
 			return err
 		}
 		return app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version)
 	})
+}
+
+// storeEmptyDocument stores empty contents unless they would replace any bytes.
+func (a *application) storeEmptyDocument(ctx context.Context, archive *client.Client, name string, options client.PutOptions) (info client.Info, err error) {
+	requested, timeout := options.Precondition, a.getTimeout(client.DefaultTimeout)
+	loaded, _, err := a.loadProfile()
+	if err != nil {
+		return client.Info{}, err
+	}
+	// A depositor replaces nothing, and may repeat a store only without a precondition.
+	if self, err := loaded.LoadIdentity(); err == nil && self.Role == protocol.RoleDepositor {
+		return archive.Put(ctx, name, strings.NewReader(""), options)
+	}
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+		if options.Precondition, err = guardEmptyStore(ctx, archive, name, requested); err != nil {
+			return client.Info{}, err
+		}
+		info, err = archive.Put(ctx, name, strings.NewReader(""), options)
+		if options.Precondition == requested || !errors.Is(err, client.ErrPreconditionFailed) {
+			return info, err
+		}
+	}
+	return client.Info{}, protocol.NewError(protocol.CodeOverloaded, "other writes have kept replacing %q for %s: retry, or pass --force", name, timeout)
 }
 
 // guardEmptyStore returns the precondition under which empty contents replace no bytes. requested is that of the user.

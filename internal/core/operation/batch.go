@@ -17,6 +17,8 @@ const (
 	maxQueuedObjectSize = 1 << 20
 	// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its group.
 	maxQueueDelay = 50 * time.Millisecond
+	// maxPreparationDelay is the resolution of an HTTP date. A write that is prepared later gets a new time, once.
+	maxPreparationDelay = time.Second
 )
 
 // Batch is a set of writes of distinct objects in one group that fits in one transfer.
@@ -61,6 +63,7 @@ type writeQueue struct {
 // Writes that arrive while a transfer is being prepared leave together when its stream starts, or after maxQueueDelay.
 func (c *Client) SubmitWrite(w *Write) {
 	group := c.getGroup(w.item.Object)
+	w.outdatedAt = c.reactor.GetNow() + maxPreparationDelay
 	if w.item.Size > maxQueuedObjectSize {
 		c.startStore([]*Write{w}, func() {}, func() {})
 	} else if queue := c.writeQueues[group]; queue != nil {

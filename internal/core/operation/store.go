@@ -104,7 +104,7 @@ func (s *store) beginRequest() {
 
 // prepareItems renews the outdated objects first. It requires that no write is in doubt.
 func (s *store) prepareItems() {
-	if index := slices.IndexFunc(s.writes, (*Write).isOutdated); index >= 0 {
+	if index := s.findOutdatedWrite(); index >= 0 {
 		s.writes[index].renewObject(s.prepareItems)
 		return
 	}
@@ -113,6 +113,12 @@ func (s *store) prepareItems() {
 		s.command.Items[index] = w.item
 	}
 	s.prepareTransfer()
+}
+
+// findOutdatedWrite returns an index in writes, or -1.
+func (s *store) findOutdatedWrite() int {
+	now := s.client.reactor.GetNow()
+	return slices.IndexFunc(s.writes, func(w *Write) bool { return w.isOutdated(now) })
 }
 
 func (s *store) prepareTransfer() {
@@ -174,7 +180,7 @@ func (s *store) handlePrepared(prepared *protocol.Prepared) {
 	case len(s.writes) > s.maxWriteCount:
 		s.abortTransfer(prepared.Transfer)
 		s.beginRequest()
-	case slices.ContainsFunc(s.writes, (*Write).isOutdated):
+	case s.findOutdatedWrite() >= 0:
 		s.prepareItems() // Its transfer replaces this one.
 	default:
 		s.onStream()

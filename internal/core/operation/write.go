@@ -3,6 +3,7 @@ package operation
 import (
 	"io"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -24,6 +25,7 @@ type Write struct {
 
 	renewer      Renewer // Optional. Nil once the write has ended.
 	needsRenewal bool
+	outdatedAt   reactor.Instant // If not zero, a first stream that begins later needs a renewal too.
 }
 
 // Renewer rebuilds an object whose attributes include the time of its store. It calls done once, inside an event.
@@ -87,11 +89,13 @@ func (w *Write) isInDoubt() bool { return w.doubtingStore != nil }
 
 func (w *Write) isRunning() bool { return w.onEnd != nil }
 
-func (w *Write) isOutdated() bool { return w.needsRenewal && w.renewer != nil }
+func (w *Write) isOutdated(now reactor.Instant) bool {
+	return w.renewer != nil && (w.needsRenewal || w.outdatedAt != 0 && now > w.outdatedAt)
+}
 
 // renewObject requires that the write is outdated and not in doubt.
 func (w *Write) renewObject(done func()) {
-	w.needsRenewal = false
+	w.needsRenewal, w.outdatedAt = false, 0
 	w.renewer(func(item protocol.StoreItem, body io.WriterTo) {
 		if w.isRunning() {
 			w.item, w.body = item, body

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -130,10 +129,9 @@ func (b *backend) serveBucketCreation(response *responseWriter, request *http.Re
 	var configuration struct {
 		XMLName xxml.Name `xml:"CreateBucketConfiguration"`
 	}
-	isUpload := cmp.Or(current.query.Get("x-id"), "CreateBucket") != "CreateBucket" || len(body) == 0 && current.hasUploadHeader
-	if isUpload || len(body) > 0 && decodeDocument(body, &configuration) != nil {
+	if len(body) == 0 && current.hasUploadHeader || len(body) > 0 && decodeDocument(body, bucketSchema, &configuration) != nil {
 		return gofakes3.ErrorMessage(gofakes3.ErrMalformedXML,
-			"the path names only a bucket, but the request is no CreateBucket: upload to /BUCKET/KEY, with path-style addressing")
+			"the path names only a bucket, but the request is no CreateBucket with at most a LocationConstraint: upload to /BUCKET/KEY, with path-style addressing")
 	}
 	if err := checkBucketName(current.bucket); err != nil {
 		return err

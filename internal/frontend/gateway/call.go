@@ -51,7 +51,7 @@ type call struct {
 	objectChecksum        http.Header
 	objectSize            string // Empty if absent.
 	hasFullObjectChecksum bool   // Otherwise objectChecksum is composite: a checksum of the checksums of the parts.
-	checksumAlgorithm     string // Of CreateMultipartUpload; empty if absent.
+	checksumAlgorithm     string // Of CreateMultipartUpload or CopyObject; empty if absent.
 	completion            completionDocument
 
 	// From the backend to itself and to the response.
@@ -82,6 +82,7 @@ func (c *call) adaptHeaders(request *http.Request) error {
 			c.hasUploadHeader = c.hasUploadHeader || hasAnyPrefix(name, uploadHeaderPrefixes)
 		}
 	case putObject, copyObject, uploadPartCopy:
+		c.checksumAlgorithm = header.Get(payload.ChecksumPrefix + "Algorithm")
 		c.conditions, c.readConditions = takeWriteConditions(header), takeReadConditions(header, copySourceHeader+"-")
 	case createMultipartUpload:
 		c.hasFullObjectChecksum, c.checksumAlgorithm = isFullObjectChecksum(header), header.Get(payload.ChecksumPrefix+"Algorithm")

@@ -22,7 +22,7 @@ import (
 func (h *handler) serveUploadEnd(response *responseWriter, request *http.Request, body []byte) error {
 	current, ctx := response.call, request.Context()
 	if current.operation == completeMultipartUpload {
-		if err := decodeDocument(body, &current.completion); err != nil {
+		if err := decodeDocument(body, completionSchema, &current.completion); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
 	"strings"
@@ -98,11 +99,14 @@ func isCompositeChecksum(value string) bool { return strings.Contains(value, "-"
 func formatChecksumElements(checksums map[string]string) string {
 	var elements strings.Builder
 	for algorithm, value := range checksums {
+		if _, err := payload.NewChecksumHash(http.CanonicalHeaderKey(payload.ChecksumPrefix + algorithm)); err != nil {
+			continue // A Go program may store any name.
+		}
 		checksumType := "FULL_OBJECT"
 		if isCompositeChecksum(value) {
 			checksumType = "COMPOSITE"
 		}
-		fmt.Fprintf(&elements, "<%[1]s>%[2]s</%[1]s><ChecksumType>%[3]s</ChecksumType>", checksumElementPrefix+strings.ToUpper(algorithm), value, checksumType)
+		fmt.Fprintf(&elements, "<%[1]s>%[2]s</%[1]s><ChecksumType>%[3]s</ChecksumType>", checksumElementPrefix+strings.ToUpper(algorithm), html.EscapeString(value), checksumType)
 	}
 	return elements.String()
 }

@@ -38,17 +38,23 @@ type download struct {
 func (b *backend) startDownload(current *call, reader *client.Reader, deadline time.Time) (*download, error) {
 	d := &download{backend: b, caller: current.caller, reader: reader}
 	b.downloads.addDownload(reader.Name)
+	described := description{current.caller, reader.Name, reader.GetETag()}
 	var err error
-	if current.readConditions.ifMatch == "" && current.ifRange == "" && b.downloads.isContinuation(current.caller, reader) {
+	switch isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; {
+	case !isConditional && b.downloads.isContinuation(current.caller, reader):
 		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed,
 			"the object was replaced during a download by this client, which this request may continue: send If-Match, or wait for %s", brokenDownloadTimeout)
-	} else {
+	case !isConditional && reader.Offset > 0 && b.descriptions.isUnexpected(described, reader.ModifiedAt):
+		err = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed,
+			"this request may continue the download of an earlier version: start the download again, list the object, or send If-Match")
+	default:
 		err = d.holdContents(deadline)
 	}
 	if err != nil {
 		_ = d.Close()
 		return nil, err
 	}
+	b.descriptions.recordDescription(described, reader.ModifiedAt)
 	return d, nil
 }
 
@@ -79,6 +85,10 @@ func (d *download) Read(buffer []byte) (int, error) {
 }
 
 func (d *download) Close() error {
+	// Other clients close a response early on purpose, and read the next version without a condition.
+	if d.caller.isRclone() && d.sentSize > 0 && d.sentSize < d.reader.Length {
+		d.backend.downloads.recordBreak(d.caller, d.reader, 0)
+	}
 	d.backend.heldBytes.Release(d.heldSize)
 	d.backend.downloads.removeDownload(d.reader.Name)
 	return d.reader.Close()
@@ -103,7 +113,7 @@ type brokenDownloadKey struct {
 
 type brokenDownload struct {
 	version  client.Version
-	position int64 // The caller may have any byte before it.
+	position int64 // The caller may keep any byte before it when it reads the whole object again.
 	endedAt  time.Time
 }
 

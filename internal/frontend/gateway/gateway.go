@@ -64,6 +64,7 @@ type backend struct {
 	markerSuffix   string
 	failedListings failedListingTable
 	downloads      downloadTable
+	descriptions   descriptionTable
 	// forgetUpload makes gofakes3 discard its own record of an upload.
 	forgetUpload func(*staging.Upload)
 }

@@ -25,6 +25,9 @@ func newMarkerSuffix() string { return markerSuffixPrefix + rand.Text() }
 func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes3.Prefix, request gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
 	current := getCall(ctx)
 	suffix := markerSuffixPattern.FindString(request.Marker)
+	if token := current.query.Get("continuation-token"); token != "" && suffix == "" {
+		return nil, gofakes3.ErrorInvalidArgument("continuation-token", token, "expected the NextContinuationToken of an earlier page")
+	}
 	page, err := b.listings.GetPage(ctx, listing.Request{
 		Query:          listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter},
 		Marker:         strings.TrimSuffix(request.Marker, suffix),
@@ -53,6 +56,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			result.AddPrefix(entry.Key)
 			continue
 		}
+		b.descriptions.recordDescription(description{current.caller, joinName(bucket, entry.Key), entry.ETag}, time.UnixMilli(entry.ModifiedAt))
 		result.Add(&gofakes3.Content{
 			Key: entry.Key, ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: gofakes3.StorageStandard,
 			LastModified: gofakes3.NewContentTime(time.UnixMilli(entry.ModifiedAt)),

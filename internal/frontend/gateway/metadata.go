@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/base64"
+	"io"
 	"net/http"
 	"strings"
 
@@ -45,6 +47,16 @@ func recordChecksum(body *payload.Reader) func(*client.Attributes) error {
 		}
 		return nil
 	}
+}
+
+// computeChecksum returns a reader of source, and a client.PutOptions.Finalize that stores the checksum of what was read.
+func computeChecksum(source io.Reader, algorithm string) (io.Reader, func(*client.Attributes) error, error) {
+	name := http.CanonicalHeaderKey(payload.ChecksumPrefix + algorithm)
+	digest, err := payload.NewChecksumHash(name)
+	return io.TeeReader(source, digest), func(attributes *client.Attributes) error {
+		attributes.Checksums = newStoredChecksums(name, base64.StdEncoding.EncodeToString(digest.Sum(nil)))
+		return nil
+	}, err
 }
 
 // newStoredChecksums converts a checksum header to client.Attributes.Checksums.

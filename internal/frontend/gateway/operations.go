@@ -35,6 +35,15 @@ const (
 	abortMultipartUpload
 )
 
+// operationNames has the values of the query parameter x-id, in which some SDKs name the call.
+var operationNames = map[operation]string{
+	listBuckets: "ListBuckets", createBucket: "CreateBucket", headBucket: "HeadBucket", deleteBucket: "DeleteBucket",
+	getBucketLocation: "GetBucketLocation", listObjects: "ListObjects", deleteObjects: "DeleteObjects", putObject: "PutObject",
+	copyObject: "CopyObject", getObject: "GetObject", headObject: "HeadObject", getObjectTagging: "GetObjectTagging",
+	deleteObject: "DeleteObject", createMultipartUpload: "CreateMultipartUpload", uploadPart: "UploadPart", uploadPartCopy: "UploadPartCopy",
+	listParts: "ListParts", completeMultipartUpload: "CompleteMultipartUpload", abortMultipartUpload: "AbortMultipartUpload",
+}
+
 // resourceKind is what the path of a request names.
 type resourceKind uint8
 
@@ -82,7 +91,7 @@ var routes = []route{
 
 // unsupportedHeaderPrefixes start the headers of features that a client must not believe were applied.
 var unsupportedHeaderPrefixes = []string{
-	"X-Amz-Grant-", "X-Amz-Object-Lock-", "X-Amz-Rename-", "X-Amz-Server-Side-Encryption-", "X-Amz-Write-Offset-",
+	"X-Amz-Expected-Bucket-Owner", "X-Amz-Grant-", "X-Amz-Object-Lock-", "X-Amz-Rename-", "X-Amz-Server-Side-Encryption-", "X-Amz-Write-Offset-",
 }
 
 // splitPath splits a path-style URL path the way that gofakes3 does.

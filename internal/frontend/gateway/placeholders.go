@@ -16,6 +16,9 @@ const (
 	rcloneMD5Key        = "md5chksum"
 )
 
+// placeholderTimeShift exceeds the modify window that rclone uses for SFTP (1 s) and that its users choose for FAT (2 s).
+const placeholderTimeShift = 3 * time.Second
+
 // getPlaceholderETag has the form of an MD5, because rclone compares no other ETag. It equals that of no other document or version.
 func getPlaceholderETag(info *client.Info) string {
 	return fmt.Sprintf("%x", md5.Sum(fmt.Appendf(nil, "unreadable %s %d", info.ObjectID, info.Version)))
@@ -40,7 +43,7 @@ func getPublishedInfo(record *client.Record) client.Info {
 	}
 	info.Metadata = map[string]string{}
 	maps.Copy(info.Metadata, record.Metadata)
-	info.Metadata[modificationTimeKey] = strconv.FormatFloat(seconds-time.Millisecond.Seconds(), 'f', 6, 64)
+	info.Metadata[modificationTimeKey] = strconv.FormatFloat(seconds-placeholderTimeShift.Seconds(), 'f', 6, 64)
 	delete(info.Metadata, rcloneMD5Key)
 	return info
 }

@@ -22,6 +22,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
+	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)
 	return current.checkRecord(key, &record)
 }
 

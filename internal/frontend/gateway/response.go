@@ -104,13 +104,16 @@ type copyResult struct {
 	XMLName      xml.Name `xml:"CopyObjectResult"`
 	ETag         string   `xml:",omitempty"`
 	LastModified string   `xml:",omitempty"`
+	Checksums    string   `xml:",innerxml"`
 }
 
 func newCopyResult(info *client.Info) copyResult {
 	if !hasAttributes(info) {
 		return copyResult{}
 	}
-	return copyResult{ETag: quoteETag(info.GetETag()), LastModified: info.ModifiedAt.UTC().Format("2006-01-02T15:04:05.000Z")}
+	return copyResult{
+		ETag: quoteETag(info.GetETag()), LastModified: info.ModifiedAt.UTC().Format("2006-01-02T15:04:05.000Z"), Checksums: formatChecksumElements(info.Checksums),
+	}
 }
 
 func (c *call) correctBody(body string) string {

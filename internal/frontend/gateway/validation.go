@@ -10,6 +10,8 @@ import (
 
 	xxml "github.com/minio/xxml"
 	"github.com/rclone/gofakes3"
+
+	"custody/internal/frontend/gateway/payload"
 )
 
 // restrictiveHeaderPrefixes start the headers that limit or redirect the effect of a request, so that none may be ignored.
@@ -29,6 +31,31 @@ var (
 		uploadPartCopy:          slices.Concat(copySourceHeaders, []string{copySourceHeader + "-Range"}),
 	}
 )
+
+// understoodHeaders has the other X-Amz-* headers that a modifying request may have, and their values unless any is valid.
+// Each is evaluated, or states what is true anyway. findUnsupportedFeature restricts some of them.
+var understoodHeaders = map[string][]string{
+	"X-Amz-Algorithm": nil, "X-Amz-Credential": nil, "X-Amz-Date": nil, "X-Amz-Expires": nil, "X-Amz-Security-Token": nil,
+	"X-Amz-Signature": nil, "X-Amz-Signedheaders": nil, "X-Amz-Api-Version": nil, "X-Amz-User-Agent": nil, "X-Amz-Te": nil,
+	"X-Amz-Content-Sha256": nil, "X-Amz-Decoded-Content-Length": nil, "X-Amz-Sdk-Checksum-Algorithm": nil, "X-Amz-Trailer": nil,
+	"X-Amz-Acl": nil, "X-Amz-Bucket-Object-Lock-Enabled": nil, "X-Amz-Bypass-Governance-Retention": nil, "X-Amz-Request-Payer": nil,
+	"X-Amz-Metadata-Directive": nil, "X-Amz-Tagging": nil, "X-Amz-Tagging-Directive": nil, "X-Amz-Object-Annotation-Directive": nil,
+	"X-Amz-Website-Redirect-Location": nil, encryptionHeader: nil, objectSizeHeader: nil,
+	"X-Amz-Checksum-Type":    {"COMPOSITE", "FULL_OBJECT"},
+	"X-Amz-Object-Ownership": {"BucketOwnerEnforced"},
+	"X-Amz-Storage-Class":    {"STANDARD", ""},
+}
+
+// checkUnderstood refuses an X-Amz-* header of a modifying request that would have no effect.
+func checkUnderstood(name, value string) error {
+	switch values, isUnderstood := understoodHeaders[name]; {
+	case values != nil && !slices.Contains(values, value):
+		return gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "%s is %q, but the gateway implements only %q", name, value, values)
+	case !isUnderstood && strings.HasPrefix(name, "X-Amz-") && !hasAnyPrefix(name, []string{userMetadataPrefix, payload.ChecksumPrefix}):
+		return gofakes3.ErrorMessagef(gofakes3.ErrNotImplemented, "the gateway does not implement %s", name)
+	}
+	return nil
+}
 
 func hasAnyPrefix(name string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
@@ -52,7 +79,12 @@ func parseQuery(request *http.Request) (url.Values, error) {
 
 // validateRequest refuses a request of which gofakes3 would ignore a part.
 func (c *call) validateRequest(request *http.Request) error {
+	if id, expected := c.query.Get("x-id"), operationNames[c.operation]; id != "" && strings.TrimSuffix(id, "V2") != expected {
+		return gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest,
+			"x-id is %q, but the method, path and headers select %s: the path must be /BUCKET/KEY, with path-style addressing", id, expected)
+	}
 	if c.operation == listObjects {
+		removeEmptyMarkers(request, c.query)
 		return validateListing(c.query)
 	}
 	if !isModifying(c.method) {
@@ -60,6 +92,9 @@ func (c *call) validateRequest(request *http.Request) error {
 	}
 	for name, values := range request.Header {
 		if !hasAnyPrefix(name, restrictiveHeaderPrefixes) {
+			if err := checkUnderstood(name, values[0]); err != nil {
+				return err
+			}
 			continue
 		}
 		if !slices.Contains(implementedHeaders[c.operation], name) {
@@ -81,6 +116,17 @@ func (c *call) validateRequest(request *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// removeEmptyMarkers keeps gofakes3 from preferring an empty start of a page to the one that follows it in this order.
+func removeEmptyMarkers(request *http.Request, query url.Values) {
+	names := []string{"marker", "continuation-token", "start-after"}
+	if index := slices.IndexFunc(names, func(name string) bool { return query.Get(name) != "" }); index > 0 {
+		for _, name := range names[:index] {
+			query.Del(name)
+		}
+		request.URL.RawQuery = query.Encode()
+	}
 }
 
 func validateListing(query url.Values) error {
@@ -110,20 +156,6 @@ func peekBody(request *http.Request) ([]byte, error) {
 	return body, err
 }
 
-// decodeDocument uses the decoder of gofakes3.
-func decodeDocument(body []byte, document any) error {
-	if err := xxml.Unmarshal(body, document); err != nil {
-		return gofakes3.ErrorMessage(gofakes3.ErrMalformedXML, err.Error())
-	}
-	return nil
-}
-
-// xmlElement is any element with text.
-type xmlElement struct {
-	XMLName xxml.Name
-	Value   string `xml:",chardata"`
-}
-
 // validateDeletes inspects the body of DeleteObjects. gofakes3 drops a VersionId and an empty condition, and would delete the current version.
 func validateDeletes(body []byte) error {
 	var document struct {
@@ -133,7 +165,7 @@ func validateDeletes(body []byte) error {
 			Others []xmlElement `xml:",any"`
 		} `xml:"Object"`
 	}
-	if err := decodeDocument(body, &document); err != nil {
+	if err := decodeDocument(body, deletionSchema, &document); err != nil {
 		return err
 	}
 	if len(document.Objects) == 0 {

@@ -52,7 +52,13 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 	// The copy has no parts, so a composite checksum does not describe it.
 	options.Checksums = maps.Clone(source.Checksums)
 	maps.DeleteFunc(options.Checksums, func(_, value string) bool { return isCompositeChecksum(value) })
-	info, err := b.storeObject(ctx, convertingReader{current, source}, options)
+	var body io.Reader = convertingReader{current, source}
+	if current.checksumAlgorithm != "" {
+		if body, options.Finalize, err = computeChecksum(body, current.checksumAlgorithm); err != nil {
+			return gofakes3.CopyObjectResult{}, err
+		}
+	}
+	info, err := b.storeObject(ctx, body, options)
 	if err == nil {
 		current.copyResult = &info
 	}

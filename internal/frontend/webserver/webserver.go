@@ -11,7 +11,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -21,6 +25,8 @@ const (
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 5 * time.Second
 	maxHeaderSize   = 32 << 10
+
+	certificateReloadInterval = time.Second
 )
 
 // ErrTLSRequired is returned by Listen for a non-loopback address without a certificate.
@@ -47,26 +53,50 @@ func Listen(config Config) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve listen address %q: %w", config.Address, err)
 	}
-	tlsConfig, err := loadTLSConfig(config)
+	certificate, err := loadCertificate(config)
 	if err != nil {
 		return nil, err
 	}
-	if tlsConfig == nil && !address.IP.IsLoopback() {
+	if certificate == nil && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen on %q: %w; pass --tls-cert and --tls-key, or listen on 127.0.0.1", config.Address, ErrTLSRequired)
 	}
 	socket, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	listener := &Listener{Listener: socket, isTLS: tlsConfig != nil, isLoopback: address.IP.IsLoopback()}
+	listener := &Listener{Listener: socket, isTLS: certificate != nil, isLoopback: address.IP.IsLoopback()}
 	if listener.isTLS {
-		listener.Listener, listener.hostNames = tls.NewListener(socket, tlsConfig), tlsConfig.Certificates[0].Leaf.DNSNames
+		listener.Listener, listener.hostNames = tls.NewListener(socket, newTLSConfig(config, certificate)), certificate.Leaf.DNSNames
 	}
 	return listener, nil
 }
 
-// loadTLSConfig returns nil if config names neither a certificate nor a key.
-func loadTLSConfig(config Config) (*tls.Config, error) {
+// newTLSConfig presents the latest valid pair in the files of config, beginning with certificate.
+func newTLSConfig(config Config, certificate *tls.Certificate) *tls.Config {
+	var current atomic.Pointer[tls.Certificate]
+	current.Store(certificate)
+	reloads := rate.Sometimes{Interval: certificateReloadInterval}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		reloads.Do(func() {
+			if !isRegularFile(config.CertificatePath) || !isRegularFile(config.KeyPath) {
+				return // Opening a FIFO would block.
+			}
+			// A renewal replaces the two files one after the other.
+			if renewed, err := loadCertificate(config); err == nil {
+				current.Store(renewed)
+			}
+		})
+		return current.Load(), nil
+	}}
+}
+
+func isRegularFile(path string) bool {
+	status, err := os.Stat(path)
+	return err == nil && status.Mode().IsRegular()
+}
+
+// loadCertificate returns nil if config names neither a certificate nor a key.
+func loadCertificate(config Config) (*tls.Certificate, error) {
 	if config.CertificatePath == "" && config.KeyPath == "" {
 		return nil, nil
 	}
@@ -74,7 +104,7 @@ func loadTLSConfig(config Config) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", config.CertificatePath, config.KeyPath, err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
+	return &certificate, nil
 }
 
 // IsLoopback reports whether only the local host can connect.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 
+	"custody/internal/access/identity"
 	"custody/internal/access/profile"
 	"custody/internal/core/directory"
 	"custody/internal/core/routing"
@@ -29,6 +30,7 @@ type Options struct {
 // Session is safe for concurrent use.
 type Session struct {
 	self      protocol.Caller
+	identity  *identity.Identity
 	archive   directory.Archive
 	host      *eventloop.Host
 	table     *directory.Table
@@ -64,7 +66,7 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 		return nil, err
 	}
 	options.Transport.MaxOutboundCount = cmp.Or(options.Transport.MaxOutboundCount, defaultMaxOutboundCount)
-	s := &Session{self: subject.Caller, archive: membership.GetArchive()}
+	s := &Session{self: subject.Caller, identity: subject, archive: membership.GetArchive()}
 	s.table = directory.NewTable(s.archive)
 	isAdministrator := s.self.Role == protocol.RoleAdministrator
 	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table, isAdministrator)
@@ -105,6 +107,18 @@ func (s *Session) Close() {
 
 // GetSelf returns the ID and role of the credentials.
 func (s *Session) GetSelf() protocol.Caller { return s.self }
+
+// RenewCertificate presents a renewal of the session's PEM certificate from now on. It does nothing for the current one.
+func (s *Session) RenewCertificate(certificate string) error {
+	previous := s.identity.GetCertificate()
+	if err := s.identity.ReplaceCertificate(certificate); err != nil || s.identity.GetCertificate() == previous {
+		return err
+	}
+	// The other side of each open connection knows only the previous certificate.
+	s.host.Endpoint.DrainConnections()
+	s.host.Endpoint.Flush()
+	return nil
+}
 
 // GetArchive returns the archive's parameters.
 func (s *Session) GetArchive() directory.Archive { return s.archive }

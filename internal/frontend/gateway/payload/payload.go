@@ -72,6 +72,9 @@ func NewReader(header http.Header, body io.Reader, contentLength int64, secretKe
 	default:
 		reader.signedDigest, err = parseSignedDigest(encoding)
 	}
+	if _, hasDecodedLength := header[decodedLengthHeader]; hasDecodedLength && err == nil {
+		err = reader.parseDecodedLength(header) // Otherwise the framing of undeclared chunks would become contents.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -79,13 +82,17 @@ func NewReader(header http.Header, body io.Reader, contentLength int64, secretKe
 }
 
 func (r *Reader) decodeChunks(header http.Header, signatures *signatureChain) error {
+	r.source = newChunkDecoder(r.source, signatures, r.trailer)
+	return r.parseDecodedLength(header)
+}
+
+func (r *Reader) parseDecodedLength(header http.Header) error {
 	text := header.Get(decodedLengthHeader)
 	size, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
 		return gofakes3.ErrorMessagef(gofakes3.ErrMissingContentLength, "%s is %q, expected a byte count", decodedLengthHeader, text)
 	}
 	r.declaredSize = int64(size)
-	r.source = newChunkDecoder(r.source, signatures, r.trailer)
 	return nil
 }
 

@@ -1,0 +1,123 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"custody/client"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestTokenResolvesOnAnotherClient(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	closed := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options := client.PutOptions{Token: client.NewToken(), Precondition: client.RequireAbsence()}
+	interrupted, returned := options, make(chan struct{})
+	interrupted.OnSent = func(int64) {
+		cancel()
+		<-returned
+	}
+	_, err := putText(ctx, closed, "bucket/key", "hello", interrupted)
+	close(returned)
+	testassert.RequireErrorIs(t, err, client.ErrOutcomeUnknown)
+	testassert.RequireNoError(t, closed.Close())
+
+	first := testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "hello", options))
+	if second := testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "hello", options)); second.Version != first.Version {
+		t.Errorf("version of the repetition is %d, expected %d", second.Version, first.Version)
+	}
+	cluster.ExpectDocuments(testcluster.Documents{"bucket/key": []byte("hello")})
+}
+
+func TestDeleteTokenReplaysNoFailure(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	options := client.DeleteOptions{Token: client.NewToken(), Precondition: client.RequireAbsence()}
+	info := testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "hello", client.PutOptions{}))
+	testassert.RequireErrorIs(t, cluster.Client.Delete(t.Context(), "bucket/key", options), client.ErrPreconditionFailed)
+	options.Precondition = client.RequireVersion(info.Version)
+	for range 2 {
+		testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "bucket/key", options))
+	}
+	_, err := cluster.Client.StatRecord(t.Context(), "bucket/key")
+	testassert.RequireErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestPutDoesNotTakeTheClassOfItsBodysError(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	_, absence := cluster.Client.StatRecord(t.Context(), "bucket/absent")
+	testassert.RequireErrorIs(t, absence, client.ErrNotFound)
+	_, err := cluster.Client.Put(t.Context(), "bucket/key", iotest.ErrReader(errors.Join(absence, os.ErrClosed)), client.PutOptions{})
+	if errors.Is(err, client.ErrNotFound) || client.GetCode(err) == client.CodeNotFound || !errors.Is(err, os.ErrClosed) {
+		t.Errorf("error is %v with code %s, expected the cause without its class", err, client.GetCode(err))
+	}
+}
+
+func TestDelayedPutIsNotDatedBeforeTheVersionThatItReplaces(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	var replaced client.Info
+	var replacedErr error
+	overtake := sync.OnceFunc(func() {
+		time.Sleep(10 * time.Millisecond)
+		replaced, replacedErr = putText(t.Context(), cluster.Client, "bucket/key", "replaced", client.PutOptions{})
+	})
+	info := testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "overtaken", client.PutOptions{OnSent: func(int64) { overtake() }}))
+	testassert.RequireNoError(t, replacedErr)
+	if stored := cluster.StatDocument("bucket/key"); stored.ModifiedAt.Before(replaced.ModifiedAt) || !stored.ModifiedAt.Equal(info.ModifiedAt) {
+		t.Errorf("time is %s and was reported as %s, expected one time from %s on", stored.ModifiedAt, info.ModifiedAt, replaced.ModifiedAt)
+	}
+
+	// Another client could store a version while this one waits for the group.
+	cluster.PausePeers(cluster.GetPeers()...)
+	sealed, results := make(chan struct{}), make(chan error, 1)
+	go func() {
+		_, err := putText(t.Context(), cluster.Client, "bucket/key", "waiting", client.PutOptions{Finalize: func(*client.Attributes) error { close(sealed); return nil }})
+		results <- err
+	}()
+	<-sealed
+	time.Sleep(3 * time.Second)
+	resumedAt := time.Now()
+	for _, peer := range cluster.GetPeers() {
+		cluster.ResumePeer(peer)
+	}
+	testassert.RequireNoError(t, <-results)
+	if modifiedAt := cluster.StatDocument("bucket/key").ModifiedAt; modifiedAt.Before(resumedAt.Add(-time.Second)) {
+		t.Errorf("time is %s, expected at least %s, when the group became available", modifiedAt, resumedAt)
+	}
+}
+
+func TestEmptyPutsNeedNoForceToReplaceEmptyContents(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	emptyPath := writeInputFile(t, "empty", "")
+	outputs := make([]testcluster.Output, 24)
+	var commands sync.WaitGroup
+	for index := range outputs {
+		commands.Go(func() { outputs[index] = cluster.RunCommand("put", "bucket/done", emptyPath) })
+	}
+	commands.Wait()
+	for _, output := range outputs {
+		output.ExpectExitCode(0)
+	}
+
+	depositor := inviteProfile(t, cluster, "depositor")
+	for range 2 {
+		cluster.RunCommand("put", "bucket/deposit", emptyPath, "--profile", depositor.Path).ExpectExitCode(0)
+	}
+	testassert.RequireValue(cluster.Client.Put(t.Context(), "bucket/letter", strings.NewReader("hello"), client.PutOptions{}))
+	cluster.RunCommand("put", "bucket/letter", emptyPath, "--profile", depositor.Path).ExpectExitCode(1)
+	cluster.RunCommand("put", "bucket/letter", emptyPath).ExpectExitCode(1)
+	cluster.ExpectDocuments(testcluster.Documents{"bucket/letter": []byte("hello")})
+}

@@ -1,0 +1,254 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"net/textproto"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"custody/client"
+	"custody/test/breakpoint"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+const (
+	rcloneUserAgent = "User-Agent: rclone/v1.73.3"
+	// unbufferedSize exceeds the bytes that the sockets from a holder to an S3 client can buffer.
+	unbufferedSize = 48 << 20
+)
+
+// sendDelayedWrite returns once a receiver has the request's object and is stopped before the commit.
+func (g *s3Gateway) sendDelayedWrite(cluster *testcluster.Cluster, method, path, body string, headers ...string) (finish func() s3Response) {
+	g.t.Helper()
+	testassert.RequireNoError(g.t, cluster.Breakpoints.Arm(breakpoint.ReceiverWritesKeys))
+	responses := make(chan s3Response, 1)
+	go func() { responses <- g.sendRequest(method, path, body, headers...) }()
+	cluster.WaitUntil("the receiver has the object", func(context.Context) error { return cluster.Breakpoints.CheckStopped() })
+	return func() s3Response {
+		testassert.RequireNoError(g.t, cluster.Breakpoints.Release())
+		return <-responses
+	}
+}
+
+func TestGatewayCopyOntoItselfUndoesNoWrite(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{UsesBreakpoints: true, PausesRotation: true})
+	const source = "X-Amz-Copy-Source: bucket/key"
+	gateway.storeObject(t, "/bucket/key", "hello")
+	uploadPath := gateway.createUpload("/bucket/key")
+	gateway.storeObject(t, uploadPath+"&partNumber=1", "", source)
+	finishCopy := gateway.sendDelayedWrite(cluster, http.MethodPut, "/bucket/key", "", source, "X-Amz-Metadata-Directive: REPLACE")
+	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "").expectResult(t, http.StatusNoContent, "")
+	finishCopy()
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "").expectResult(t, http.StatusNotFound, "NoSuchKey")
+
+	gateway.storeObject(t, "/bucket/key", "later")
+	gateway.repeatRequest(http.MethodPost, uploadPath, helloCompletion).expectResult(t, http.StatusConflict, "ConditionalRequestConflict")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "").expectBody(t, "later")
+}
+
+func TestGatewayAppliesEitherTheAbortOrTheCompletion(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{UsesBreakpoints: true, PausesRotation: true})
+	uploadPath := gateway.createUpload("/bucket/key")
+	gateway.storeObject(t, uploadPath+"&partNumber=1", "hello")
+	finishCompletion := gateway.sendDelayedWrite(cluster, http.MethodPost, uploadPath, helloCompletion)
+	aborts := make(chan s3Response, 1)
+	go func() { aborts <- gateway.sendRequest(http.MethodDelete, uploadPath, "") }()
+	gateway.repeatRequest(http.MethodGet, "/bucket", "") // The abort reaches the gateway during this round trip to the groups.
+	finishCompletion().expectResult(t, http.StatusOK, "")
+	(<-aborts).expectResult(t, http.StatusNotFound, "NoSuchUpload")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "").expectBody(t, "hello")
+}
+
+func TestGatewayRefusesNoRetryOfAnAppliedWrite(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{PausesRotation: true})
+	other := startGateway(t, cluster.GetClientProfilePath(), "--timeout", "3s")
+	gateway.storeObject(t, "/bucket/key", "hello")
+	headers := []string{"If-Match: " + helloETag, "Amz-Sdk-Invocation-Id: swap"}
+	etag := gateway.storeObject(t, "/bucket/key", "other", append(headers, "Amz-Sdk-Request: attempt=1; max=3")...).header.Get("ETag")
+	cluster.PausePeers(cluster.GetPeers()...)
+	headers = append(headers, "Amz-Sdk-Request: attempt=2; max=3")
+	if actual := gateway.sendRequest(http.MethodPut, "/bucket/key", "other", headers...).expectResult(t, http.StatusOK, "").header.Get("ETag"); actual != etag {
+		t.Errorf("ETag of the retry is %s, expected %s", actual, etag)
+	}
+	other.sendRequest(http.MethodPut, "/bucket/key", "other", headers...).expectResult(t, http.StatusServiceUnavailable, "OutcomeUnknown")
+}
+
+func TestGatewayKeepsBotocoreWaitingForASlowWrite(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true}, "--timeout", "2m")
+	gateway.storeObject(t, "/bucket/key", "first")
+	cluster.PausePeers(cluster.GetPeers()...)
+	interimStatuses := make(chan int, 16)
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		interimStatuses <- status
+		return nil
+	}})
+	responses := make(chan s3Response, 1)
+	go func() {
+		responses <- readResponse(gateway.openResponse(ctx, http.MethodPut, "/bucket/key", "hello", "User-Agent: Boto3/1.43.0"))
+	}()
+	select {
+	case <-interimStatuses:
+	case response := <-responses:
+		t.Fatalf("response is %d %s, expected 100 Continue before it", response.status, response.body)
+	}
+	for _, peer := range cluster.GetPeers() {
+		cluster.ResumePeer(peer)
+	}
+	if etag := (<-responses).expectResult(t, http.StatusOK, "").header.Get("ETag"); etag != helloETag {
+		t.Errorf("ETag is %s, expected %s", etag, helloETag)
+	}
+}
+
+func TestGatewayFinishesTheDownloadOfAReplacedVersion(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	first := strings.Repeat("a", unbufferedSize)
+	gateway.storeObject(t, "/bucket/key", first)
+	response, err := gateway.openResponse(t.Context(), http.MethodGet, "/bucket/key", "")
+	testassert.RequireNoError(t, err)
+	defer response.Body.Close()
+	gateway.storeObject(t, "/bucket/key", "second")
+	cluster.WaitForSingleCopies(2) // With the marker of the bucket.
+	readResponse(response, nil).expectBody(t, first)
+}
+
+func TestGatewayRefusesRcloneTheRestOfAnotherVersion(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	expectRange := func(gateway *s3Gateway, key string, expectedStatus int, headers ...string) {
+		t.Helper()
+		if response := gateway.repeatRequest(http.MethodGet, "/bucket/"+key, "", append(headers, "Range: bytes=3-")...); response.status != expectedStatus {
+			t.Errorf("response for %s with %q is %d %s, expected %d", key, headers, response.status, response.body, expectedStatus)
+		}
+	}
+	for key, request := range map[string]string{"head": "HEAD /bucket/head", "get": "GET /bucket/get", "list": "GET /bucket?prefix=list"} {
+		method, path, _ := strings.Cut(request, " ")
+		for _, contents := range []string{"hello", "other"} {
+			gateway.storeObject(t, "/bucket/"+key, contents)
+			expectRange(gateway, key, http.StatusPreconditionFailed, rcloneUserAgent)
+			expectRange(gateway, key, http.StatusPartialContent, rcloneUserAgent, "If-Match: *")
+			gateway.repeatRequest(method, path, "", rcloneUserAgent).expectResult(t, http.StatusOK, "")
+			expectRange(gateway, key, http.StatusPartialContent, rcloneUserAgent)
+		}
+	}
+	restarted := startGateway(t, cluster.GetClientProfilePath())
+	expectRange(restarted, "get", http.StatusPreconditionFailed, rcloneUserAgent)
+	expectRange(restarted, "get", http.StatusPartialContent)
+
+	// A second rclone at the same address replaces the object after the connection of the first has broken.
+	gateway.storeObject(t, "/bucket/broken", strings.Repeat("a", unbufferedSize))
+	response, err := gateway.openResponse(t.Context(), http.MethodGet, "/bucket/broken", "", rcloneUserAgent)
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, response.Body.Close())
+	gateway.storeObject(t, "/bucket/broken", "second", rcloneUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/broken", "", rcloneUserAgent).expectResult(t, http.StatusOK, "")
+	cluster.WaitUntil("the gateway has seen the break", func(context.Context) error {
+		if status := gateway.sendRequest(http.MethodGet, "/bucket/broken", "", rcloneUserAgent, "Range: bytes=3-").status; status != http.StatusPreconditionFailed {
+			return fmt.Errorf("status is %d, expected 412", status)
+		}
+		return nil
+	})
+}
+
+// startInterruptingProxy returns the settings of a proxy for gateway. After half of the first large response, the proxy
+// calls interrupt, closes the connection, and forwards all later requests to the gateway that interrupt returns.
+func startInterruptingProxy(t *testing.T, gateway *s3Gateway, size int64, interrupt func() *s3Gateway) *s3Gateway {
+	t.Helper()
+	var mutex sync.Mutex
+	target, isInterrupted := gateway, false
+	server := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", strings.TrimPrefix(target.Endpoint, "http://")
+		},
+		ModifyResponse: func(response *http.Response) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isInterrupted || response.Request.Method != http.MethodGet || response.ContentLength != size {
+				return nil
+			}
+			start := make([]byte, size/2)
+			_, err := io.ReadFull(response.Body, start)
+			target, isInterrupted = interrupt(), true
+			_ = response.Body.Close()
+			response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), iotest.ErrReader(io.ErrUnexpectedEOF)))
+			return err
+		},
+		ErrorLog: log.New(t.Output(), "", 0),
+	})
+	t.Cleanup(server.Close)
+	proxy := *gateway
+	proxy.Endpoint = server.URL
+	return &proxy
+}
+
+// startReplacedDownload returns a proxy at which the download of bucket/key meets an overwrite and a restart of the gateway.
+func startReplacedDownload(t *testing.T, first, second string) *s3Gateway {
+	t.Helper()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	restarted := startGateway(t, cluster.GetClientProfilePath())
+	gateway.storeObject(t, "/bucket/key", first)
+	return startInterruptingProxy(t, gateway, int64(len(first)), func() *s3Gateway {
+		if _, err := putText(t.Context(), cluster.Client, "bucket/key", second, client.PutOptions{}); err != nil {
+			t.Error(err)
+		}
+		return restarted
+	})
+}
+
+func TestRcloneJoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	proxy := startReplacedDownload(t, strings.Repeat("a", 4<<20), strings.Repeat("b", 4<<20))
+	output, err := proxy.tryTool(nil, rclone, "cat", "custody:bucket/key", "--config", proxy.writeConfig("rclone"))
+	if err == nil || !strings.HasPrefix(output, "a") || strings.Contains(output, "b") {
+		t.Errorf("rclone printed %d and %d bytes of the two versions, and succeeded: %t; expected only the first and a failure",
+			strings.Count(output, "a"), strings.Count(output, "b"), err == nil)
+	}
+}
+
+func TestKnownIssueBoto3KeepsTheTailOfABrokenDownload(t *testing.T) {
+	t.Parallel()
+	python, path := findTool(t, "python3"), filepath.Join(t.TempDir(), "download")
+	proxy := startReplacedDownload(t, strings.Repeat("a", 4<<20), "second")
+	const program = `import boto3, sys; boto3.client("s3").download_file("bucket", "key", sys.argv[1])`
+	var violation error
+	if _, err := proxy.tryTool(nil, "sh", "-c", `. "$0" && exec "$@"`, proxy.writeConfig("env"), python, "-c", program, path); err == nil {
+		if contents := testassert.RequireValue(os.ReadFile(path)); string(contents) != "second" {
+			violation = fmt.Errorf("the file has %d bytes and begins with %.10q", len(contents), contents)
+		}
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueGatewayRestartForgetsAFailedListing(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello")
+	gateway.sendRequest(http.MethodGet, "/bucket?max-keys=-1", "", rcloneUserAgent).expectResult(t, http.StatusBadRequest, "InvalidArgument")
+	gateway.kill()
+	var violation error
+	if startGateway(t, cluster.GetClientProfilePath()).repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).status == http.StatusOK {
+		violation = errors.New("a client whose listing has failed overwrote a document")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
