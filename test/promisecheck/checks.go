@@ -17,6 +17,7 @@ type check struct {
 
 var checks = []check{
 	{"P1 P4 answers are linearizable", checkLinearizability},
+	{"P1 P4 S3 calls are linearizable across retries", checkS3Answers},
 	{"P1 the holder has the copy", checkCurrentCopiesExist},
 	{"P2 one holder per epoch", checkUniqueHolders},
 	{"P2 a former holder does not serve", checkFormerHolders},
@@ -40,6 +41,7 @@ var checks = []check{
 	{"peers have no plaintext", func(history *record) []string { return history.PlaintextFiles }},
 	{"no process fails", func(history *record) []string { return history.ProcessFailures }},
 	{"the run exercised the archive", checkCoverage},
+	{"the run exercised the S3 gateway", checkS3Coverage},
 }
 
 func applyToFinalStates(findViolations func(*record, *finalState) []string) func(*record) []string {

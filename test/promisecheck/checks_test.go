@@ -130,12 +130,22 @@ func newValidRecord() *record {
 	notModified.Cached, notModified.NoWait, notModified.IsNotModified = &cachedDocument{1, "a"}, false, true
 	history.Operations = append(history.Operations, notModified)
 	history.Operations[1].Custody, history.Operations[2].Custody = new(intact), new(intact)
+	for index, kind := range []s3Kind{s3Complete, s3Put, s3Copy, s3Get, s3Head, s3List} {
+		call := s3Operation{interval: interval{time.Duration(2 * index), time.Duration(2*index + 1)}, Kind: kind, Object: s3Object{Digest: "0a"}, Outcome: outcomeOK}
+		history.S3Operations = append(history.S3Operations, call)
+	}
+	history.S3Operations = append(history.S3Operations, s3Operation{interval: interval{20, 21}, Kind: s3Delete, Outcome: outcomeOK, IsReplayed: true})
 	return history
 }
 
 func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 	alterations := map[string][]func(*record){
 		"P1 P4 answers are linearizable": {func(r *record) { r.Operations[3].Digest = "b" }},
+		"P1 P4 S3 calls are linearizable across retries": {func(r *record) { r.S3Operations[3].Object.Digest = "0b" }},
+		"the run exercised the S3 gateway": {
+			func(r *record) { r.S3Operations[2].Outcome = outcomeRefused },
+			func(r *record) { r.S3Operations[6].IsReplayed = false },
+		},
 		"P1 the holder has the copy": {
 			func(r *record) { r.Probes[0].IsOnDisk = false },
 			func(r *record) { r.Operations[5].Code = "missing" },

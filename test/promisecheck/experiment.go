@@ -177,6 +177,10 @@ func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) err
 		return err
 	}
 	defer stopEvents()
+	stopS3Clients, err := e.startS3Clients(ctx, connection)
+	if err != nil {
+		return err
+	}
 	stopLoad := e.startLoad(ctx, workers)
 	defer stopLoad()
 	period, endPeriod := context.WithTimeout(ctx, e.faultDuration)
@@ -187,7 +191,7 @@ func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) err
 	}
 	stopRecoveries := e.startNeedlessRecoveries(period, hotGroups)
 	defer stopRecoveries()
-	if err := e.injectFaults(ctx, period, hotGroups); err != nil {
+	if err := errors.Join(e.injectFaults(ctx, period, hotGroups), stopS3Clients()); err != nil {
 		return err
 	}
 	e.printProgress("every fault is reverted")

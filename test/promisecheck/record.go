@@ -230,6 +230,7 @@ type record struct {
 	Origin          time.Time
 	Epoch           time.Duration
 	Operations      []operation
+	S3Operations    []s3Operation
 	Probes          []probe
 	Events          []epochEvent // Of the objects that are written only once.
 	Faults          []injectedFault

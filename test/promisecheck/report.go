@@ -43,6 +43,13 @@ func printSummary(history *record, output io.Writer) {
 		longestHoldDuration = max(longestHoldDuration, measureUndisturbedTime(held, faults))
 	}
 	fmt.Fprintf(output, "%d operations: %v\n", len(history.Operations), outcomeCounts)
+	s3Counts, replayCount := map[outcome]int{}, 0
+	for _, call := range history.S3Operations {
+		if s3Counts[call.Outcome]++; call.IsReplayed {
+			replayCount++
+		}
+	}
+	fmt.Fprintf(output, "%d S3 calls: %v; %d applied writes were repeated after a restart of the gateway\n", len(history.S3Operations), s3Counts, replayCount)
 	fmt.Fprintf(output, "%d faults: %v\n", len(faults), faultCounts)
 	fmt.Fprintf(output, "%d epochs of static names, %d probes, %d evacuated disks, %d destroyed copies, %d orders\n",
 		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
