@@ -24,6 +24,8 @@ const (
 	maxQueuedReadCount      = 16384
 	maxActiveReadBatchCount = 16
 	bulkReadWorkerCount     = 64
+	// maxHolderBatchCount keeps the batches of one holder with a slow uplink from filling the download window.
+	maxHolderBatchCount = 2
 	// maxWaitingBatchCount bounds the goroutines that wait for a presence check or a worker.
 	maxWaitingBatchCount = 2048
 )
@@ -40,6 +42,7 @@ type BulkReader struct {
 
 	// Reads wait for the presence check of their holder without a worker, so absent holders delay no others, and their timeouts overlap.
 	presenceChecks sync.Map // For each PeerID, a func() that returns when its check has ended.
+	holderSlots    sync.Map // For each PeerID, a channel with one element for each of its active batches.
 	checkSlots     *semaphore.Weighted
 	waitingSlots   *semaphore.Weighted
 	waiters        sync.WaitGroup
@@ -161,10 +164,14 @@ func (b *BulkReader) runAfterPresenceCheck(holder PeerID, reads []*bulkRead, sta
 
 func (b *BulkReader) startFetch(started *readBatch) {
 	b.runAfterPresenceCheck(started.destination.peer, started.reads, func() {
+		stored, _ := b.holderSlots.LoadOrStore(started.destination.peer, make(chan struct{}, maxHolderBatchCount))
+		slots := stored.(chan struct{})
+		slots <- struct{}{}
 		b.fetches.Go(func() error {
-			_, finishDownload := b.client.windows.batches.startDownload(b.ctx)
-			b.fetchPrefixes(started.destination.peer, started.reads)
+			markReply, finishDownload := b.client.windows.batches.startDownload(b.ctx)
+			b.fetchPrefixes(started.destination.peer, started.reads, markReply)
 			finishDownload()
+			<-slots
 			for _, read := range started.reads {
 				b.ready <- read
 			}
@@ -174,7 +181,8 @@ func (b *BulkReader) startFetch(started *readBatch) {
 }
 
 // fetchPrefixes makes one attempt. A read that gets no prefix is repeated alone, which finds its holder or the reason for a refusal.
-func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
+// markReply runs after each prefix. The time for the whole batch would measure the holder's uplink, and not the client's downlink.
+func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead, markReply func()) {
 	c := b.client
 	request := &protocol.ReadBatchRequest{Objects: make([]ObjectID, len(reads)), Length: prefetchSize}
 	for index, read := range reads {
@@ -195,6 +203,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead) {
 	exchange, err := c.openStream(handle.ctx, holder)
 	if err == nil {
 		err = stream.RequestReadBatch(exchange, request, func(index int, header *protocol.ReadHeader, body []byte) {
+			markReply()
 			handle.byteCount.Add(header.Length)
 			locations[index], bodies[index] = header.Location, body
 		})

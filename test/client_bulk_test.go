@@ -181,3 +181,38 @@ func TestBulkReaderWaitsForAHolderThatItOverloads(t *testing.T) {
 	reader := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: 5 * time.Second})
 	expectBulkReads(t, reader, listAllRecords(t, cluster.Client), documents, client.CodeOK)
 }
+
+func TestBulkReaderDoesNotWaitForOneSlowHolderAtATime(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 32, PausesRotation: true, Weight: 16, ConfigurePeers: func(peers []*testcluster.Peer) {
+		for _, peer := range peers {
+			peer.Arguments = append(peer.Arguments, "--max-upload", "4Mbit/s")
+		}
+	}})
+	for name, contents := range testcluster.GenerateDocuments("b", 500, 60_000) { // Single puts spread each group over its holders.
+		testassert.RequireValue(putText(t.Context(), cluster.Client, name, string(contents), client.PutOptions{}))
+	}
+	recordsByHolder := map[client.PeerID][]client.Record{}
+	for record, err := range cluster.Client.List(t.Context(), client.ListOptions{RecordsOnly: true}) {
+		testassert.RequireNoError(t, err)
+		recordsByHolder[record.Holder] = append(recordsByHolder[record.Holder], record)
+	}
+	reader, servingHolders := cluster.Client.NewBulkReader(t.Context()), make(chan client.PeerID, 500)
+	for holder, records := range recordsByHolder {
+		for _, record := range records {
+			reader.Get(record, func(_ *client.Reader, err error) {
+				if servingHolders <- holder; err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	reader.Close()
+	earlyHolders := map[client.PeerID]bool{}
+	for range cap(servingHolders) / 3 {
+		earlyHolders[<-servingHolders] = true
+	}
+	if len(earlyHolders) < len(recordsByHolder)-2 {
+		t.Errorf("%d of %d holders served the first third of the documents, expected all but at most 2", len(earlyHolders), len(recordsByHolder))
+	}
+}
