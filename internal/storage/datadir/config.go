@@ -21,7 +21,9 @@ const (
 	// minUploadRate is the lowest limit at which a few concurrent streams do not time out.
 	minUploadRate units.Rate = 64e3 / 8
 	// minStorageSize refuses a limit whose unit was left out, such as 10 for 10 GB.
-	minStorageSize units.Size = 100e3
+	minStorageSize units.Size = 1e3
+	// minBareStorageSize is the lowest TOML integer that is taken for bytes.
+	minBareStorageSize = 1e6
 )
 
 // Config holds the settings of peer.toml.
@@ -90,18 +92,21 @@ func (d *Directory) ReadConfig() (Config, error) {
 	if err := profile.DecodeTOML(text, formatVersion, &file); err != nil {
 		return Config{}, fmt.Errorf("%s: %w; settings are written like max_storage = '10 GB', listen = ':7100' and disable_port_mapping = true", path, err)
 	}
-	if err := cmp.Or(checkRateUnit(text), file.Validate()); err != nil {
+	if err := cmp.Or(checkUnits(text), file.Validate()); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return file.Config, nil
 }
 
-// checkRateUnit refuses a max_upload that is a TOML integer, which the decoder would take for bytes per second.
-func checkRateUnit(text []byte) error {
+// checkUnits refuses a limit that is a TOML integer and may not mean bytes, as which the decoder would store it.
+func checkUnits(text []byte) error {
 	var values map[string]any
 	err := profile.DecodeTOML(text, formatVersion, &values)
 	for key, value := range values {
-		if number, isInteger := value.(int64); isInteger && number != 0 && strings.EqualFold(key, "max_upload") {
+		switch number, _ := value.(int64); {
+		case number > 0 && number < minBareStorageSize && strings.EqualFold(key, "max_storage"):
+			return fmt.Errorf("max_storage is %d, expected a size with a unit, such as '10 GB'", number)
+		case number != 0 && strings.EqualFold(key, "max_upload"):
 			return fmt.Errorf("max_upload is %d without a unit, expected bits as in '20 Mbit/s', or bytes as in '2.5 MB/s'", number)
 		}
 	}
