@@ -140,7 +140,7 @@ func newValidRecord() *record {
 
 func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 	alterations := map[string][]func(*record){
-		"P1 P4 answers are linearizable": {func(r *record) { r.Operations[3].Digest = "b" }},
+		"P1 P4 answers are linearizable":                 {func(r *record) { r.Operations[3].Digest = "b" }},
 		"P1 P4 S3 calls are linearizable across retries": {func(r *record) { r.S3Operations[3].Object.Digest = "0b" }},
 		"the run exercised the S3 gateway": {
 			func(r *record) { r.S3Operations[2].Outcome = outcomeRefused },
