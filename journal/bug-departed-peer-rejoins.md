@@ -3,6 +3,6 @@
 - **Found by:** A reading of the code.
 - **Symptom:** The new process revived an ID that clients and witnesses treat as retired for good.
 - **Cause:** Only the state file of the first data directory refused a start.
-- **Fix:** A peer without a record of its own asks its contacts, and refuses to start if they know it as left. A restored backup of the data directory, which has such a record, still rejoins: asking at every start would make all peers call the same contacts.
+- **Fix:** A peer without a record of its own asks its contacts, and refuses to start if they know it as left. A restored backup of the data directory, which has such a record, still rejoins. Asking at every start would delay each one beside a silent peer, and making `left` final in the merge would keep the tables of two releases from converging.
 - **Cost:** None.
-- **Test:** `TestInvitationOfAPeerThatLeftIsRefused`.
+- **Test:** `TestInvitationOfAPeerThatLeftIsRefused`, `TestKnownIssueRestoredBackupOfADepartedPeerRejoins`.

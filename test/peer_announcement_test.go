@@ -184,3 +184,19 @@ func TestDefaultDomainFollowsThePublicAddress(t *testing.T) {
 		waitForListedPeer(cluster, peer, "the domain is "+expected, func(row admin.Peer) bool { return row.Domain == expected })
 	})
 }
+
+func TestKnownIssueRestoredBackupOfADepartedPeerRejoins(t *testing.T) {
+	t.Parallel()
+	cluster, peer := startWithEmptyPeer(t)
+	peer.Kill()
+	backupPath := cluster.CopyDataDirectory(peer)
+	cluster.StartPeer(peer)
+	runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
+	peer.Kill()
+	cluster.RestoreDataDirectory(peer, backupPath)
+	var violation error
+	if peer.Start(t.Context()) == nil {
+		violation = errors.New("the peer that has left is running")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}

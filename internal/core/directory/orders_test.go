@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -161,4 +163,22 @@ func TestOrdersOfOneAdministratorShareItsCertificate(t *testing.T) {
 	if &table.orders[0].signed.Certificate[0] != &table.orders[1].signed.Certificate[0] {
 		t.Error("the table has two copies of the certificate, expected one")
 	}
+}
+
+func TestKnownIssueSettingAcrossASplitFollowsTheClocks(t *testing.T) {
+	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+	archive := Archive{GroupCount: 1, OrderKey: publicKey}
+	signSetting := func(clock time.Duration, epoch time.Duration) protocol.SignedOrder {
+		serial := NewTable(archive).GetNextOrderSerial(protocol.NewTimestamp(time.Unix(0, 0).Add(clock)))
+		return SignOrder(privateKey, protocol.Order{Serial: serial, Kind: protocol.OrderSettings, Epoch: epoch})
+	}
+	// The first signer's clock is 10 minutes ahead. The second signs one minute later, and has not seen the first order.
+	healed := NewTable(archive)
+	testassert.RequireValue(healed.MergeOrder(signSetting(10*time.Minute, time.Minute)))
+	testassert.RequireValue(healed.MergeOrder(signSetting(time.Minute, time.Hour)))
+	var violation error
+	if epoch := healed.GetSettings().Epoch; epoch != time.Hour {
+		violation = fmt.Errorf("the epoch is %s, expected that of the later order", epoch)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
