@@ -44,6 +44,25 @@ func synchronizeOrders(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
+func TestAdministratorThatWasRestoredOfflineBecomesListed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	backupPath, restored := filepath.Join(t.TempDir(), "keys.age"), admin.Layout(t.TempDir())
+	passphrasePath := writeInputFile(t, "passphrase", "correct horse battery")
+	cluster.RunCommand("keys", "backup", "--out", backupPath, "--passphrase-file", passphrasePath).ExpectExitCode(0)
+	killEachPeer(cluster.GetPeers())
+	cluster.RunCommand("keys", "restore", "--in", backupPath, "--dir", string(restored), "--passphrase-file", passphrasePath).ExpectExitCode(0)
+	cluster.StartAllPeers()
+	id := runReportCommand[admin.Credential](t, cluster, 0, "whoami", "--profile", restored.GetAdminProfilePath()).ID
+	cluster.WaitUntil("the first administrator lists the restored one", func(context.Context) error {
+		cluster.RunCommand("settings", "get", "--profile", restored.GetAdminProfilePath())
+		if output := cluster.RunCommand("credentials"); !strings.Contains(output.Stdout, id.String()) {
+			return fmt.Errorf("the credentials are %s", output.Stdout)
+		}
+		return nil
+	})
+}
+
 func TestRestoredAdministratorFindsAndRevokesEveryLostProfile(t *testing.T) {
 	t.Parallel()
 	c := startAccessCluster(t)

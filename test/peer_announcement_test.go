@@ -200,3 +200,18 @@ func TestKnownIssueRestoredBackupOfADepartedPeerRejoins(t *testing.T) {
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {
+	t.Parallel()
+	const domain = "198.51.100.7"
+	cluster, peer := startWithEmptyPeer(t)
+	key := testassert.RequireValue(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())).GetOrderSigningKey())
+	order := directory.SignOrder(key, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: domain})
+	testassert.RequireValue(session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}))
+	runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
+	for _, path := range testassert.RequireValue(filepath.Glob(filepath.Join(peer.DataDirectory, "*"))) {
+		if contents, _ := os.ReadFile(path); strings.Contains(string(contents), domain) { // A subdirectory has no orders.
+			t.Errorf("%s has the domain %s", path, domain)
+		}
+	}
+}

@@ -14,6 +14,9 @@ import (
 // connectTimeout bounds the first pull of the directory.
 const connectTimeout = 30 * time.Second
 
+// latePublicationTimeout bounds the delay of a command that has succeeded, while the register has unpublished credentials.
+const latePublicationTimeout = 2 * time.Second
+
 func newAdministratorCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newDevCommand(app), newInitCommand(app), newHostCommand(app), newKeysCommand(app), newInviteCommand(app),
@@ -48,7 +51,14 @@ func (a *application) setAdminAction(command *cobra.Command, defaultTimeout time
 			return err
 		}
 		defer archive.Close()
-		return action(ctx, archive, arguments)
+		if err := action(ctx, archive, arguments); err != nil {
+			return err
+		}
+		// Credentials that were issued offline are otherwise unknown to other administrators. The next command repeats a failed attempt.
+		ctx, cancel = context.WithTimeout(ctx, latePublicationTimeout)
+		defer cancel()
+		_ = archive.PublishCredentials(ctx)
+		return nil
 	}
 	return command
 }

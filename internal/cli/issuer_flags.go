@@ -65,7 +65,7 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()
 	if err := archive.PublishCredentials(publishContext); err != nil {
-		app.printNotice("warning: other administrators may not see the newest credentials until the next invite or renew: %v", err)
+		app.printNotice("warning: other administrators may not see the newest credentials until a later command of this profile reaches the archive: %v", err)
 	}
 	return runErr
 }

@@ -144,7 +144,11 @@ func (s *tableSaver) saveOrders() {
 	if s.getDueRetention() != s.retention {
 		s.timer.RunWithin(0)
 	}
-	encoded := s.peer.table.EncodeOrders(s.tableOrderCount)
+	skippedCount := s.tableOrderCount
+	if s.getDueRetention() == datadir.RetainNone {
+		skippedCount = s.peer.table.GetOrderCount()
+	}
+	encoded := s.peer.table.EncodeOrders(skippedCount)
 	s.startWrite(&s.orderWaiters, func() error { return s.peer.disk.SaveOrders(encoded) }, func(error) {})
 }
 

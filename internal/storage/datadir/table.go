@@ -77,13 +77,14 @@ type EncodedTable struct {
 	retention Retention
 }
 
-// EncodeTable encodes the orders and routes of table, and the peers that retention permits.
+// EncodeTable encodes the orders and routes of table, and the peers that retention permits. Under RetainNone it encodes nothing.
 func (d *Directory) EncodeTable(table *directory.Table, retention Retention) EncodedTable {
 	switch retention {
 	case RetainContacts:
 		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, retainedContactCount), retention}
 	case RetainNone:
-		return EncodedTable{table.EncodeWithContacts(d.Identity.ID, 0), retention}
+		// The peer never starts again, and an alert on a default domain names the host of another peer.
+		return EncodedTable{directory.NewTable(table.GetArchive()).Encode(), retention}
 	}
 	return EncodedTable{table.Encode(), retention}
 }
@@ -98,6 +99,9 @@ func (l *Locked) SaveTable(table EncodedTable) error {
 	if fsutil.IsNoSpace(err) && table.retention != RetainAll {
 		// After a crash the file may be unreadable, and gossip then restores it.
 		err = fsutil.OverwriteFile(l.getFilePath(tableFileName), table.encoded, fileMode)
+	}
+	if err == nil && table.retention == RetainNone && l.HasOrderFile() {
+		_ = fsutil.OverwriteFile(l.getFilePath(orderFileName), table.encoded, fileMode) // Its removal alone would leave the bytes in free blocks.
 	}
 	if err == nil {
 		_ = os.Remove(l.getFilePath(orderFileName)) // If it remains, it only repeats orders of the directory file.
