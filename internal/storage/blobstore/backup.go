@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"slices"
 
 	"custody/internal/base/fsutil"
@@ -10,19 +11,14 @@ import (
 // of part of a batch rewrites the slots of other copies. It first makes a backup of those slots in free pages of the label file.
 
 // zeroSlots rewrites the pages of slots without them. It requires wipeMutex.
-func (s *Store) zeroSlots(slots extentSet, mark writeMark) (isDurable bool, err error) {
+func (s *Store) zeroSlots(slots extentSet, mark writeMark) error {
 	encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
 	defer clearPages(encoded...)
 	defer clear(exposed)
-	switch {
-	case len(exposed) > 0:
-		err = s.storePagesWithBackup(encoded, exposed, mark)
-	case slices.ContainsFunc(encoded, labelPages.hasSlots):
-		err = s.storePages(mark, encoded...)
-	default:
-		return false, s.writePages(encoded...)
+	if len(exposed) > 0 {
+		return s.storePagesWithBackup(encoded, exposed, mark)
 	}
-	return err == nil, err
+	return s.storePages(mark, encoded...)
 }
 
 // storePagesWithBackup omits the backup of the exposed slots only if the file system is full. It requires wipeMutex.
@@ -64,7 +60,7 @@ func (s *Store) keepBackup(backup extent, saved []slot) {
 // releaseBackup zeroes a backup. Unless it exceeds the quota, it gets no fsync and becomes a staleBackup. It requires wipeMutex.
 func (s *Store) releaseBackup(backup extent, mark writeMark) {
 	stale := &staleBackup{extent: backup, isErased: s.eraseBackup(backup) == nil, mark: mark}
-	if s.allocator.exceedsLimit() && stale.isErased && s.labels.syncWrites(mark) == nil {
+	if s.allocator.exceedsLimit() && stale.isErased && s.labels.syncWrites(mark) == nil && s.readBackPages(newLabelPages(backup)) == nil {
 		s.allocator.freeBackup(backup)
 	} else {
 		s.staleBackups = append(s.staleBackups, stale)
@@ -109,15 +105,20 @@ func (s *Store) eraseStaleBackups(mark writeMark) ([]*staleBackup, error) {
 	return slices.Clone(s.staleBackups), nil
 }
 
-// freeStaleBackups frees those of the durably erased backups that no concurrent wipe has freed. It requires wipeMutex.
-func (s *Store) freeStaleBackups(erased []*staleBackup) {
+// freeStaleBackups reads back and frees those of the durably erased backups that the wipe has not reused. It requires wipeMutex.
+func (s *Store) freeStaleBackups(erased []*staleBackup) (firstErr error) {
 	s.staleBackups = slices.DeleteFunc(s.staleBackups, func(backup *staleBackup) bool {
-		isErased := slices.Contains(erased, backup)
-		if isErased {
-			s.allocator.freeBackup(backup.extent)
+		if !slices.Contains(erased, backup) {
+			return false
 		}
-		return isErased
+		if err := s.readBackPages(newLabelPages(backup.extent)); err != nil {
+			backup.isErased, firstErr = false, cmp.Or(firstErr, err)
+			return false
+		}
+		s.allocator.freeBackup(backup.extent)
+		return true
 	})
+	return firstErr
 }
 
 // reserveBackup allocates label pages regardless of the quota, which freeBackup restores.

@@ -112,11 +112,24 @@ func (s *Store) storePages(mark writeMark, encoded ...labelPages) error {
 		return err
 	}
 	for _, pages := range encoded {
-		if err := s.labels.readBack(pages.extent, crc32.ChecksumIEEE(pages.contents)); err != nil {
+		if err := s.readBackPages(pages); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readBackPages accepts an unreadable page if pages have no slots, because no key can be read from it.
+func (s *Store) readBackPages(pages labelPages) error {
+	err := s.labels.readBack(pages.extent, crc32.ChecksumIEEE(pages.contents))
+	if err != nil && !pages.hasSlots() {
+		readable, _ := readLabels(deviceReader{s.labels.diskFile}, pages.extent)
+		defer clear(readable)
+		if bytes.Equal(readable, pages.contents) {
+			return nil
+		}
+	}
+	return err
 }
 
 func clearPages(encoded ...labelPages) {

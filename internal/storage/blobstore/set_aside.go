@@ -85,7 +85,7 @@ func (s *Store) DiscardDamagedLabels() error {
 	s.isDiscardingLabels = true // No batch may get the pages before they are rewritten.
 	s.allocator.mutex.Unlock()
 
-	_, err := s.zeroSlots(listing.damaged, mark)
+	err := s.zeroSlots(listing.damaged, mark)
 	if err == nil {
 		err = s.labels.syncWrites(mark)
 	}

@@ -91,6 +91,7 @@ type Store struct {
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
 	wipeMutex    sync.Mutex
 	staleBackups []*staleBackup // Guarded by wipeMutex.
+	wipeQueue    wipeQueue
 
 	retainsUnlabelledSpace atomic.Bool
 	isDiscardingLabels     bool // Guarded by allocator.mutex.

@@ -4,69 +4,118 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 )
 
-// Wipe durably overwrites the keys and labels of the copies, and then frees their bytes. Whole batches take one fsync.
+// wipeRequest is one call of Wipe.
+type wipeRequest struct {
+	group  protocol.GroupID
+	refs   []protocol.CopyRef
+	result chan error
+}
+
+// wipeQueue has the requests that wait for the next pass over the label file.
+type wipeQueue struct {
+	mutex    sync.Mutex
+	requests []wipeRequest
+}
+
+func (q *wipeQueue) addRequest(request wipeRequest) (isFirst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.requests = append(q.requests, request)
+	return len(q.requests) == 1
+}
+
+func (q *wipeQueue) takeRequests() (requests []wipeRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requests, q.requests = q.requests, nil
+	return requests
+}
+
+// Wipe durably overwrites the keys and labels of the copies, reads that back, and then frees their bytes. Whole batches take one fsync.
+// All calls that arrive during one wipe share the next, so a call waits for two at most, whatever their rate.
 // It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
 // After a crash or an error any subset of the copies may remain; repeating the call is safe.
-// Reads of the copies fail with ErrWiped from the start of the call, unless it fails.
+// Reads of the copies fail with ErrWiped from the start of the wipe, unless it fails.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
+	request := wipeRequest{group, refs, make(chan error, 1)}
+	if s.wipeQueue.addRequest(request) {
+		s.wipeMutex.Lock()
+		s.runWipes(s.wipeQueue.takeRequests())
+		s.wipeMutex.Unlock()
+	}
+	return <-request.result
+}
+
+// runWipes bisects requests after a failure, so that one bad page fails no unrelated request. It requires wipeMutex.
+func (s *Store) runWipes(requests []wipeRequest) {
+	var handles []copyHandle
+	for _, request := range requests {
+		found := s.findCopies(request.group, request.refs)
+		handles = append(handles, slices.DeleteFunc(found, func(handle copyHandle) bool { return handle.batch == nil })...)
+		clear(found)
+	}
+	err := s.wipeCopies(handles)
+	clear(handles)
+	switch {
+	case err == nil:
+		for _, request := range requests {
+			request.result <- nil
+		}
+	case len(requests) == 1:
+		requests[0].result <- fmt.Errorf("wipe %d copies of group %d: %w", len(handles), requests[0].group, err)
+	default:
+		s.runWipes(requests[:len(requests)/2])
+		s.runWipes(requests[len(requests)/2:])
+	}
+}
+
+// wipeCopies requires wipeMutex.
+func (s *Store) wipeCopies(handles []copyHandle) error {
+	if len(handles) == 0 {
+		return nil
+	}
 	mark := s.labels.beginWrites()
-	handles, backups, isDurable, err := s.overwriteSlots(group, refs, mark)
-	defer clear(handles)
-	if err == nil && !isDurable {
-		err = s.labels.syncWrites(mark)
+	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping, stored.isLocked = true, true })
+	backups, backupErr := s.eraseStaleBackups(mark)
+	err := cmp.Or(s.overwriteSlots(handles, mark), backupErr)
+	if err == nil {
+		err = s.freeStaleBackups(backups)
 	}
 	if err != nil {
 		s.updateCopies(handles, func(stored *storedCopy) { stored.hasFailedWipe, stored.isLocked = true, false })
-		return fmt.Errorf("wipe %d copies of group %d: %w", len(handles), group, err)
+		return err
 	}
-	// The copies stay registered until now, so that a concurrent Wipe of them also waits for an fsync.
-	s.wipeMutex.Lock()
-	s.freeStaleBackups(backups)
-	slots, bytes := s.removeCopies(handles)
-	s.wipeMutex.Unlock()
-	if len(slots) > 0 {
-		s.allocator.freeExtents(slots, bytes)
-		if s.GetUsage().CopyCount == 0 {
-			s.ReleaseUnlabelledSpace()
-		}
+	s.allocator.freeExtents(s.removeCopies(handles))
+	if s.GetUsage().CopyCount == 0 {
+		s.ReleaseUnlabelledSpace()
 	}
 	return nil
 }
 
-// overwriteSlots returns the handles of the copies that exist, and the backups that may have had their keys.
-func (s *Store) overwriteSlots(group protocol.GroupID, refs []protocol.CopyRef, mark writeMark) (
-	handles []copyHandle, backups []*staleBackup, isDurable bool, err error,
-) {
-	s.wipeMutex.Lock()
-	defer s.wipeMutex.Unlock()
-	handles = slices.DeleteFunc(s.findCopies(group, refs), func(handle copyHandle) bool { return handle.batch == nil })
-	if len(handles) == 0 {
-		return nil, nil, true, nil
-	}
-	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping, stored.isLocked = true, true })
-	backups, backupErr := s.eraseStaleBackups(mark)
+// overwriteSlots durably zeroes every slot of the copies. It requires wipeMutex.
+func (s *Store) overwriteSlots(handles []copyHandle, mark writeMark) error {
 	var slots extentSet
 	s.mutex.RLock()
 	for i := range handles {
 		s.addSlots(&slots, &handles[i].storedCopy)
 	}
 	s.mutex.RUnlock()
-	isDurable, err = s.zeroSlots(slots, mark)
-	if fsutil.IsNoSpace(err) {
-		for _, pages := range s.deallocateWipingPages() {
-			slots.removeExtent(pages)
-		}
-		encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
-		err = s.writePages(encoded...)
-		clearPages(encoded...)
-		clear(exposed)
+	if err := s.zeroSlots(slots, mark); !fsutil.IsNoSpace(err) {
+		return err
 	}
-	return handles, backups, isDurable, cmp.Or(err, backupErr)
+	for _, pages := range s.deallocateWipingPages() {
+		slots.removeExtent(pages)
+	}
+	encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
+	defer clearPages(encoded...)
+	clear(exposed)
+	return s.storePages(mark, encoded...)
 }
 
 // updateCopies applies update to those of the copies that are still stored.
@@ -81,7 +130,7 @@ func (s *Store) updateCopies(handles []copyHandle, update func(*storedCopy)) {
 	}
 }
 
-// removeCopies unregisters those of the copies that no concurrent Wipe has removed, and returns their extents.
+// removeCopies unregisters the copies, which may repeat, and returns their extents.
 func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
