@@ -6,4 +6,4 @@
 - **Fix:** `import`, `put` and every comparison fail if the size or modification time has changed. A writer that pauses for the whole read cannot be seen.
 - **Cost:** None.
 - **Test:** `TestFileThatChangesDuringItsReadIsNotStored`.
-- **Found in the first fix** by an independent tester: A file on stdin was not checked, and now is. A store to a mapped page that is already dirty changes no time, and stays undetected.
+- **Found in the first fix** by an independent tester: A file on stdin was not checked, and now is. A store to a mapped page that is already dirty changes no time: see [bug-mapped-file-stored-torn.md](bug-mapped-file-stored-torn.md).

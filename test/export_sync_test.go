@@ -41,3 +41,32 @@ func TestExportNamesNoFileWhoseSharedSyncFailed(t *testing.T) {
 		expectTreeSummary(t, result, expectedExitCode, treeSummary{CopiedCount: entryCount, FailedCount: fileCount - entryCount})
 	}
 }
+
+func TestExportFailsIfTheSyncOfADirectoryFails(t *testing.T) {
+	t.Parallel()
+	strace, cluster := findTool(t, "strace"), startSmallCluster(t, false)
+	cluster.PutDocuments(testcluster.Documents{"b/box/0001.tif": []byte("contents")})
+	for _, failingPath := range []string{".", "output", "output/box"} {
+		parent := testassert.RequireValue(filepath.EvalSymlinks(t.TempDir()))
+		command := cluster.NewCommand("export", "b", filepath.Join(parent, "output"))
+		command.Path, command.Args = strace, append([]string{
+			strace, "-f", "-o", os.DevNull, "-P", filepath.Join(parent, failingPath), "-e", "trace=fsync", "-e", "inject=fsync:error=EIO",
+		}, command.Args...)
+		expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "input/output error")
+	}
+}
+
+func TestExportKeepsTheFileOfAnUnreadableDocumentThatIsNamedLikeATemporaryFile(t *testing.T) {
+	t.Parallel()
+	cluster, destination := startSmallCluster(t, false), t.TempDir()
+	const name = ".custody-ca978112ca1bbdcafac231b3.partial"
+	files := testcluster.Documents{name: []byte("last copy")}
+	cluster.PutDocuments(testcluster.Documents{"b/" + name: files[name]})
+	writeFileTree(t, destination, files)
+	cluster.PausePeers(cluster.GetHolder("b/" + name))
+	cluster.RunCommand("export", "b", destination, "--timeout", "5s").ExpectExitCode(4)
+	expectFileTree(t, destination, files)
+	cluster.PausePeers(cluster.GetWitnesses(0)[:2]...)
+	cluster.RunCommand("export", "b", destination, "--timeout", "2s").ExpectExitCode(4)
+	expectFileTree(t, destination, files)
+}

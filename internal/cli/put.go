@@ -110,13 +110,13 @@ func guardEmptyStore(ctx context.Context, archive *client.Client, name string, r
 // openDocument refuses an oversized file before any byte is read. checkSource fails if the file has changed since.
 func (a *application) openDocument(ctx context.Context, name, path string) (source io.ReadCloser, checkSource func() error, err error) {
 	if path == standardStream {
-		checkSource = func() error { return nil }
 		if file, isFile := a.stdin.(*os.File); isFile {
 			if status, err := file.Stat(); err == nil {
-				checkSource = func() error { return fsutil.CheckUnmodified(file, status) }
+				reader := fsutil.NewSnapshotReader(file, status)
+				return newInterruptibleReader(ctx, reader), reader.CheckSnapshot, nil
 			}
 		}
-		return newInterruptibleReader(ctx, a.stdin), checkSource, nil
+		return newInterruptibleReader(ctx, a.stdin), func() error { return nil }, nil
 	}
 	status, err := os.Stat(path)
 	if err != nil {
@@ -129,7 +129,14 @@ func (a *application) openDocument(ctx context.Context, name, path string) (sour
 		return nil, nil, err
 	}
 	file, err := fsutil.OpenInterruptibly(ctx, path, os.O_RDONLY, a.getTimeout(client.DefaultTimeout))
-	return file, func() error { return fsutil.CheckUnmodified(file, status) }, err
+	if err != nil {
+		return nil, nil, err
+	}
+	reader := fsutil.NewSnapshotReader(file, status)
+	return struct {
+		io.Reader
+		io.Closer
+	}{reader, file}, reader.CheckSnapshot, nil
 }
 
 // newInterruptibleReader returns a reader that fails when ctx ends, even while source blocks.

@@ -3,6 +3,8 @@ package fsutil
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -39,10 +41,53 @@ func OpenInterruptibly(ctx context.Context, path string, flag int, timeout time.
 func CheckUnmodified(file *os.File, before fs.FileInfo) error {
 	after, err := file.Stat()
 	if err == nil && before.Mode().IsRegular() && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-		err = fmt.Errorf("%s changed while it was read: run the command again when nothing writes to it", file.Name())
+		err = newChangeError(file)
 	}
 	return err
 }
 
 // TryLockFile locks file until it is closed, or returns ErrLocked.
 func TryLockFile(file *os.File) error { return lockFile(file) }
+
+// SnapshotReader reads a file from its current offset, and can then tell whether the bytes are one state of it.
+type SnapshotReader struct {
+	file           *os.File
+	status         fs.FileInfo
+	offset, length int64
+	hash           maphash.Hash
+}
+
+// NewSnapshotReader takes the status that file had before its first read.
+func NewSnapshotReader(file *os.File, status fs.FileInfo) *SnapshotReader {
+	offset, _ := file.Seek(0, io.SeekCurrent) // A pipe has none, and is not read again.
+	return &SnapshotReader{file: file, status: status, offset: offset}
+}
+
+func (r *SnapshotReader) Read(buffer []byte) (int, error) {
+	count, err := r.file.Read(buffer)
+	r.length += int64(count)
+	_, _ = r.hash.Write(buffer[:count]) // It never fails.
+	return count, err
+}
+
+// CheckSnapshot is CheckUnmodified after the last Read. It also reads a regular file again,
+// because a write through a memory mapping, or within the resolution of the clock, changes no time.
+func (r *SnapshotReader) CheckSnapshot() error {
+	// A file in /proc has contents beyond its size, which may differ in each read.
+	if r.status.Mode().IsRegular() && r.offset+r.length == r.status.Size() {
+		var repeated maphash.Hash
+		repeated.SetSeed(r.hash.Seed())
+		buffer := make([]byte, min(r.length+1, 256<<10))
+		if _, err := io.CopyBuffer(&repeated, io.NewSectionReader(r.file, r.offset, r.length), buffer); err != nil {
+			return err
+		}
+		if repeated.Sum64() != r.hash.Sum64() {
+			return newChangeError(r.file)
+		}
+	}
+	return CheckUnmodified(r.file, r.status)
+}
+
+func newChangeError(file *os.File) error {
+	return fmt.Errorf("%s changed while it was read: run the command again when nothing writes to it", file.Name())
+}

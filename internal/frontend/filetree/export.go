@@ -51,6 +51,7 @@ type exporter struct {
 	// temporaryLookalikes has the paths of the documents that are named like a temporary file.
 	temporaryLookalikes sync.Map
 	leftoverRemovals    sync.Map // A *sync.Once for each directory below root.
+	unansweredGroups    sync.Map // The groups that failed a lookup of isKnownAbsent.
 }
 
 // Export writes each document below a prefix to its relative path in a directory, which it creates if necessary.
@@ -71,7 +72,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	defer root.Close()
 	options.Prefix = normalizePrefix(options.Prefix)
 	job := &exporter{ExportOptions: options, id: exportID(drawNamePart()), archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
-	job.prepareDirectory(".")
+	job.prepareDirectory(ctx, ".")
 	defer job.lockTemporaryFiles()()
 	if job.ignoresLetterCase() {
 		job.paths = newPathClaims()
@@ -90,7 +91,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.Close()
 	job.syncs.drainQueue()
-	return cmp.Or(ctx.Err(), job.finishDirectories(ctx.Err() == nil && err == nil), err)
+	return cmp.Or(ctx.Err(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err)
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
@@ -135,7 +136,7 @@ func (j *exporter) checkSkipped(ctx context.Context, records []*client.Record) {
 func (j *exporter) exportDocument(ctx context.Context, record client.Record) (isUpToDate bool) {
 	path, isDirectory, err := getLocalPath(record.Name[len(j.Prefix):], record.Size)
 	if err == nil && !isDirectory {
-		err = j.claimPath(path)
+		err = j.claimPath(ctx, path)
 	}
 	switch {
 	case err != nil:
@@ -154,14 +155,14 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 }
 
 // claimPath fails if another document may have the same file.
-func (j *exporter) claimPath(path string) error {
+func (j *exporter) claimPath(ctx context.Context, path string) error {
 	if temporaryNamePattern.MatchString(filepath.Base(path)) {
 		j.temporaryLookalikes.Store(path, nil)
 	}
 	if err := j.checkDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if j.prepareDirectory(filepath.Dir(path)); j.paths == nil {
+	if j.prepareDirectory(ctx, filepath.Dir(path)); j.paths == nil {
 		return nil
 	}
 	return j.paths.claimPath(path)
@@ -209,13 +210,13 @@ func (j *exporter) addParents(path string) {
 }
 
 // finishDirectories makes the names of the files durable.
-func (j *exporter) finishDirectories(removesLeftovers bool) error {
+func (j *exporter) finishDirectories(ctx context.Context, removesLeftovers bool) error {
 	var workers errgroup.Group
 	workers.SetLimit(exportWorkerCount)
 	for path := range j.directories.Range {
 		workers.Go(func() error {
 			if removesLeftovers {
-				j.removeLeftovers(path.(string))
+				j.removeLeftovers(ctx, path.(string))
 			}
 			return fsutil.SyncDirectory(filepath.Join(j.Directory, path.(string)))
 		})

@@ -200,8 +200,9 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	default:
 		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
-		options.Finalize = func(*client.Attributes) error { return fsutil.CheckUnmodified(file, status) }
-		j.writer.Put(name, file, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
+		source := fsutil.NewSnapshotReader(file, status)
+		options.Finalize = func(*client.Attributes) error { return source.CheckSnapshot() }
+		j.writer.Put(name, source, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
 	}
 	return nil
 }

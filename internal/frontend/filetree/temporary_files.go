@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -9,8 +10,14 @@ import (
 	"regexp"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"custody/client"
 	"custody/internal/base/fsutil"
 )
+
+// leftoverWorkerCount bounds the concurrent lookups for the leftovers of one directory.
+const leftoverWorkerCount = 32
 
 // temporaryNamePattern matches the files in which an export keeps a document until it is complete. It captures the exportID.
 var temporaryNamePattern = regexp.MustCompile(`^\.custody-([0-9a-f]{12})[0-9a-f]{12}\.partial$`)
@@ -59,18 +66,20 @@ func (j *exporter) lockTemporaryFiles() (release func()) {
 }
 
 // prepareDirectory returns when the leftovers in directory, which may take the space of the next file, have been removed once.
-func (j *exporter) prepareDirectory(directory string) {
+func (j *exporter) prepareDirectory(ctx context.Context, directory string) {
 	removal, _ := j.leftoverRemovals.LoadOrStore(directory, &sync.Once{})
-	removal.(*sync.Once).Do(func() { j.removeLeftovers(directory) })
+	removal.(*sync.Once).Do(func() { j.removeLeftovers(ctx, directory) })
 }
 
 // removeLeftovers deletes the temporary files that killed exports have left in a directory. They hold plaintext.
-func (j *exporter) removeLeftovers(directory string) {
+func (j *exporter) removeLeftovers(ctx context.Context, directory string) {
 	opened, err := j.root.Open(directory + string(filepath.Separator) + ".") // The open of a FIFO would block.
 	if err != nil {
 		return
 	}
 	defer opened.Close()
+	var workers errgroup.Group
+	workers.SetLimit(leftoverWorkerCount)
 	for err == nil {
 		var entries []os.DirEntry
 		entries, err = opened.ReadDir(directoryPageSize)
@@ -81,8 +90,31 @@ func (j *exporter) removeLeftovers(directory string) {
 			}
 			path, owner := filepath.Join(directory, entry.Name()), exportID(match[1])
 			if _, isDocument := j.temporaryLookalikes.Load(path); !isDocument && owner != j.id && !owner.isRunning(filepath.Join(j.Directory, directory)) {
-				_ = j.root.Remove(path)
+				workers.Go(func() error {
+					if j.isKnownAbsent(ctx, j.Prefix+filepath.ToSlash(path)) {
+						_ = j.root.Remove(path)
+					}
+					return nil
+				})
 			}
 		}
 	}
+	_ = workers.Wait() // A worker returns no error.
+}
+
+// isKnownAbsent reports whether the archive confirms that it has no document of a name. The file of one may be its last copy.
+func (j *exporter) isKnownAbsent(ctx context.Context, name string) bool {
+	if client.ValidateName(name) != nil {
+		return true
+	}
+	group := j.archive.GetGroup(name)
+	if _, hasFailed := j.unansweredGroups.Load(group); hasFailed {
+		return false
+	}
+	_, err := j.archive.StatRecord(ctx, name)
+	isAbsent := errors.Is(err, client.ErrNotFound)
+	if err != nil && !isAbsent {
+		j.unansweredGroups.Store(group, nil)
+	}
+	return isAbsent
 }
