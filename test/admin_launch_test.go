@@ -104,8 +104,15 @@ func TestHostsRunTheirSharesOfABundle(t *testing.T) {
 	runPlainCommand(t, 0, initialize...)
 	runPlainCommand(t, 1, initialize...)
 
-	defer startLauncherCommand(t, "host", "--bundle", layout.GetBundlePath(), "--dir", t.TempDir(), "--address", "127.0.0.1", "--", "--stop-timeout", "0s")()
-	defer startLauncherCommand(t, "host", "--bundle", layout.GetBundlePath(), "--dir", t.TempDir(), "--first", "3", "--count", "3", "--", "--stop-timeout", "0s")()
+	createMachine := func(selection ...string) []string {
+		arguments := append([]string{"host", "--bundle", layout.GetBundlePath(), "--dir", t.TempDir()}, selection...)
+		// The directory may be a replaced disk, so the command that starts peers creates no replica.
+		expectOutputText(t, runPlainCommand(t, 1, arguments...).Stderr, "--rejoin")
+		runPlainCommand(t, 0, append(arguments, "--create-only")...)
+		return append(arguments, "--", "--stop-timeout", "0s")
+	}
+	defer startLauncherCommand(t, createMachine("--address", "127.0.0.1")...)()
+	defer startLauncherCommand(t, createMachine("--first", "3", "--count", "3")...)()
 	runPlainCommand(t, 0, "put", "demo/a", writeInputFile(t, "a", "hello"), "--profile", layout.GetClientProfilePath())
 	status := testcluster.ParseJSON[admin.Status](runPlainCommand(t, 0, "status", "--json", "--profile", layout.GetAdminProfilePath()))
 	if status.PeerCount != 6 || status.UnreachablePeerCount != 0 || status.ObjectCount != 1 {

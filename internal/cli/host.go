@@ -40,8 +40,9 @@ func newHostCommand(app *application) *cobra.Command {
 		Long: `Run the peers DIR/peers/N as separate processes, with logs in DIR/logs/N.log. The command lists them, prints
 a line that starts with "ready", and runs until it is interrupted. It does not restart a peer that exits.
 
-With --bundle it first creates the data directories that have never existed here. The bundle holds the
-private key of every bootstrap peer, so delete it from the machine afterwards; later runs need only --dir.`,
+With --bundle and --create-only it creates the data directories of a new archive. Do that once: after the loss of a disk,
+pass --bundle and --rejoin instead. The bundle holds the private key of every bootstrap peer, so delete it from the
+machine afterwards; later runs need only --dir.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() == 0 {
 				return nil
@@ -59,7 +60,7 @@ private key of every bootstrap peer, so delete it from the machine afterwards; l
 	flags.IntVar(&options.firstIndex, "first", 0, "select the peers from this `index` on")
 	flags.IntVar(&options.peerCount, "count", 0, "select at most this `number` of peers (default: all)")
 	flags.BoolVar(&options.isRejoining, "rejoin", false, "create missing data directories without witness replicas, to replace a lost disk")
-	flags.BoolVar(&options.isCreateOnly, "create-only", false, "create the data directories, and start no peer")
+	flags.BoolVar(&options.isCreateOnly, "create-only", false, "create the data directories before the first start, and start no peer")
 	requireFlags(command, "dir")
 	command.MarkFlagsMutuallyExclusive("address", "first")
 	command.MarkFlagsMutuallyExclusive("address", "count")
@@ -121,7 +122,13 @@ func (o *hostOptions) provideDataDirectories(ctx context.Context, layout admin.L
 	if indexes, err = o.selectIndexes(indexes, o.bundlePath); err != nil {
 		return nil, err
 	}
-	return indexes, bundle.ProvideDataDirectories(ctx, layout, indexes, o.isRejoining)
+	mode := admin.CreateNothing
+	if o.isRejoining {
+		mode = admin.CreateWithoutReplicas
+	} else if o.isCreateOnly {
+		mode = admin.CreateWithReplicas
+	}
+	return indexes, bundle.ProvideDataDirectories(ctx, layout, indexes, mode)
 }
 
 func (o *hostOptions) selectIndexes(indexes []int, source string) ([]int, error) {

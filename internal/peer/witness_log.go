@@ -18,6 +18,8 @@ func (p *Peer) startWitnessLog() *witnessLog {
 	return log
 }
 
+func (l *witnessLog) NeedsRewrite() bool { return l.peer.disk.witnessLog.NeedsRewrite() }
+
 func (l *witnessLog) Append(record []byte, done func(error)) {
 	l.operations <- logOperation{func() error { return l.peer.disk.witnessLog.Append(record) }, done}
 }

@@ -3779,8 +3779,8 @@ func (z GetSalvageReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
@@ -3791,6 +3791,14 @@ func (z *GetView) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.ConfirmsLease)
 	o = msgp.AppendBool(o, z.OmitsContacts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRoutes)))
+	for za0003 := range z.KnownRoutes {
+		o, err = z.KnownRoutes[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRoutes", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -3869,6 +3877,27 @@ func (z *GetView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRoutes")
+			return
+		}
+		if cap(z.KnownRoutes) >= int(zb0006) {
+			z.KnownRoutes = (z.KnownRoutes)[:zb0006]
+		} else {
+			z.KnownRoutes = make([]GroupPosition, zb0006)
+		}
+		for za0003 := range z.KnownRoutes {
+			bts, err = z.KnownRoutes[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRoutes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3883,7 +3912,10 @@ func (z *GetView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetView) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.KnownRoutes {
+		s += z.KnownRoutes[za0003].Msgsize()
+	}
 	return
 }
 
@@ -3973,6 +4005,67 @@ func (z *GroupID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GroupID) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GroupPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GroupPosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -6688,8 +6781,8 @@ func (z *Locate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o, err = z.Copy.MarshalMsg(o)
 	if err != nil {
@@ -6710,6 +6803,7 @@ func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Damage))
 	o = msgp.AppendBool(o, z.IsHolderAbsent)
 	o = msgp.AppendBool(o, z.LacksLeader)
+	o = msgp.AppendUint64(o, uint64(z.RoutePosition))
 	return
 }
 
@@ -6823,6 +6917,18 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RoutePosition")
+				return
+			}
+			z.RoutePosition = Position(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6841,7 +6947,7 @@ func (z *Location) Msgsize() (s int) {
 	for za0001 := range z.Contacts {
 		s += z.Contacts[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -8102,8 +8208,8 @@ func (z OrderKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
@@ -8115,6 +8221,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0002]))
 	}
 	o = msgp.AppendBool(o, z.IsRepeated)
+	o = msgp.AppendBool(o, z.IsIsolated)
 	return
 }
 
@@ -8205,6 +8312,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIsolated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIsolated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8219,7 +8334,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -12589,8 +12704,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -12617,6 +12732,9 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0002]))
 	}
 	o = msgp.AppendUint64(o, z.BarrierIndex)
+	o = msgp.AppendBool(o, z.IsStalled)
+	o = msgp.AppendUint64(o, uint64(z.KnownPosition))
+	o = msgp.AppendInt64(o, z.Uplink)
 	return
 }
 
@@ -12763,6 +12881,34 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsStalled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStalled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownPosition")
+				return
+			}
+			z.KnownPosition = Position(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uplink, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uplink")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12781,7 +12927,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -15183,8 +15329,8 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.IsConnected)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
@@ -15221,6 +15367,14 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Contacts[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Contacts", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewerRoutes)))
+	for za0006 := range z.NewerRoutes {
+		o, err = z.NewerRoutes[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewerRoutes", za0006)
 			return
 		}
 	}
@@ -15369,6 +15523,27 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewerRoutes")
+			return
+		}
+		if cap(z.NewerRoutes) >= int(zb0008) {
+			z.NewerRoutes = (z.NewerRoutes)[:zb0008]
+		} else {
+			z.NewerRoutes = make([]GroupPosition, zb0008)
+		}
+		for za0006 := range z.NewerRoutes {
+			bts, err = z.NewerRoutes[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewerRoutes", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15398,6 +15573,10 @@ func (z *View) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Retired) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0005 := range z.Contacts {
 		s += z.Contacts[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.NewerRoutes {
+		s += z.NewerRoutes[za0006].Msgsize()
 	}
 	return
 }

@@ -99,6 +99,8 @@ type Outcome struct {
 	EarlierVersions []Version // As in Prepared.
 	// IsRepeated is set in the reply to a Delete whose request already had an outcome. It is not stored.
 	IsRepeated bool
+	// IsIsolated replaces that of the GroupResponse when a receiver passes the Outcome to a client. A ledger never sets it.
+	IsIsolated bool
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.

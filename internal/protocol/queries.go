@@ -30,7 +30,7 @@ type GroupResponse struct {
 	Body    Operation
 	// Contacts tells a client without the directory how to reach the peers that the response names.
 	Contacts []PeerRecord
-	// IsIsolated means that a witness which handled the request is not connected, as in View, and so may have missed a recovery.
+	// IsIsolated means that a witness which handled the request is not connected, as in View, and so may have missed a recovery or its own replacement.
 	IsIsolated bool
 }
 
@@ -66,6 +66,8 @@ type Location struct {
 	// The following fields are hints in the reply to Locate. A witness that lacks a leader names no holder.
 	IsHolderAbsent bool
 	LacksLeader    bool
+	// RoutePosition is that of the route with which a holder began to confirm the Location, or zero if it is unknown.
+	RoutePosition Position
 }
 
 // GetRecord returns an object's Record after a ReadIndex round.

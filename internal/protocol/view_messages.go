@@ -26,6 +26,14 @@ type GetView struct {
 	ConfirmsLease bool
 	// OmitsContacts asks for a View without Contacts.
 	OmitsContacts bool
+	// KnownRoutes are the positions that a client knows for the groups that it uses.
+	KnownRoutes []GroupPosition
+}
+
+// GroupPosition is the position of a route.
+type GroupPosition struct {
+	Group    GroupID
+	Position Position
 }
 
 // View is the part of a peer's directory that any member of the archive may learn.
@@ -40,6 +48,8 @@ type View struct {
 	Retired        []PeerID     // Those of GetView.Peers that have left or are revoked.
 	// Contacts are peers to ask in the future. They depend on the caller's ID, so asking again reveals no others.
 	Contacts []PeerRecord
+	// NewerRoutes has the position of each route that is newer than its element of GetView.KnownRoutes.
+	NewerRoutes []GroupPosition
 }
 
 // GroupGeneration is the newest known generation of a group.

@@ -1,5 +1,7 @@
 package protocol
 
+import "math"
+
 // Member is one witness of a group.
 type Member struct {
 	Peer      PeerID
@@ -133,7 +135,16 @@ type ReplicaState struct {
 	AwaitedPeers []PeerID
 	// BarrierIndex is a committed entry that the answering leader appended in Term, after it had learnt of PollReplica.WaitingBoot.
 	BarrierIndex uint64
+	// IsStalled means that the replica takes no part in Raft, because its log cannot be written.
+	IsStalled bool
+	// KnownPosition is a position that the group has reached, as far as an answering peer without a replica knows.
+	KnownPosition Position
+	// Uplink is the answering peer's measured rate in bytes per second, UnlimitedUplink, or 0 if it is unknown.
+	Uplink int64
 }
+
+// UnlimitedUplink means that a measurement found no limit of the network.
+const UnlimitedUplink = math.MaxInt64
 
 // ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.
 type ProbeMembership struct {

@@ -48,14 +48,15 @@ type diskImage struct {
 // disk implements witness.Log and holder.Store. Its image changes only when a write becomes durable.
 type disk struct {
 	diskImage
-	host         *host
-	maxWriteTime time.Duration
-	isFailing    bool         // Writes fail after some of their effects.
-	isHung       bool         // Writes wait until it is cleared.
-	isReadOnly   bool         // Writes fail without effect.
-	isFull       bool         // Writes that need space fail without effect.
-	wasRestored  bool         // It was rolled back or emptied, or its witness log was damaged, at some time.
-	writes       []*diskWrite // In progress.
+	host           *host
+	maxWriteTime   time.Duration
+	extraWriteTime time.Duration // Of each write.
+	isFailing      bool          // Writes fail after some of their effects.
+	isHung         bool          // Writes wait until it is cleared.
+	isReadOnly     bool          // Writes fail without effect.
+	isFull         bool          // Writes that need space fail without effect.
+	wasRestored    bool          // It was rolled back or emptied, or its witness log was damaged, at some time.
+	writes         []*diskWrite  // In progress.
 	diskDamage
 
 	quota int64 // Zero is no limit.
@@ -110,6 +111,9 @@ func (d *disk) interruptWrites() {
 	}
 	d.writes = nil
 }
+
+// NeedsRewrite implements witness.Log.
+func (d *disk) NeedsRewrite() bool { return d.isReadOnly && len(d.records) > 0 }
 
 // Append implements witness.Log. A record has a checksum, so a torn one is absent.
 func (d *disk) Append(record []byte, done func(error)) {

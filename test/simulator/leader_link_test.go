@@ -1,11 +1,14 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // degradeLinks adds a delay to each message from or to a degraded host. As over TCP, no message overtakes another.
@@ -66,4 +69,77 @@ func TestSlowLinksCauseNoElectionAndNoLateHandoff(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowUplinkRate is in bytes per second. The snapshot of slowLeaderShape needs over a minute at that rate.
+const slowUplinkRate = 30_000
+
+var slowLeaderShape = shape{peerCount: 9, groupCount: 1, witnessCount: 5, objectCount: 2048, clientCount: 1, epoch: 2 * time.Minute, namePadding: 1000}
+
+// restartWithUplink restarts a peer that has measured rate, and waits until it has caught up.
+func (c *cluster) restartWithUplink(h *host, rate int64) {
+	h.crashPeer(true)
+	h.uplink.rate, h.uplinkEstimate = float64(rate), bandwidth.Estimate{IsMeasured: true, Uplink: rate}
+	h.startPeer()
+	c.RunFor(5 * time.Second)
+}
+
+// loadBesideSlowLeader stores the objects, which keep rotating. It then makes each message of a witness wait for its uplink.
+func (c *cluster) loadBesideSlowLeader(followerRate int64) (leader *host, followers []*host) {
+	for objects := range slices.Chunk(c.objects, 128) {
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, 1, false, done) })
+	}
+	for _, h := range c.listWitnesses() {
+		c.restartWithUplink(h, slowUplinkRate)
+	}
+	leader, followers = c.getRoles()
+	for _, h := range followers {
+		c.restartWithUplink(h, followerRate)
+	}
+	c.assertTrue(isLeader(leader), "the leader has changed")
+	idleTimes := map[protocol.PeerID]time.Duration{}
+	c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+		sender := c.hostsByID[from]
+		if sender != nil {
+			sendDuration := time.Duration(float64(len(protocol.Encode(&envelope))) / sender.uplink.rate * float64(time.Second))
+			idleTimes[from] = max(idleTimes[from], c.GetNow()) + sendDuration
+			c.Schedule(idleTimes[from]-c.GetNow(), deliver)
+		}
+		return sender != nil
+	}
+	return leader, followers
+}
+
+// isReplacedInTime puts three followers in danger, so that the last needs a successor, and reports whether all are empty after a minute.
+func (c *cluster) isReplacedInTime(followers []*host) bool {
+	for _, h := range followers[:3] {
+		h.setState(protocol.PeerDanger)
+	}
+	return c.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(followers[:3], func(h *host) bool { return !h.node.IsEmpty() }) })
+}
+
+func TestLeaderOnASlowUplinkHandsOverToAFasterVoter(t *testing.T) {
+	t.Parallel()
+	runScript(t, slowLeaderShape, func(c *cluster) {
+		leader, followers := c.loadBesideSlowLeader(defaultLinkRate)
+		initialCount := c.countElections()
+		c.assertTrue(c.isReplacedInTime(followers), "the witnesses in danger keep their logs for a minute")
+		c.waitForRotation()
+		count := c.countElections() - initialCount
+		c.assertTrue(!isLeader(leader) && count == 1, "%d elections, expected one transfer", count)
+	})
+}
+
+func TestKnownIssueLargeGroupOnSlowUplinksReleasesWitnessesLate(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, slowLeaderShape, func(c *cluster) {
+		_, followers := c.loadBesideSlowLeader(slowUplinkRate)
+		initialCount := c.countElections()
+		if !c.isReplacedInTime(followers) {
+			violation = errors.New("the witnesses in danger keep their logs for a minute")
+		}
+		c.assertTrue(c.countElections() == initialCount, "the leadership moved between equal uplinks")
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }

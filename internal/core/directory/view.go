@@ -87,6 +87,9 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d groups and %d peers, expected at most %d and %d",
 			len(request.Groups), len(request.Peers), protocol.MaxViewGroupCount, protocol.MaxViewPeerCount)
 	}
+	if len(request.KnownRoutes) > len(t.routes) {
+		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d routes, expected at most %d", len(request.KnownRoutes), len(t.routes))
+	}
 	view := &protocol.View{Epoch: t.GetSettings().Epoch, RotationPaused: t.GetSettings().RotationPaused}
 	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
 		view.Contacts = t.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.IsAbsent)...)
@@ -98,6 +101,11 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 	}
 	for _, group := range request.Groups {
 		view.Routes = append(view.Routes, t.GetRoute(group))
+	}
+	for _, known := range request.KnownRoutes {
+		if position := t.GetRoute(known.Group).Position; position > known.Position {
+			view.NewerRoutes = append(view.NewerRoutes, protocol.GroupPosition{Group: known.Group, Position: position})
+		}
 	}
 	view.Witnesses = t.AppendWitnessContacts(nil, view.Routes...)
 	for _, peer := range request.Peers {

@@ -136,3 +136,12 @@ func (h *Holder) recordWipes(copies []*heldCopy) {
 		}
 	}
 }
+
+// GetMeasuredUplink returns protocol.ReplicaState.Uplink.
+func (h *Holder) GetMeasuredUplink() int64 {
+	estimate := h.link.GetEstimate()
+	if estimate.IsMeasured && estimate.Uplink == 0 {
+		return protocol.UnlimitedUplink
+	}
+	return estimate.Uplink
+}

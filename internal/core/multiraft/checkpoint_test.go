@@ -27,6 +27,8 @@ type checkpointFixture struct {
 func (f *checkpointFixture) GetMonotonicTime() reactor.Instant { return f.now }
 func (f *checkpointFixture) GetWallTime() protocol.Timestamp   { return 0 }
 
+func (*checkpointFixture) NeedsRewrite() bool { return false }
+
 func (f *checkpointFixture) Append(record []byte, done func(error)) {
 	f.records = append(f.records, record)
 	f.reactor.Defer(func() { done(nil) })

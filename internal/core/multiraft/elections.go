@@ -18,6 +18,10 @@ const (
 	electionRetryDelay = 700 * time.Millisecond
 	// maxEarlyCampaignCount leaves further elections to the electionClock, which suits slower links.
 	maxEarlyCampaignCount = 2
+	// A vote leaves only once it is durable. After maxQuickTermCount terms without a leader, each further one
+	// therefore doubles the election timeout, up to maxDoublingCount times.
+	maxQuickTermCount = 2
+	maxDoublingCount  = 2
 )
 
 // electionClock replaces Raft's election timer, whose timeouts come from crypto/rand and so would not follow
@@ -33,13 +37,22 @@ func (r *Replica) resetElectionClock() {
 }
 
 func (r *Replica) tickElectionClock() {
+	if r.isWritingVote() {
+		return
+	}
 	r.electionClock.elapsedTickCount++
-	if r.electionClock.elapsedTickCount >= r.electionClock.timeoutTickCount {
+	doublingCount := min(max(r.leaderlessTermCount-maxQuickTermCount, 0), maxDoublingCount)
+	if r.electionClock.elapsedTickCount >= r.electionClock.timeoutTickCount<<doublingCount {
 		r.expireLeaderLease()
 		r.resetElectionClock()
 		assertNoError(r.node.Campaign()) // Raft ignores it on a learner.
 		r.host.markDirty(r)
 	}
+}
+
+// isWritingVote reports whether the running election waits for this replica's disk, as any later one would.
+func (r *Replica) isWritingVote() bool {
+	return r.leader == 0 && r.durableSequence < r.voteSequence
 }
 
 // expireLeaderLease lets Raft vote once the leader has sent nothing for timing.ElectionTimeout.
@@ -75,7 +88,7 @@ func (r *Replica) drawDelay(limit time.Duration) time.Duration {
 
 // campaignIfLeaderless does not abandon a candidacy, whose votes may only be slow. After a split vote the other voters campaign.
 func (r *Replica) campaignIfLeaderless() {
-	if r.IsActive() && r.leader == 0 && r.node.BasicStatus().RaftState != raft.StateCandidate {
+	if r.IsActive() && r.leader == 0 && !r.isWritingVote() && r.node.BasicStatus().RaftState != raft.StateCandidate {
 		r.campaignCount++
 		assertNoError(r.node.Campaign())
 		r.host.markDirty(r)

@@ -52,6 +52,8 @@ type Host struct {
 	beginLeadership    func(*Leader) LeaderObserver
 	handleLeaderChange func(*Replica)
 
+	holder Holder // Nil until SetHolder.
+
 	counters        Status
 	appliedObserver func(group protocol.GroupID, position protocol.Position, term uint64)
 }
@@ -88,6 +90,11 @@ func NewHost(config Config) (*Host, error) {
 	}
 	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {
 		h.disqualifyAllReplicas()
+	} else if config.Log.NeedsRewrite() {
+		// No record is lost, and one checkpoint makes all of them durable.
+		r.Logger.Error("the witness log cannot be written; replicas are unresponsive until a write succeeds")
+		h.writer.hasFailed = true
+		h.writer.rewriteLog()
 	}
 	for _, restored := range h.ordered {
 		restored.checkVolatileWatermark()
@@ -125,6 +132,23 @@ func (h *Host) IsEmpty() bool { return len(h.ordered) == 0 && h.writer.isEmpty()
 // ObserveApplied sets a callback that runs after a running replica applies an entry of the given Raft term.
 func (h *Host) ObserveApplied(observer func(group protocol.GroupID, position protocol.Position, term uint64)) {
 	h.appliedObserver = observer
+}
+
+// Holder is what the peer's other role contributes to a protocol.ReplicaState.
+type Holder interface {
+	GetKnownPosition(protocol.GroupID) protocol.Position
+	GetMeasuredUplink() int64
+}
+
+// SetHolder completes the answers to polls. The holder starts after the Host.
+func (h *Host) SetHolder(holder Holder) { h.holder = holder }
+
+// GetUplink returns protocol.ReplicaState.Uplink.
+func (h *Host) GetUplink() int64 {
+	if h.holder == nil {
+		return 0
+	}
+	return h.holder.GetMeasuredUplink()
 }
 
 func (h *Host) addReplica(state *replicaState) *Replica {

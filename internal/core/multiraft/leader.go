@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -49,8 +50,9 @@ type proposalKey struct {
 
 // proposal is an unapplied command, and the requests that wait for it.
 type proposal struct {
-	key     proposalKey
-	replies []func(protocol.Message)
+	key        proposalKey
+	proposedAt reactor.Instant
+	replies    []func(protocol.Message)
 }
 
 func newLeader(r *Replica, term uint64) *Leader {
@@ -121,10 +123,20 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	if err := l.replica.node.Propose(encoded); err != nil {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
-	added := &proposal{key: key, replies: []func(protocol.Message){reply}}
+	added := &proposal{key: key, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}}
 	l.proposals[l.lastProposal], l.proposalsByKey[key] = added, added
 	l.replica.host.markDirty(l.replica)
 	return nil
+}
+
+// HasProposalOlderThan reports whether a command has waited longer than age for its commit.
+func (l *Leader) HasProposalOlderThan(age time.Duration) bool {
+	for _, pending := range l.proposals {
+		if l.reactor.GetNow()-pending.proposedAt > age {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Leader) finishProposal(id uint64, outcome protocol.Message) {

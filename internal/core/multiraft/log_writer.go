@@ -25,6 +25,8 @@ const (
 // Log is the durable witness log of a peer. One operation runs at a time.
 // done runs as its own reactor event, after the fsync. A failed operation may be repeated, or followed by Rewrite.
 type Log interface {
+	// NeedsRewrite reports whether the records from the start may not be durable. It is called before any operation.
+	NeedsRewrite() bool
 	// Append adds one record.
 	Append(record []byte, done func(error))
 	// Rewrite atomically replaces all records.
@@ -68,6 +70,12 @@ func (w *logWriter) isEmpty() bool { return w.size == 0 && !w.isWriting }
 
 func (w *logWriter) isStalled() bool {
 	return w.hasFailed || w.isWriting && w.reactor.GetNow()-w.startedAt > stallTimeout
+}
+
+// rewriteLog replaces the log by a checkpoint before any append.
+func (w *logWriter) rewriteLog() {
+	w.needsCheckpoint, w.needsRewrite = true, true
+	w.startWrite()
 }
 
 // enqueueWrite queues a write that the replica's state in memory already reflects.

@@ -46,13 +46,17 @@ type Replica struct {
 	unapplied         []unappliedEntry // A cache of FindLastConflict.
 
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
-	lastSender     protocol.Member
-	recruiter      protocol.PeerID // The leader that asked for an empty replica.
-	lastLeaderTime reactor.Instant
-	leaderGap      leaderGap
-	electionClock  electionClock
-	campaignTimer  *reactor.Timer
-	campaignCount  int // Campaigns that campaignTimer started since the last known leader.
+	lastSender      protocol.Member
+	recruiter       protocol.PeerID // The leader that asked for an empty replica.
+	lastLeaderTime  reactor.Instant
+	silentTickCount int // Since the last message of a leader.
+	leaderGap       leaderGap
+	electionClock   electionClock
+	campaignTimer   *reactor.Timer
+	campaignCount   int // Campaigns that campaignTimer started since the last known leader.
+	// leaderlessTermCount counts the terms that have begun since the last known leader.
+	leaderlessTermCount int
+	voteSequence        uint64 // Of the last write that changed the term or the vote.
 
 	snapshot       incomingSnapshot
 	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
@@ -62,6 +66,7 @@ type Replica struct {
 	floor             logTail
 	lastAnswers       pollAnswers
 	highestPolledTerm uint64
+	hasGroupRun       bool
 	awaitedPeers      []protocol.PeerID
 
 	poll      *poll
@@ -131,6 +136,7 @@ func (r *Replica) tickReplica() {
 	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
+	r.silentTickCount++
 	if r.IsActive() {
 		if r.leadership != nil {
 			r.leadership.excuseSlowFollowers()
@@ -160,6 +166,12 @@ func (r *Replica) tickReplica() {
 func (r *Replica) isListed() bool {
 	_, isMember := r.host.table.GetRoute(r.group).FindReplica(r.id)
 	return isMember
+}
+
+// IsRemoved reports whether a route that is newer than the replica's own omits it.
+// It must then answer no request, but keeps voting until a majority has applied the removal.
+func (r *Replica) IsRemoved() bool {
+	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed()
 }
 
 func (r *Replica) processReadies() {
@@ -197,7 +209,7 @@ func (r *Replica) updateLeadership() {
 		r.host.handleLeaderChange(r)
 	}
 	if r.leader != 0 {
-		r.campaignCount = 0
+		r.campaignCount, r.leaderlessTermCount = 0, 0
 	}
 	isLeader := status.RaftState == raft.StateLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != status.GetTerm()) {
@@ -225,8 +237,11 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 		vote := protocol.ReplicaID(message.GetVote())
 		// A change of the commit index alone is not worth an fsync; the next write carries it, and tickReplica makes one if needed.
 		if r.term != message.GetTerm() || r.vote != vote {
-			needsWrite = true
+			needsWrite, r.voteSequence = true, r.sequence+1
 			r.resetElectionClock()
+		}
+		if r.term != message.GetTerm() && r.leader == 0 {
+			r.leaderlessTermCount++
 		}
 		r.term, r.vote, r.commit = message.GetTerm(), vote, message.GetCommit()
 	}

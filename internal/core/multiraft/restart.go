@@ -36,6 +36,7 @@ type poll struct {
 	answers      pollAnswers
 	highestTerm  uint64
 	barrier      logTail // The entry that a leader has committed for this boot, or zero.
+	hasGroupRun  bool    // A peer outside the group knows of an entry beyond the replica's first snapshot.
 	pendingCount int
 	isFinal      bool             // The replica is superseded. This poll never ends, so no other starts.
 	admission    *reactor.Request // The administrator's AdmitReplica, which lets a majority end the wait.
@@ -144,6 +145,7 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 					round.barrier = logTail{answer.Term, answer.BarrierIndex}
 				}
 			}
+			round.hasGroupRun = round.hasGroupRun || answer.KnownPosition > r.getRoute().Position
 			if answer.Route.Position > round.newest.Position {
 				r.host.table.MergeRoute(answer.Route)
 				r.askMembers(round, answer.Route)
@@ -220,10 +222,10 @@ func (r *Replica) updateFloor(round *poll, current pollTally) bool {
 	r.highestPolledTerm = max(r.highestPolledTerm, round.highestTerm)
 	tally := r.tallyAnswers(round.newest, r.lastAnswers)
 	r.awaitedPeers = tally.silentPeers
-	for _, peer := range current.silentPeers {
-		member, _ := round.newest.FindPeer(peer)
-		if last := r.lastAnswers[member.Replica]; last != nil && r.getTail().isBehind(getReportedTail(last)) {
-			r.awaitedPeers = append(r.awaitedPeers, peer)
+	for _, member := range round.newest.Members {
+		last := r.lastAnswers[member.Replica]
+		if last != nil && !member.IsLearner && (last.IsStalled || slices.Contains(current.silentPeers, member.Peer)) && r.getTail().isBehind(getReportedTail(last)) {
+			r.awaitedPeers = append(r.awaitedPeers, member.Peer)
 		}
 	}
 	floor := tally.freshest
@@ -233,12 +235,25 @@ func (r *Replica) updateFloor(round *poll, current pollTally) bool {
 	case round.admission != nil && current.hasMajority:
 		r.host.reactor.Logger.Warn("the administrator has admitted a replica that may have lost writes", "group", r.group)
 		floor, r.awaitedPeers = current.freshest, nil
-	case len(tally.silentPeers) > 0:
+	case len(tally.silentPeers) > 0, r.isRecreated(round, tally):
 		return false
 	}
 	if r.isCheckingRestart() || floor.isBehind(r.floor) {
 		r.floor = floor
 	}
+	return true
+}
+
+// isRecreated reports whether all voters seem to have their first snapshots, although the group has run.
+// The group may have begun during the poll, so only answers that follow the evidence disqualify the replica.
+func (r *Replica) isRecreated(round *poll, tally pollTally) bool {
+	if r.sequence > 0 || tally.freshest.index > BootstrapIndex || round.newest.Position != r.getRoute().Position || !round.hasGroupRun && !r.hasGroupRun {
+		return false
+	}
+	if r.hasGroupRun && len(r.tallyAnswers(round.newest, round.answers).silentPeers) == 0 {
+		r.disqualifyReplica("another peer has seen the group run, but no voter has an entry")
+	}
+	r.hasGroupRun = true
 	return true
 }
 
@@ -272,8 +287,7 @@ func (h *Host) disqualifyAllReplicas() {
 	for _, replica := range h.ordered {
 		replica.disqualifyReplica("the witness log is damaged")
 	}
-	h.writer.needsCheckpoint, h.writer.needsRewrite = true, true
-	h.writer.startWrite()
+	h.writer.rewriteLog()
 }
 
 // GetReplicaState returns what this peer knows about a group.
@@ -286,12 +300,17 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	return &protocol.ReplicaState{
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
 		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
-		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(),
+		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
 	}
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
 	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
+	if replica != nil {
+		state.Uplink = h.GetUplink()
+	} else if h.holder != nil {
+		state.KnownPosition = h.holder.GetKnownPosition(query.Group)
+	}
 	// Without this, the voters that started first would stay untrusted for a pollInterval in which their group already serves.
 	if replica != nil && replica.isCheckingRestart() && !replica.isTrusted {
 		if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember && replica.lastAnswers[member.Replica] == nil && !member.IsLearner {

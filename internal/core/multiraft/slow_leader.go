@@ -27,12 +27,14 @@ type leaderGap struct {
 }
 
 // recordLeaderMessage ignores a gap during which this replica gave up on the leader, because that was an outage.
+// It counts a gap only as far as the replica's own ticks ran, because a pause of this process says nothing about the leader.
 func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
 	now := r.host.reactor.GetNow()
-	if length := now - r.lastLeaderTime; sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
+	length := min(now-r.lastLeaderTime, time.Duration(r.silentTickCount+1)*timing.TickInterval)
+	if sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
 		r.leaderGap = leaderGap{length: length, expiresAt: now + leaderGapLifetime}
 	}
-	r.lastLeaderTime, r.electionClock.elapsedTickCount = now, 0
+	r.lastLeaderTime, r.silentTickCount, r.electionClock.elapsedTickCount = now, 0, 0
 }
 
 // isAwaitingSlowLeader reports whether a follower must not yet advance Raft's election timer.

@@ -81,3 +81,8 @@ func (h *Host) handleAdmitReplica(request reactor.Request, message *protocol.Adm
 		replica.startPoll(&request)
 	}
 }
+
+// MayBeRestored reports whether a replica that has run before is untrusted.
+func (h *Host) MayBeRestored() bool {
+	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return !r.isTrusted && r.sequence > 0 })
+}

@@ -67,6 +67,9 @@ func New(config Config) (*Node, error) {
 	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
 	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
+	if witnessService.MayBeRestored() {
+		n.standing.RecordReboot()
+	}
 	membership.StartLiveness(config.Reactor, config.Table, n.Gossip, n.Witness.ListHolders)
 	n.Holder = holder.New(holder.Config{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
@@ -76,6 +79,7 @@ func New(config Config) (*Node, error) {
 	recovery.StartService(recovery.ServiceConfig{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,
 	}, config.Generations)
+	n.Witness.SetHolder(n.Holder)
 	n.Reads = holder.NewReadServer(n.Holder)
 	n.watchRevocation()
 	return n, nil

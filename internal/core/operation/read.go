@@ -286,7 +286,13 @@ func (r *Read) handleHeader(header *protocol.ReadHeader) {
 	err := r.client.router.AcceptLocation(r.group, header.Location, r.openedAt)
 	switch location := header.Location; {
 	case err != nil:
-		r.handleFailure(ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer))
+		err = ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer)
+		if r.options.ViaPeer != 0 && r.client.router.NeedsComparison(r.group, location, r.openedAt) {
+			// The peer has not failed, so this is not a second attempt.
+			r.scheduleRetry(err, r.askViaPeer)
+		} else {
+			r.handleFailure(err)
+		}
 	case location.Holder != r.peer:
 		r.location = location
 		r.followRedirect(location.Holder)

@@ -7,12 +7,32 @@ import (
 
 // AcceptLocation returns an error unless a client can rely on the Location in a ReadHeader. It stores the address of a redirect.
 func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Location, requestedAt reactor.Instant) error {
-	if requiredStart := r.viewer.getRequiredStart(location.IsIsolated, requestedAt); !r.viewer.isViewFresh(requiredStart) {
-		r.viewer.awaitFreshView(requiredStart, func(error) {})
+	if r.NeedsComparison(group, location, requestedAt) {
+		r.viewer.awaitFreshView(r.viewer.getRequiredStart(group, location.IsIsolated, requestedAt), func(error) {})
 		return protocol.NewError(protocol.CodeNotWitness, "no recent comparison of views shows the generation of group %d", group)
 	}
 	r.mergeContacts(location.Contacts)
+	if location.IsIsolated && location.RoutePosition != 0 {
+		return r.checkRoute(group, location.RoutePosition, location.Generation)
+	}
 	return r.checkGeneration(group, location.Generation)
+}
+
+// NeedsComparison reports whether AcceptLocation cannot judge location before another comparison of views has ended.
+func (r *Router) NeedsComparison(group protocol.GroupID, location protocol.Location, requestedAt reactor.Instant) bool {
+	return !r.viewer.isViewFresh(r.viewer.getRequiredStart(group, location.IsIsolated, requestedAt))
+}
+
+// checkRoute is checkGeneration for an isolated answer, whose witnesses had reached position. It also returns an error if a later route is known.
+func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, generation protocol.Generation) error {
+	newest := r.table.GetRoute(group).Position
+	if r.viewer != nil {
+		newest = r.viewer.getRoutePosition(group)
+	}
+	if err := r.checkGeneration(group, generation); err != nil || position >= newest {
+		return err
+	}
+	return protocol.NewError(protocol.CodeNotWitness, "reply is from position %d of group %d, expected at least the route at %d", position, group, newest)
 }
 
 // checkGeneration returns an error if a later generation of the group is known.

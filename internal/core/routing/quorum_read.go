@@ -29,6 +29,7 @@ type quorumRead struct {
 	router        *Router
 	group         protocol.GroupID
 	object        protocol.ObjectID
+	routePosition protocol.Position // When the read began.
 	deadline      reactor.Instant
 	fallbackTimer *reactor.Timer                 // Stopped once the leader has been asked.
 	done          func(protocol.Location, error) // Nil once the read has finished.
@@ -42,11 +43,11 @@ type quorumReadQueue struct {
 	unconnectedCount int
 }
 
-// ConfirmLocation passes to done a location that was current at some moment after this call, with its Generation and IsIsolated.
+// ConfirmLocation passes to done a location that was current at some moment after this call, with its Generation, IsIsolated and RoutePosition.
 // CodeNotFound and CodeUnrecovered are confirmed likewise. Without a confirmation within timeout the error has CodeNoMajority.
 func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration, done func(protocol.Location, error)) {
 	group := object.GetGroup(r.table.GetArchive().GroupCount)
-	read := &quorumRead{router: r, group: group, object: object, deadline: r.reactor.GetNow() + timeout, done: done}
+	read := &quorumRead{router: r, group: group, object: object, routePosition: r.table.GetRoute(group).Position, deadline: r.reactor.GetNow() + timeout, done: done}
 	read.fallbackTimer = r.reactor.RunAfter(min(r.reactor.ScaleTimeout(leaderFallbackDelay), timeout/2), read.askLeader)
 	queue := r.readQueues[group]
 	if queue == nil {
@@ -97,6 +98,9 @@ func (q *quorumRead) finishRead(location protocol.Location, err error) {
 	if done := q.done; done != nil {
 		q.done = nil
 		q.fallbackTimer.Stop()
+		if location.IsIsolated {
+			location.RoutePosition = q.routePosition
+		}
 		done(location, err)
 	}
 }

@@ -79,6 +79,9 @@ func (r *Router) SetProxies(proxies []protocol.PeerID) { r.proxies = proxies }
 // It is updated before the callback of Call runs.
 func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }
 
+// IsIsolated reports whether the last response of a group was marked as isolated. It is updated before the callback of Call runs.
+func (r *Router) IsIsolated(group protocol.GroupID) bool { return r.groups[group].isIsolated }
+
 // ScaleTimeout multiplies a base timeout by the slowdown of a group's last known leader.
 func (r *Router) ScaleTimeout(group protocol.GroupID, base time.Duration) time.Duration {
 	return r.reactor.ScalePeerTimeout(r.GetLeader(group), base)
@@ -240,6 +243,9 @@ func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 // callWitness sends one request. A client gets the response only once a comparison of views can show its generation.
 func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupRequest, requestedAt reactor.Instant, done func(*protocol.GroupResponse, error)) {
 	request.KnownRoute = r.table.GetRoute(request.Group).Position
+	if r.viewer != nil {
+		r.viewer.recordUse(request.Group)
+	}
 	finishMeasurement := func(bool) {}
 	if isAnsweredLocally(&request) {
 		finishMeasurement = r.beginMeasurement(target)
@@ -249,7 +255,7 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 		if r.viewer == nil || err != nil {
 			done(response, err)
 		} else {
-			r.viewer.awaitFreshView(r.viewer.getRequiredStart(response.IsIsolated, requestedAt), func(err error) {
+			r.viewer.awaitFreshView(r.viewer.getRequiredStart(request.Group, response.IsIsolated, requestedAt), func(err error) {
 				// A revoked witness may not know of its revocation, nor the client of the recovery that followed it.
 				if err == nil && r.viewer.isRetired(target) {
 					err = protocol.NewError(protocol.CodeNotWitness, "witness %s of group %d is revoked or has left", target, request.Group)
@@ -414,6 +420,12 @@ func (r *Router) recordResponse(request *protocol.GroupRequest, response *protoc
 	// A refusal such as "not found" is an answer too, so it must not come from a superseded generation either.
 	if err := r.checkGeneration(group, response.Applied.GetGeneration()); err != nil {
 		return err
+	}
+	// The response to a revoked peer has no route.
+	if response.IsIsolated && response.Route.Position != 0 {
+		if err := r.checkRoute(group, min(response.Route.Position, response.Applied), response.Applied.GetGeneration()); err != nil {
+			return err
+		}
 	}
 	if failure, isError := response.Body.Message.(*protocol.Error); isError {
 		return failure

@@ -32,7 +32,7 @@ type peerView struct {
 }
 
 // viewPoll asks more and more candidates for their views. It ends when enough of them have confirmed their leases,
-// when every candidate has answered or failed, or pollGracePeriod after it became exhaustive.
+// when every candidate has answered or failed, or pollGracePeriod after it became exhaustive and asked its last candidate.
 //
 // A confirmation is a second call, so that it never delays the generations in an informed peer's view.
 type viewPoll struct {
@@ -97,16 +97,23 @@ func (p *viewPoll) askCandidates(count int) {
 		p.untried, p.asking = slices.Delete(p.untried, index, index+1), append(p.asking, candidate)
 		p.viewer.beginDial(candidate)
 		p.sendRequest(candidate)
+		if p.isExhaustive {
+			p.graceTimer.Reset(p.getGracePeriod())
+		}
 	}
 	if count > 0 && len(p.asking) == 0 {
 		p.graceTimer.Reset(0)
 	}
 }
 
+func (p *viewPoll) getGracePeriod() time.Duration {
+	return min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod)
+}
+
 func (p *viewPoll) askAllCandidates() {
 	if !p.isExhaustive && len(p.views) > 0 {
 		p.isExhaustive = true
-		p.graceTimer.RunWithin(min(p.viewer.reactor.ScaleTimeout(pollGracePeriod), maxPollGracePeriod))
+		p.graceTimer.RunWithin(p.getGracePeriod())
 		p.askCandidates(2 * len(p.views))
 	}
 }

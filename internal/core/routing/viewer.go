@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -50,12 +51,16 @@ type ClientConfig struct {
 // Revoked peers that are cut off from the others can run a superseded generation of a group, and nothing in its answers
 // shows that. Every peer that is not revoked knows the newer generation before that one answers. The viewer therefore
 // compares the views of several peers, and the Router accepts no answer from below the highest generation in any of them.
+//
+// Witnesses that are restored from a backup can likewise run a configuration that their group has left. They answer as isolated
+// at first, and such an answer must not be from below the newest route in any view.
 type viewer struct {
 	ClientConfig
 	reactor *reactor.Reactor
 	table   *directory.Table
 
 	generations map[protocol.GroupID]protocol.Generation
+	usedGroups  map[protocol.GroupID]*usedGroup
 	retired     map[protocol.PeerID]bool
 	responsive  []Contact // The last peers that sent a view, connected ones first.
 	dialCounts  map[protocol.PeerID]int
@@ -81,6 +86,12 @@ type viewer struct {
 	routeWaiters []routeWaiter
 }
 
+// usedGroup is a group whose route each comparison that starts after addedAt covers.
+type usedGroup struct {
+	addedAt       reactor.Instant
+	routePosition protocol.Position // The highest in View.NewerRoutes.
+}
+
 type routeWaiter struct {
 	group protocol.GroupID
 	done  func()
@@ -92,6 +103,7 @@ func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) 
 	router.viewer = &viewer{
 		ClientConfig: config, reactor: r, table: table, connectedAt: r.GetNow() - timing.MaxViewAge,
 		generations: map[protocol.GroupID]protocol.Generation{}, retired: map[protocol.PeerID]bool{}, dialCounts: map[protocol.PeerID]int{},
+		usedGroups: map[protocol.GroupID]*usedGroup{},
 	}
 	router.viewer.timer = r.NewTimer(router.viewer.compareViews)
 	return router
@@ -120,9 +132,12 @@ func (v *viewer) compareSoon(done func(error)) {
 }
 
 // getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
-// Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request.
+// Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request, and covers their group.
 // A client without a recent confirmation takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
-func (v *viewer) getRequiredStart(isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
+func (v *viewer) getRequiredStart(group protocol.GroupID, isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
+	if isIsolated && !v.IsAdministrator {
+		requestedAt = max(requestedAt, v.recordUse(group).addedAt+time.Nanosecond)
+	}
 	if isIsolated || v.getAge(v.connectedAt, v.connectedAtWallTime) >= timing.MaxViewAge {
 		return requestedAt
 	}
@@ -168,6 +183,9 @@ func (v *viewer) compareViews() {
 	for _, candidate := range poll.untried {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
+	for _, group := range slices.Sorted(maps.Keys(v.usedGroups)) {
+		poll.request.KnownRoutes = append(poll.request.KnownRoutes, protocol.GroupPosition{Group: group, Position: v.getRoutePosition(group)})
+	}
 	poll.done = func(views []peerView, err error) {
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
@@ -198,6 +216,7 @@ func (v *viewer) finishComparison(err error) {
 		v.hasView, v.comparedAt, v.comparedAtWallTime = true, v.finishedAt, v.reactor.Clock.GetWallTime()
 		v.viewStartedAt = v.getComparisonStart()
 		v.SaveContacts(v.LearnedContacts)
+		v.refreshRoutes()
 	}
 	v.timer.Reset(max(minComparisonInterval, v.startedAt+v.reactor.AddJitter(comparisonInterval)-v.finishedAt))
 	if v.isDue {
@@ -208,6 +227,37 @@ func (v *viewer) finishComparison(err error) {
 	for _, done := range waiters {
 		done(err)
 	}
+}
+
+// refreshRoutes fetches the routes that a view has shown to be outdated.
+func (v *viewer) refreshRoutes() {
+	if v.IsAdministrator {
+		return
+	}
+	for _, group := range slices.Sorted(maps.Keys(v.usedGroups)) {
+		isAwaited := func(waiter routeWaiter) bool { return waiter.group == group }
+		if known := v.table.GetRoute(group).Position; known != 0 && known < v.getRoutePosition(group) && !slices.ContainsFunc(v.routeWaiters, isAwaited) {
+			v.routeWaiters = append(v.routeWaiters, routeWaiter{group, func() {}})
+		}
+	}
+	v.fetchRoutes()
+}
+
+// recordUse makes later comparisons cover the route of group.
+func (v *viewer) recordUse(group protocol.GroupID) *usedGroup {
+	used := v.usedGroups[group]
+	if used == nil {
+		used = &usedGroup{addedAt: v.reactor.GetNow()}
+		if int(group) < v.table.GetArchive().GroupCount {
+			v.usedGroups[group] = used
+		}
+	}
+	return used
+}
+
+// getRoutePosition returns the highest position of a route of group in the table or in any view.
+func (v *viewer) getRoutePosition(group protocol.GroupID) protocol.Position {
+	return max(v.table.GetRoute(group).Position, v.recordUse(group).routePosition)
 }
 
 // requestRoute runs done after an attempt to obtain the newest route of a group, and the addresses of its members.
@@ -249,6 +299,11 @@ func (v *viewer) mergeView(view peerView) {
 	}
 	for _, known := range view.Generations {
 		v.generations[known.Group] = max(v.generations[known.Group], known.Generation)
+	}
+	for _, newer := range view.NewerRoutes {
+		if used := v.usedGroups[newer.Group]; used != nil {
+			used.routePosition = max(used.routePosition, newer.Position)
+		}
 	}
 	v.responsive = slices.DeleteFunc(v.responsive, func(c Contact) bool { return c.ID == view.contact.ID || v.isRetired(c.ID) })
 	if v.isRetired(view.contact.ID) {

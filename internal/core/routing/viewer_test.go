@@ -86,7 +86,7 @@ func TestComparisonThatSpansAPauseConfirmsNoLaterRequest(t *testing.T) {
 			f.viewer.compareViews()
 			f.now, f.wallTime = pause.monotonicDuration, protocol.NewTimestamp(time.Unix(0, 0).Add(pause.wallDuration))
 			isReleased := false
-			f.viewer.awaitFreshView(f.viewer.getRequiredStart(false, f.now), func(error) { isReleased = true })
+			f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, false, f.now), func(error) { isReleased = true })
 			f.viewer.finishComparison(nil)
 			err := f.AcceptLocation(0, protocol.Location{}, f.now)
 			if isReleased != pause.expectsAcceptance || (err == nil) != pause.expectsAcceptance {
@@ -99,3 +99,29 @@ func TestComparisonThatSpansAPauseConfirmsNoLaterRequest(t *testing.T) {
 func (*clientFixture) IsConnected(protocol.PeerID) bool { return true }
 
 func (*clientFixture) RetainConnection(protocol.PeerID) {}
+
+func TestIsolatedLocationFromAnOutdatedRouteIsRefused(t *testing.T) {
+	f := newClientFixture()
+	f.viewer.recordUse(0)
+	f.now += time.Second
+	f.viewer.startedAt = f.now
+	f.viewer.mergeView(peerView{Contact{ID: 7}, &protocol.View{NewerRoutes: []protocol.GroupPosition{{Position: 20}}}})
+	f.viewer.finishComparison(nil)
+	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
+		if err := f.AcceptLocation(0, protocol.Location{IsIsolated: true, RoutePosition: position}, f.now); protocol.GetCode(err) != expected {
+			t.Errorf("the route at %d has the error %v, expected code %s", position, err, expected)
+		}
+	}
+}
+
+func TestIsolatedOutcomeWaitsForAComparison(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		f, isAccepted := newClientFixture(), false
+		f.viewer.ProfileContacts = []Contact{{ID: 7, Address: "contact:7100"}}
+		f.now += time.Second
+		f.AcceptTransfer(0, 5, isIsolated, time.Second, func(error) { isAccepted = true })
+		if isAccepted == isIsolated {
+			t.Errorf("with isIsolated %t, isAccepted is %t before a comparison", isIsolated, isAccepted)
+		}
+	}
+}

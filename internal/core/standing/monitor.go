@@ -72,6 +72,9 @@ type Monitor struct {
 	isResuming   bool
 
 	proxiedCount int
+
+	// Until unverifiedUntil, the peer does not count as connected for a client.
+	unverifiedUntil reactor.Instant
 }
 
 // check is one round of GetView calls.
@@ -112,6 +115,13 @@ func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Go
 	m.startCheck()
 	return m
 }
+
+// RecordReboot declares that the peer has started with replicas that may come from a backup. If their whole configuration
+// was restored with them, only other peers know that their group has left it. So for as long as a client may rely
+// on a comparison of views from before the start, the peer answers as isolated, and confirms no comparison.
+func (m *Monitor) RecordReboot() { m.unverifiedUntil = m.reactor.GetNow() + timing.StandingLease }
+
+func (m *Monitor) isUnverified() bool { return m.reactor.GetNow() < m.unverifiedUntil }
 
 // detectPause also reads the wall clock, because the monotonic one may stop while the machine is suspended.
 func (m *Monitor) detectPause() {

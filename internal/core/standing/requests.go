@@ -36,7 +36,7 @@ func (m *Monitor) sendView(request reactor.Request, query *protocol.GetView, isC
 			request.Reply(refusal)
 			return
 		}
-		view.IsConnected = isConnected
+		view.IsConnected = isConnected && (caller.Role == protocol.RolePeer || !m.isUnverified())
 		request.Reply(view)
 	}
 }
@@ -73,7 +73,7 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
 	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
-	case !m.isConnected():
+	case !m.isConnected() || m.isUnverified():
 		next(request.MapReply(markIsolated), message)
 	default:
 		next(request, message)

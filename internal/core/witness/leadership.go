@@ -73,6 +73,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 func (l *leadership) HandleTick() {
 	l.checker.finishChecks()
 	l.repairer.repairGroup()
+	l.repairer.seekFasterLeader()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.events.expireEvents()

@@ -44,6 +44,7 @@ type repairer struct {
 	nextStepTime           reactor.Instant
 	nextTransferTime       reactor.Instant
 	nextBalanceTime        reactor.Instant
+	nextUplinkPollTime     reactor.Instant
 	nextUpgradeTime        reactor.Instant
 	isRecruiting           bool
 	isMassFailure          bool

@@ -65,6 +65,12 @@ func (s *Service) GetStatus() Status { return Status{s.host.GetStatus(), s.repla
 // IsEmpty reports whether the peer has no replica and its disk has no custody log.
 func (s *Service) IsEmpty() bool { return s.host.IsEmpty() }
 
+// MayBeRestored reports whether a replica that has run before cannot rule out a rollback of the disk.
+func (s *Service) MayBeRestored() bool { return s.host.MayBeRestored() }
+
+// SetHolder gives the replicas access to the peer's other role.
+func (s *Service) SetHolder(holder multiraft.Holder) { s.host.SetHolder(holder) }
+
 // GetLedger returns the local ledger of a group, or nil. The caller must not modify it.
 func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
 	if replica := s.host.GetReplica(group); replica != nil {

@@ -84,8 +84,12 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 
 // AwaitConnection waits for the comparison that Start began, and closes the Session if that fails. Call it at most once.
 func (s *Session) AwaitConnection(ctx context.Context) (err error) {
+	firstComparison := s.firstComparison
+	if ctx.Err() != nil {
+		firstComparison = nil // A select chooses at random among ready cases.
+	}
 	select {
-	case err = <-s.firstComparison:
+	case err = <-firstComparison:
 	case <-ctx.Done():
 		err = fmt.Errorf("%w: %w", newDirectoryTimeoutError(), ctx.Err())
 	case <-s.host.GetStopSignal():

@@ -137,12 +137,24 @@ func (b *Bundle) listIDs() []protocol.PeerID {
 	return ids
 }
 
+// CreationMode selects what ProvideDataDirectories does about a data directory that does not exist.
+type CreationMode int
+
+const (
+	// CreateNothing makes it an error.
+	CreateNothing CreationMode = iota
+	// CreateWithReplicas founds the peer.
+	CreateWithReplicas
+	// CreateWithoutReplicas lets the peer rejoin after the loss of its disk.
+	CreateWithoutReplicas
+)
+
 // ProvideDataDirectories creates those data directories of the bootstrap members with the given indexes that do not exist.
 //
 // A bootstrap member's replicas must be created only once, because a second copy would vote under the same replica IDs from an
-// empty log. A directory that was created here and then vanished is therefore an error, unless isRejoining is set.
-// With it, the new directories have no replicas, and their peers rejoin as after the loss of a disk.
-func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, indexes []int, isRejoining bool) error {
+// empty log. A replaced disk looks like a new one, so only mode tells them apart. CreateWithReplicas also refuses
+// a directory that was created here and then vanished.
+func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, indexes []int, mode CreationMode) error {
 	var absent []int
 	for _, index := range indexes {
 		path := layout.GetPeerDirectory(index)
@@ -151,13 +163,16 @@ func (b *Bundle) ProvideDataDirectories(ctx context.Context, layout Layout, inde
 			if err := b.checkDataDirectory(path, index); err != nil {
 				return err
 			}
-		case !isRejoining && IsPathUsed(layout.getFoundedMarkerPath(index)):
-			return fmt.Errorf("data directory %s has vanished: restore it, or pass --rejoin to start its peer with an empty disk", path)
+		case mode != CreateWithoutReplicas && IsPathUsed(layout.getFoundedMarkerPath(index)):
+			return fmt.Errorf("data directory %s has vanished: mount its disk, or pass --rejoin to start its peer with an empty disk", path)
+		case mode == CreateNothing:
+			return fmt.Errorf("data directory %s does not exist: if its peer has run before, pass --rejoin; "+
+				"only if it never has, run this command once with --create-only", path)
 		default:
 			absent = append(absent, index)
 		}
 	}
-	if err := b.createDataDirectories(ctx, layout, absent, !isRejoining); err != nil {
+	if err := b.createDataDirectories(ctx, layout, absent, mode == CreateWithReplicas); err != nil {
 		return err
 	}
 	return layout.writeFoundedMarkers(indexes)

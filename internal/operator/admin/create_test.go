@@ -143,20 +143,21 @@ func TestCreateArchiveRefusesInvalidSpec(t *testing.T) {
 func TestBundleCreatesReplicasOnlyOnce(t *testing.T) {
 	_, bundle := createTestBundle(t)
 	machine, indexes := Layout(t.TempDir()), bundle.ListIndexesOnHost("host0")
+	testassert.RequireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateNothing), "--rejoin")
 	for range 2 {
-		testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false))
+		testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateWithReplicas))
 	}
 	if existing, err := machine.ListPeerIndexes(); err != nil || !slices.Equal(existing, []int{0, 1}) {
 		t.Fatalf("ListPeerIndexes = %v, %v; expected 0 and 1", existing, err)
 	}
 	testassert.RequireNoError(t, os.RemoveAll(machine.GetPeerDirectory(1)))
-	testassert.RequireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, false), "has vanished")
-	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, true))
+	testassert.RequireErrorText(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateWithReplicas), "has vanished")
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateWithoutReplicas))
 	if kept, rejoined := countReplicas(t, machine.GetPeerDirectory(0)), countReplicas(t, machine.GetPeerDirectory(1)); kept == 0 || rejoined != 0 {
 		t.Errorf("the kept directory has %d replicas and the recreated one %d, expected some and none", kept, rejoined)
 	}
 	_, foreign := createTestBundle(t)
-	testassert.RequireErrorText(t, foreign.ProvideDataDirectories(t.Context(), machine, indexes, false), "belongs to peer")
+	testassert.RequireErrorText(t, foreign.ProvideDataDirectories(t.Context(), machine, indexes, CreateWithReplicas), "belongs to peer")
 }
 
 func TestLoadIssuerRefusesKeyOfAnotherArchive(t *testing.T) {

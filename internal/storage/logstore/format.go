@@ -48,8 +48,10 @@ var (
 
 type fileHeader struct {
 	sectorSize int
-	isRepaired bool   // One byte of the encoding was wrong.
+	isRepaired bool   // The encoding was damaged.
 	salt       uint64 // Random for each file.
+	// checksumMask replaces the effect of a lost salt on the checksum of each frame header.
+	checksumMask uint32
 	// baseSize is the size of the part that was written atomically, and therefore cannot be torn.
 	baseSize uint64
 }
@@ -94,6 +96,18 @@ func decodeFileHeader(contents []byte) (fileHeader, error) {
 	return header, nil
 }
 
+// deriveFileHeader replaces a lost header, if the first record is intact. A CRC is linear, so the salt changes
+// the checksum of every frame header by the same mask. The base size stays unknown.
+func deriveFileHeader(contents []byte) (header fileHeader, isDerived bool) {
+	if len(contents) < sectorSize+frameHeaderSize {
+		return header, false
+	}
+	header, frame := fileHeader{sectorSize: sectorSize, isRepaired: true}, contents[sectorSize:]
+	header.checksumMask = crc.ComputeChecksum(header.getChecksumInput(sectorSize, frame)) ^ binary.LittleEndian.Uint32(frame[8:])
+	record, state := header.decodeFrame(contents, sectorSize)
+	return header, state == frameValid && len(record) > 0
+}
+
 func getFrameSize(recordSize int) int { return fsutil.AlignUp(frameHeaderSize+recordSize, sectorSize) }
 
 // encodeFrameHeader returns the header of the frame that stores record at offset.
@@ -124,7 +138,8 @@ func (h fileHeader) decodeFrame(contents []byte, offset int) ([]byte, frameState
 	if len(frame) < frameHeaderSize {
 		return nil, frameAbsent
 	}
-	if state := compareChecksum(h.getChecksumInput(int64(offset), frame), frame[8:], frameAbsent); state != frameValid {
+	checksum := binary.LittleEndian.Uint32(frame[8:]) ^ h.checksumMask
+	if state := compareChecksum(h.getChecksumInput(int64(offset), frame), checksum, frameAbsent); state != frameValid {
 		return nil, state
 	}
 	length, rest := binary.LittleEndian.Uint32(frame), frame[frameHeaderSize:]
@@ -132,7 +147,7 @@ func (h fileHeader) decodeFrame(contents []byte, offset int) ([]byte, frameState
 		return nil, frameIncomplete
 	}
 	record := rest[:length:length]
-	return record, compareChecksum(record, frame[4:], frameIncomplete)
+	return record, compareChecksum(record, binary.LittleEndian.Uint32(frame[4:]), frameIncomplete)
 }
 
 // isWrittenWhole reports whether an invalid frame shows that its write finished: it has a valid header or its padding,
@@ -159,8 +174,7 @@ func (h fileHeader) isWrittenWhole(frame []byte, state frameState) bool {
 }
 
 // compareChecksum returns frameValid, frameBitFlipped, or else mismatchState.
-func compareChecksum(data, encodedChecksum []byte, mismatchState frameState) frameState {
-	checksum := binary.LittleEndian.Uint32(encodedChecksum)
+func compareChecksum(data []byte, checksum uint32, mismatchState frameState) frameState {
 	if crc.ComputeChecksum(data) == checksum {
 		return frameValid
 	}
@@ -185,7 +199,10 @@ func (f *decodedFile) isDamaged() bool { return f.validCount < len(f.records) }
 func decodeFile(contents []byte, unreadableOffsets []int64) (decodedFile, error) {
 	header, err := decodeFileHeader(contents)
 	if errors.Is(err, errInvalidHeader) {
-		return decodedFile{records: [][]byte{nil}}, nil
+		var isDerived bool
+		if header, isDerived = deriveFileHeader(contents); !isDerived {
+			return decodedFile{records: [][]byte{nil}}, nil
+		}
 	} else if err != nil {
 		return decodedFile{}, err
 	}

@@ -44,11 +44,10 @@ type Log struct {
 	syncData          func(*os.File) error
 }
 
-// Open opens the log in an existing directory and returns its records, which are durable.
+// Open opens the log in an existing directory and returns its records, which are durable unless NeedsRewrite reports true.
 // It drops a torn last record, and neither creates nor changes the file.
 //
-// A nil record stands for records that damage has destroyed, or follows records that could not be made durable.
-// Append then fails until a Rewrite succeeds.
+// A nil record stands for records that damage has destroyed.
 func Open(directory string) (*Log, [][]byte, error) {
 	log := &Log{path: filepath.Join(directory, FileName), syncData: fsutil.SyncData}
 	records, err := log.recoverRecords()
@@ -57,6 +56,9 @@ func Open(directory string) (*Log, [][]byte, error) {
 	}
 	return log, records, nil
 }
+
+// NeedsRewrite reports whether Append fails until a Rewrite succeeds: the log is damaged, or its records could not be made durable.
+func (l *Log) NeedsRewrite() bool { return l.needsRewrite }
 
 func (l *Log) recoverRecords() ([][]byte, error) {
 	directoryErr := errors.Join(fsutil.RemoveTemporaryFiles(l.path), fsutil.SyncDirectory(filepath.Dir(l.path)))
@@ -73,11 +75,8 @@ func (l *Log) recoverRecords() ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if directoryErr != nil || openErr != nil {
-		decoded.records = append(decoded.records, nil)
-	}
 	// The first append overwrites whatever follows the last record.
-	l.header, l.end, l.fileSize, l.needsRewrite = decoded.header, int64(decoded.end), int64(decoded.end), decoded.isDamaged()
+	l.header, l.end, l.fileSize, l.needsRewrite = decoded.header, int64(decoded.end), int64(decoded.end), decoded.isDamaged() || directoryErr != nil || openErr != nil
 	if l.header.sectorSize != sectorSize {
 		l.unmigratedRecords = decoded.records
 		return decoded.records, l.closeFile()

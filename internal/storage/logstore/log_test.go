@@ -197,6 +197,22 @@ func TestOneWrongReadLosesNoRecord(t *testing.T) {
 	}
 }
 
+func TestUnreadableFileHeaderLosesNoRecord(t *testing.T) {
+	records := createRecords(100, 5000, 100)
+	contents := encodeLog(t, records[:1], records[1:])
+	clear(contents[:sectorSize])
+	requireRecords(t, "no header", testassert.RequireValue(decodeFile(contents, []int64{0})).records, append(records, nil))
+}
+
+func TestRecordsThatCannotBeSyncedAreNotMarkedAsLost(t *testing.T) {
+	records := createRecords(100, 100)
+	path := filepath.Join(createDirectory(t, encodeLog(t, records, nil)), FileName)
+	log := &Log{path: path, syncData: func(*os.File) error { return syscall.EIO }}
+	defer log.Close()
+	requireRecords(t, "failed sync", testassert.RequireValue(log.recoverRecords()), records)
+	testassert.RequireErrorIs(t, log.Append(records[0]), errRewriteIncomplete)
+}
+
 func TestOnlyOneUnreadableSectorIsATornTail(t *testing.T) {
 	records := createRecords(100)
 	contents := append(encodeLog(t, records, nil), make([]byte, 2*sectorSize)...)

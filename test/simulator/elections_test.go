@@ -1,0 +1,101 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ witnessCount, crashedCount, slowCount int }{
+		"one of three": {3, 0, 1}, "two of three": {3, 0, 2}, "one of a bare majority of five": {5, 1, 1}, "four of five": {5, 0, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			size := minimalShape
+			size.peerCount, size.witnessCount = testCase.witnessCount+2, testCase.witnessCount
+			runPausedScript(t, size, func(c *cluster) {
+				leader, followers := c.getRoles()
+				for _, h := range followers[:testCase.slowCount] {
+					h.disk.extraWriteTime = 6 * time.Second
+				}
+				for _, h := range append(followers[len(followers)-testCase.crashedCount:], leader) {
+					h.crashPeer(true)
+				}
+				position := c.oracle.groups[0].position
+				c.waitForCondition(time.Minute, "a new leader has committed an entry", func() bool { return c.oracle.groups[0].position > position })
+				for _, h := range followers {
+					h.disk.extraWriteTime = 0
+				}
+			})
+		})
+	}
+}
+
+func TestPauseOfAFollowerDoesNotDelayAnElection(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, follower := range followers {
+			follower.process.Pause()
+			c.RunFor(6 * time.Second)
+			follower.process.Resume()
+			c.RunFor(2 * time.Second)
+		}
+		c.assertTrue(isLeader(leader), "the leader has changed")
+		leader.process.Pause()
+		c.waitForCondition(8*time.Second, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+	})
+}
+
+// appendOnFailingLeader stops the followers, and gives their leader an entry that its disk fails to write.
+func (c *cluster) appendOnFailingLeader() (leader *host, followers []*host) {
+	leader, followers = c.getRoles()
+	for _, follower := range followers {
+		follower.crashPeer(false)
+	}
+	leader.disk.isReadOnly = true
+	c.proposeEntry(leader)
+	c.RunFor(10 * time.Second)
+	return leader, followers
+}
+
+func TestUnwritableWitnessBlocksNoElectionOfKilledVoters(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.appendOnFailingLeader()
+		c.startPeersExcept()
+		c.waitForCondition(10*time.Second, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+		leader.disk.isReadOnly = false
+	})
+}
+
+func TestRebootedVotersNameTheUnwritableWitnessThatTheyWaitFor(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.appendOnFailingLeader()
+		for _, follower := range followers {
+			follower.rebootPeer()
+		}
+		c.RunFor(15 * time.Second)
+		c.assertWaitsFor(followers[0], leader)
+		leader.disk.isReadOnly = false
+	})
+}
+
+func TestWitnessesThatStartedReadOnlyVoteOnceTheirDisksAreWritable(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		witnesses := c.listWitnesses()
+		for _, h := range witnesses {
+			h.disk.isReadOnly = true
+			h.rebootPeer()
+		}
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		for _, h := range witnesses {
+			h.disk.isReadOnly = false
+		}
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}

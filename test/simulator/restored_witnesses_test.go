@@ -1,0 +1,207 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	clientcore "custody/internal/core/operation"
+	"custody/internal/core/reactor"
+	"custody/internal/core/witness"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
+)
+
+// hostBackup is the contents of a host's disk.
+type hostBackup struct {
+	host      *host
+	image     diskImage
+	tableFile []byte
+}
+
+func (c *cluster) backUpWitnesses() (backups []hostBackup) {
+	for _, h := range c.listWitnesses() {
+		backups = append(backups, hostBackup{h, h.disk.takeImage(), h.table.Encode()})
+	}
+	return backups
+}
+
+// restoreWitnesses starts the hosts from their backups. The oracle does not follow them, because their log forks the group's.
+func (c *cluster) restoreWitnesses(backups []hostBackup) (restored []*host) {
+	for _, backup := range backups {
+		h := backup.host
+		h.cutPower()
+		h.disk.restoreImage(backup.image)
+		h.tableFile, h.record.State, restored = backup.tableFile, protocol.PeerActive, append(restored, h)
+		h.startPeer()
+		h.node.Witness.ObserveApplied(nil)
+	}
+	return restored
+}
+
+// cutOffFromPeers cuts the links between hosts and the other peers, but not those to the clients.
+func (c *cluster) cutOffFromPeers(hosts []*host) {
+	c.addCut(func(from, to protocol.PeerID) bool {
+		sender, receiver := c.hostsByID[from], c.hostsByID[to]
+		return sender != nil && receiver != nil && slices.Contains(hosts, sender) != slices.Contains(hosts, receiver)
+	})
+}
+
+// restoreWitnessesOfMovedGroup moves the group to other peers, stores the object, and restores the former witnesses from a backup that precedes both.
+// They reach no other peer, and the views of the other peers reach a client last. It returns a client that was idle since the backup.
+func (c *cluster) restoreWitnessesOfMovedGroup() (idle *client) {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	c.RunFor(time.Minute)
+	backups, idle := c.backUpWitnesses(), c.clients[0]
+	for _, backup := range backups {
+		backup.host.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the former witness is empty", backup.host.node.IsEmpty)
+	}
+	c.clients[0] = c.startClient(protocol.RoleWriter)
+	c.assertResult(c.storeFirstObject(), resultOK)
+	restored := c.restoreWitnesses(backups)
+	c.cutOffFromPeers(restored)
+	c.Intercept = func(from, to protocol.PeerID, _ protocol.Envelope, deliver func()) bool {
+		isDelayed := c.hostsByID[to] == nil && !slices.Contains(restored, c.hostsByID[from])
+		if isDelayed {
+			c.Schedule(400*time.Millisecond, deliver)
+		}
+		return isDelayed
+	}
+	c.waitForCondition(20*time.Second, "a restored witness leads", func() bool { return slices.ContainsFunc(restored, isLeader) })
+	c.RunFor(2 * time.Second)
+	return idle
+}
+
+var restoreShape = shape{peerCount: 9, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
+
+func TestClientsAcceptNoAnswerOfRestoredWitnessesWhoseGroupHasMoved(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.clients[0] = c.restoreWitnessesOfMovedGroup()
+		c.assertFirstObjectIs(1)
+		for range 4 {
+			c.clients[0] = c.startClient(protocol.RoleReader)
+			c.assertFirstObjectIs(1)
+		}
+	})
+}
+
+func TestWitnessThatANewerRouteOmitsAnswersNoRequest(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.restoreWitnessesOfMovedGroup()
+		route := c.oracle.groups[0].route
+		for _, h := range c.listHosts(func(h *host) bool { return h.disk.wasRestored }) {
+			var body protocol.Message
+			h.process.Run(func() { h.table.MergeRoute(route) })
+			caller := c.StartProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleReader}, "")
+			caller.Run(func() {
+				request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ReadReplica{}}}
+				reactor.Call(caller.Reactor, h.record.ID, request, time.Second, func(response *protocol.GroupResponse, err error) {
+					c.assertNoError(err)
+					body = response.Body.Message
+				})
+			})
+			c.RunFor(time.Second)
+			refusal, isRefusal := body.(*protocol.Error)
+			c.assertTrue(isRefusal && refusal.Code == protocol.CodeNotWitness, "peer %s answered %+v, expected not_witness", h, body)
+		}
+	})
+}
+
+func TestRecreatedReplicasOfAGroupThatHasRunDoNotVote(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		backups := c.backUpWitnesses()
+		for index, backup := range backups {
+			backups[index].image.records, backups[index].tableFile = witness.CreateBootstrapRecords(backup.host.record.ID, c.bootstrapRoutes), nil
+		}
+		c.restoreWitnesses(backups)
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestKnownIssueRestoreOfEveryWitnessUndoesWrites(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		backups := c.backUpWitnesses()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.getHolder(c.objects[0]).crashPeer(true)
+		c.restoreWitnesses(backups)
+		c.RunFor(time.Minute)
+		if c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged store is not found")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueRestoredWitnessesThatReachNoOtherPeerAnswerANewClient(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		c.restoreWitnessesOfMovedGroup()
+		c.clients[0] = c.startClient(protocol.RoleReader)
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return from == c.clients[0].process.Caller.ID && !c.hostsByID[to].disk.wasRestored
+		})
+		if c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged store is not found")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestComparisonGivesItsLastCandidateTheWholeGracePeriod(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.peerCount = 40
+	runScript(t, size, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		reader, answering, lastAskedAt := c.startClient(protocol.RoleReader), protocol.PeerID(0), c.GetNow()
+		asked := map[protocol.PeerID]bool{}
+		c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, _ protocol.Envelope, _ int) {
+			if sender == reader.process && !asked[to] {
+				if asked[to], lastAskedAt = true, c.GetNow(); answering == 0 {
+					answering = to
+				}
+			}
+		}
+		c.addCut(func(from, to protocol.PeerID) bool { return to == reader.process.Caller.ID && from != answering })
+		isDone := false
+		reader.process.Run(func() { reader.router.RefreshNow(func(error) { isDone = true }) })
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isDone }), "the comparison has not ended")
+		c.assertTrue(c.GetNow()-lastAskedAt >= 1500*time.Millisecond, "the last of %d candidates got %s, expected 1.5s", len(asked), c.GetNow()-lastAskedAt)
+	})
+}
+
+func TestReadViaAnIsolatedHolderWaitsForAComparison(t *testing.T) {
+	t.Parallel()
+	runScript(t, leaseShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		holder, reader := c.getHolder(c.objects[0]), c.clients[0]
+		for _, h := range c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) }) {
+			h.crashPeer(false)
+		}
+		c.RunFor(isolationDetectionTime)
+		var op *operation
+		c.runOperations(1, func(_ *client, _ int, done func()) {
+			op = c.history.beginOperation(operation{kind: kindRead, object: c.objects[0]})
+			call := &readCall{client: reader, op: op, rangeCount: 1, finish: reader.watchOperation(kindRead, done)}
+			call.read = reader.operations.NewRead(clientcore.ReadOptions{Object: op.object, Timeout: operationTimeout, Downloader: call, ViaPeer: holder.record.ID})
+			call.openFirstRange(nil)
+		})
+		c.assertResult(op, resultOK)
+	})
+}
