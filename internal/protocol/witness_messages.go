@@ -141,6 +141,9 @@ type ReplicaState struct {
 	KnownPosition Position
 	// Uplink is the answering peer's measured rate in bytes per second, UnlimitedUplink, or 0 if it is unknown.
 	Uplink int64
+	// CommitIndex is the last entry that the replica knows to be committed, and CommitTerm is the term of that entry.
+	CommitIndex uint64
+	CommitTerm  uint64
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

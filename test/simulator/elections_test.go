@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"custody/internal/protocol"
 )
 
 func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
@@ -97,5 +101,31 @@ func TestWitnessesThatStartedReadOnlyVoteOnceTheirDisksAreWritable(t *testing.T)
 			h.disk.isReadOnly = false
 		}
 		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
+// The follower that has applied the removal has the shorter log, and the other one still counts four voters.
+func TestFollowersElectALeaderAlthoughOnlyOneHasAppliedARemoval(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		removed, uninformed, group := followers[0], followers[1], c.oracle.groups[0]
+		removed.destroyHost()
+		c.assertTrue(c.RunUntil(2*time.Minute, func() bool { return group.route.CountVoters() == 4 }), "the group has not promoted a successor")
+		informed := c.listHosts(func(h *host) bool { return c.isWitness(h, 0) && h != leader && !slices.Contains(followers, h) })[0]
+		deliverAcknowledgements := c.holdMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message, raftpb.MsgAppResp) })
+		c.RunFor(time.Second)
+		c.dropMessages(func(_, to *host, message protocol.Message) bool {
+			return to == informed && hasRaftMessage(message, raftpb.MsgApp)
+		})
+		c.proposeEntry(leader)
+		c.dropMessages(func(from, to *host, _ protocol.Message) bool { return from == leader && to == uninformed })
+		deliverAcknowledgements()
+		countVoters := func(h *host) int { return h.node.Witness.GetLedger(0).GetRoute().CountVoters() }
+		c.waitForCondition(2*time.Second, "one follower has applied the removal", func() bool { return countVoters(informed) == 3 })
+		c.assertTrue(countVoters(uninformed) == 4, "both followers have applied the removal")
+		leader.crashPeer(false)
+		c.passMessages()
+		c.waitForCondition(20*time.Second, "a follower leads", func() bool { return isLeader(informed) || isLeader(uninformed) })
 	})
 }

@@ -115,7 +115,9 @@ func (c *cluster) isReplacedInTime(followers []*host) bool {
 	for _, h := range followers[:3] {
 		h.setState(protocol.PeerDanger)
 	}
-	return c.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(followers[:3], func(h *host) bool { return !h.node.IsEmpty() }) })
+	return c.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(followers[:3], func(h *host) bool { return !h.node.IsEmpty() })
+	})
 }
 
 func TestLeaderOnASlowUplinkHandsOverToAFasterVoter(t *testing.T) {

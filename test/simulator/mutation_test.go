@@ -274,7 +274,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "majority admits a rebooted replica", file: "core/multiraft/restart.go", tests: "RestoredWitnessWaits",
-		original: "case len(tally.silentPeers) > 0:", replacement: "case !tally.hasMajority:",
+		original: "case len(tally.silentPeers) > 0,", replacement: "case !tally.hasMajority,",
 	},
 	{
 		name: "floor forgets a silent voter", file: "core/multiraft/restart.go", tests: "FloorOutlasts",

@@ -223,3 +223,32 @@ func TestKnownIssueRebootBesideADeadWitnessStopsItsGroup(t *testing.T) {
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+// Each peer is away for up to 10 minutes and has then rebooted, or a new one takes its place. The rate is ten times the required 5% an hour.
+func TestChurnWithRebootsNeedsNoAdministrator(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 20, groupCount: 8, witnessCount: 5, objectCount: 8, clientCount: 1, epoch: time.Hour}
+	runScript(t, size, func(c *cluster) {
+		const departureCount, meanInterval = 10, 6 * time.Minute
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		for range departureCount {
+			c.RunFor(time.Duration(c.Random.ExpFloat64() * float64(meanInterval)))
+			running := c.listRunningHosts()
+			departed := running[c.Random.IntN(len(running))]
+			if departed.cutPower(); c.DrawChance(0.5) {
+				c.Schedule(c.DrawDuration(0, 10*time.Minute>>c.Random.IntN(6)), departed.startPeer)
+			} else {
+				c.joinPeer()
+			}
+		}
+		c.RunFor(time.Minute)
+		for _, object := range c.objects {
+			var op *operation
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				op = cl.storeObjects([]protocol.ObjectID{object}, smallObjectSize, false, done)[0]
+			})
+			c.assertResult(op, resultOK)
+		}
+	})
+}

@@ -205,3 +205,28 @@ func TestReadViaAnIsolatedHolderWaitsForAComparison(t *testing.T) {
 		c.assertResult(op, resultOK)
 	})
 }
+
+func TestRestoredMajorityThatRunsOfflineChangesNoRoute(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, restoreShape, func(c *cluster) {
+		backups := c.backUpWitnesses()[:2]
+		for _, backup := range backups {
+			backup.host.setState(protocol.PeerDanger)
+			c.waitForCondition(time.Minute, "the former witness is empty", backup.host.node.IsEmpty)
+		}
+		route, holder := c.oracle.groups[0].route, c.getHolder(c.objects[0])
+		candidates := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
+		for _, h := range candidates {
+			h.crashPeer(true)
+		}
+		removeCut := c.isolateHosts(candidates...)
+		restored := c.restoreWitnesses(backups)
+		c.startPeersExcept()
+		c.assertTrue(!c.RunUntil(5*time.Minute, func() bool { return slices.ContainsFunc(restored, isLeader) }), "a restored witness leads")
+		removeCut()
+		c.waitForCondition(2*time.Minute, "the restored replicas are gone", func() bool {
+			return !slices.ContainsFunc(restored, func(h *host) bool { return !h.node.Witness.IsEmpty() })
+		})
+		c.assertTrue(c.oracle.groups[0].route.Position == route.Position, "the route has changed")
+	})
+}

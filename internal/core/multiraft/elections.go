@@ -94,3 +94,20 @@ func (r *Replica) campaignIfLeaderless() {
 		r.host.markDirty(r)
 	}
 }
+
+// adoptCommit applies a configuration change that another member has applied, if no leader has announced its commit.
+// Otherwise this replica would need a majority of the former voters, and its longer log would deny the other its vote.
+func (r *Replica) adoptCommit(peer protocol.PeerID, answer *protocol.ReplicaState) {
+	route := r.getRoute()
+	member, isMember := route.FindPeer(peer)
+	if !isMember || member.Replica != answer.Replica || answer.Route.Position <= route.Position ||
+		answer.CommitIndex <= r.commit || answer.CommitIndex > r.getTail().index || r.getTerm(answer.CommitIndex) != answer.CommitTerm {
+		return
+	}
+	// Raft takes a commit index only from a leader or from its storage, all of which a new RawNode takes for durable.
+	if r.IsActive() && r.leader == 0 && !r.isDirty && len(r.unsyncedResponses) == 0 {
+		r.commit = answer.CommitIndex
+		r.startRaft()
+		r.host.markDirty(r)
+	}
+}

@@ -128,7 +128,8 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 	reactor.Call(r.host.reactor, peer, query, pollTimeout, func(answer *protocol.ReplicaState, err error) {
 		round.pendingCount--
 		if err == nil && !r.isDeleted {
-			r.mergeWatermarks(answer.Watermarks)
+			r.mergePolledWatermarks(peer, answer.Watermarks)
+			r.adoptCommit(peer, answer)
 		}
 		if r.poll != round || r.isDeleted {
 			return
@@ -301,6 +302,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
 		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
+		CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
 	}
 }
 

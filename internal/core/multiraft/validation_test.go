@@ -34,6 +34,7 @@ type messageFixture struct {
 	t *testing.T
 	// polledWatermarks are in every answer of a peer outside the group.
 	polledWatermarks []protocol.Watermark
+	hasRebooted      bool
 }
 
 type idleObserver struct{}
@@ -70,8 +71,10 @@ func newMessageFixture(t *testing.T) *messageFixture {
 	return f
 }
 
-// LoadWatermark makes each restart one without a reboot.
-func (*messageFixture) LoadWatermark(protocol.GroupID) VolatileWatermark {
+func (f *messageFixture) LoadWatermark(protocol.GroupID) VolatileWatermark {
+	if f.hasRebooted {
+		return VolatileWatermark{}
+	}
 	return VolatileWatermark{Replica: localID}
 }
 
@@ -85,6 +88,9 @@ func (f *messageFixture) restartHost() {
 		BeginLeadership: func(*Leader) LeaderObserver { return idleObserver{} }, HandleLeaderChange: func(*Replica) {},
 	})
 	testassert.RequireNoError(f.t, err)
+	if f.polledWatermarks != nil {
+		f.table.MergePeer(protocol.PeerRecord{ID: outsiderID, Revision: 1, Address: "monitor:7100"})
+	}
 	f.reactor.Flush()
 }
 
@@ -247,4 +253,17 @@ func FuzzRaftMessages(fuzzer *testing.F) {
 		f.restartHost()
 		f.advanceTime(3 * timing.ElectionTimeout)
 	})
+}
+
+func TestMonitorDisqualifiesOnlyAnUntrustedReplica(t *testing.T) {
+	for _, hasRebooted := range []bool{false, true} {
+		f := newMessageFixture(t)
+		f.polledWatermarks = []protocol.Watermark{{Replica: localID, Sequence: 1000}, {Replica: leaderID, Sequence: 1000}}
+		f.hasRebooted = hasRebooted
+		f.restartHost()
+		replica := f.GetReplica(0)
+		if replica.isDisqualified != hasRebooted || len(replica.getWatermarks()) > 1 {
+			t.Errorf("with hasRebooted %t, isDisqualified is %t and the replica relays %v", hasRebooted, replica.isDisqualified, replica.getWatermarks())
+		}
+	}
 }

@@ -79,6 +79,15 @@ func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	r.watermarks.mergeMarks(marks)
 }
 
+// mergePolledWatermarks limits what a monitor can cause, because it accepts any peer's report.
+// Only an untrusted replica needs its evidence, and only about itself.
+func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, marks []protocol.Watermark) {
+	if !r.acceptsPeer(peer) {
+		marks = slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return r.isTrusted || mark.Replica != r.id })
+	}
+	r.mergeWatermarks(marks)
+}
+
 func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
 	switch replica := h.replicas[message.Group]; {
 	case replica != nil && replica.acceptsPeer(request.Caller.ID):
