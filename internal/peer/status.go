@@ -42,7 +42,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		Witness: protocol.WitnessCounters{
 			ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount,
 			ElectionCount: replicas.ElectionCount, ReplacementCount: replicas.ReplacementCount, RetiredCount: replicas.RetiredCount,
-			WaitingCount: replicas.WaitingCount, AwaitedPeers: replicas.AwaitedPeers,
+			WaitingCount: replicas.WaitingCount, AwaitedPeers: replicas.AwaitedPeers, UntrustedCount: replicas.UntrustedCount,
 		},
 		Holder: protocol.HolderCounters{
 			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),

@@ -84,6 +84,8 @@ type WitnessCounters struct {
 	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
 	WaitingCount int
 	AwaitedPeers []PeerID
+	// UntrustedCount also includes the replicas whose restart check is still running.
+	UntrustedCount int
 }
 
 // ProcessCounters describes a peer's use of its machine. A value that the platform does not report is zero.

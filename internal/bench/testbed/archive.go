@@ -137,6 +137,9 @@ func (a *Archive) Start(ctx context.Context) (err error) {
 		if a.Admin, err = admin.Open(ctx, a.operator, admin.Options{CacheDirectory: a.GetCacheDirectory()}); err != nil {
 			return err
 		}
+		if err := a.waitForTrustedReplicas(ctx); err != nil {
+			return err
+		}
 	}
 	if err := a.waitForListedPeers(ctx, a.GetPeers()[a.config.countBootstrapMembers():a.config.PeerCount]); err != nil {
 		return err
@@ -148,6 +151,24 @@ func (a *Archive) Start(ctx context.Context) (err error) {
 		}
 		return err
 	})
+}
+
+// waitForTrustedReplicas waits for the end of the bootstrap members' first restart checks.
+// A group answers once a majority has passed, but survives no fault until the others have too.
+func (a *Archive) waitForTrustedReplicas(ctx context.Context) error {
+	for _, peer := range a.GetPeers()[:a.config.countBootstrapMembers()] {
+		err := WaitUntil(ctx, func() error {
+			status, err := a.Admin.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{})
+			if err == nil && status.Witness.UntrustedCount > 0 {
+				return fmt.Errorf("peer %s has %d untrusted replicas", peer.ID, status.Witness.UntrustedCount)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close kills every peer and releases the addresses. It leaves the files.

@@ -67,6 +67,8 @@ type Status struct {
 	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
 	WaitingCount int
 	AwaitedPeers []protocol.PeerID
+	// UntrustedCount also includes the replicas whose restart check is still running.
+	UntrustedCount int
 }
 
 // NewHost restores the replicas in config.Records and starts their restart checks.
@@ -116,6 +118,9 @@ func (h *Host) GetStatus() Status {
 	for _, replica := range h.ordered {
 		if replica.leadership != nil {
 			status.LeaderCount++
+		}
+		if !replica.isTrusted && !replica.isDisqualified {
+			status.UntrustedCount++
 		}
 		if awaited := replica.listAwaitedPeers(); len(awaited) > 0 {
 			status.WaitingCount, status.AwaitedPeers = status.WaitingCount+1, append(status.AwaitedPeers, awaited...)

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestKilledWitnessVotesAndRebootedOneNamesTheAbsentVoter(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("reboot", 4, 100)
+	cluster.PutDocuments(documents)
+	witnesses := cluster.GetWitnesses(0)
+	absent, restarted := witnesses[0], witnesses[1]
+	// Without a candidate, the group cannot replace the absent witness.
+	for _, peer := range cluster.GetPeers() {
+		peer.Kill()
+	}
+	cluster.StartPeer(restarted)
+	cluster.StartPeer(witnesses[2])
+	cluster.WaitForGroup(0)
+
+	testassert.RequireNoError(t, cluster.SimulateReboot(restarted))
+	cluster.StartPeer(restarted)
+	cluster.WaitUntil("doctor names the absent witness", func(context.Context) error {
+		if output := runOnPeerDirectory(cluster, restarted, "doctor").Stdout; !strings.Contains(output, "until the peers ["+absent.ID.String()+"]") {
+			return fmt.Errorf("doctor prints %q", output)
+		}
+		return nil
+	})
+
+	for _, peer := range cluster.GetPeers() {
+		testassert.RequireNoError(t, cluster.SimulateReboot(peer))
+	}
+	cluster.StartAllPeers()
+	cluster.ExpectDocuments(documents)
+}
