@@ -53,7 +53,7 @@ func TestPutStoresTheRestOfAFileOnStdin(t *testing.T) {
 	command := cluster.NewCommand("put", "b/scan", "-")
 	command.Stdin = file
 	command.WaitForOutput().ExpectExitCode(0)
-	if actual := string(cluster.RunCommand("get", "b/scan", "-").ExpectExitCode(0).Stdout); actual != "contents" {
+	if actual := cluster.RunCommand("get", "b/scan", "-").ExpectExitCode(0).Stdout; actual != "contents" {
 		t.Errorf("the document is %q, expected the rest of the file", actual)
 	}
 }
