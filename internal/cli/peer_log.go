@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// timePattern matches the start of an RFC 3339 time, which has the form of a name with a port.
-var timePattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:.+-]+`)
+// timePattern matches the start of a time as RFC 3339 or time.Time.String prints it, which has the form of a name with a port.
+var timePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.+-]+`)
 
 // addressPattern matches timePattern, and the forms in which package net prints a host: a failed lookup,
 // a rejected address, IPv4, bracketed IPv6, bare IPv6, and a name with a port.
@@ -32,7 +32,7 @@ func (a *application) createLogger(level slog.Level) *slog.Logger {
 }
 
 func redactAddresses(_ []string, attribute slog.Attr) slog.Attr {
-	if slices.Contains(ownAddressKeys, attribute.Key) {
+	if attribute.Value.Kind() == slog.KindTime || slices.Contains(ownAddressKeys, attribute.Key) {
 		return attribute
 	}
 	if text := attribute.Value.String(); addressPattern.MatchString(text) {

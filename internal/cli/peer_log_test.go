@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestPeerLogRedactsAddressesInErrors(t *testing.T) {
@@ -24,6 +25,10 @@ func TestPeerLogRedactsAddressesInErrors(t *testing.T) {
 		for level, expected := range map[slog.Level]string{slog.LevelInfo: expected, slog.LevelDebug: message} {
 			var log strings.Builder
 			(&application{stderr: &log}).createLogger(level).Warn("failed", "error", errors.New(message), "address", "192.0.2.1:7100")
+			stamp, _, _ := strings.Cut(strings.TrimPrefix(log.String(), "time="), " ")
+			if _, err := time.Parse(time.RFC3339, stamp); err != nil {
+				t.Errorf("level %s logged the time %q: %v", level, stamp, err)
+			}
 			if suffix := `error="` + expected + "\" address=192.0.2.1:7100\n"; !strings.HasSuffix(log.String(), suffix) {
 				t.Errorf("level %s logged %q, expected the suffix %q", level, log.String(), suffix)
 			}

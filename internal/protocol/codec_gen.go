@@ -9252,13 +9252,14 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt(o, z.FairLoad)
 	o = msgp.AppendInt(o, z.BatchLimit)
 	o = msgp.AppendUint64(o, uint64(z.Collector))
 	o = msgp.AppendInt(o, z.CollectorRoom)
 	o = msgp.AppendInt64(o, z.FairByteCount)
+	o = msgp.AppendInt(o, z.EligibleCount)
 	return
 }
 
@@ -9315,6 +9316,14 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EligibleCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EligibleCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9329,7 +9338,7 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementHints) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize
 	return
 }
 

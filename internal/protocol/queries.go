@@ -152,6 +152,7 @@ type PlacementHints struct {
 	Collector     PeerID
 	CollectorRoom int   // Number of objects that would fill the collector's batch.
 	FairByteCount int64 // Estimated mean number of bytes per peer.
+	EligibleCount int   // The peers over which the means are taken. Zero from an earlier release.
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

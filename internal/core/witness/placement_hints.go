@@ -26,6 +26,7 @@ func (p *placer) getHints() *protocol.PlacementHints {
 	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
 	groupByteCount := int64(p.leader.GetLedger().GetObjectCount()) * p.leader.GetLedger().GetMeanObjectSize()
 	hints.FairByteCount = groupByteCount * int64(table.GetArchive().GroupCount) / int64(max(1, table.GetEligibleCount()))
+	hints.EligibleCount = table.GetEligibleCount()
 	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)
 	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.IsEligible(p.collector.peer) && !isWitness {
 		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count
