@@ -1,8 +1,8 @@
-# Open: many failing receivers in a row use up the grace period
+# Partly open: many failing receivers in a row use up the grace period
 
 - **Found by:** The simulator's seeds with lasting faults.
-- **Symptom:** With 22 peers that accepted and then failed, a document was still on its holder after 13 to 17 attempts and 60 s. With 43 it had not moved after 10 minutes under one seed, probably because a failure is forgotten before all have been tried. A document that takes minutes to send is late after two failures.
-- **Cause:** A sender learns that a receiver fails only by sending to it.
-- **Tried:** Each failed receiver goes last for an epoch, and at least for 2 minutes. No order avoids them the first time. Sending to several at once would multiply the copies and share the same uplink.
-- **Cost:** None.
-- **Test:** `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod`.
+- **Symptom:** With 22 peers that accepted and then failed, a document was still on its holder after 60 s. With 43 it had not moved after 10 minutes.
+- **Cause:** Each attempt waited for a backoff of up to 2 s. A sample of 16 candidates could consist of failed ones, a failure was forgotten before all had been tried, and a sweep returned to its last receiver although that had failed.
+- **Fix:** Peers that have not failed are drawn first, and no failure is forgotten during a run of failures, of up to 256. The first refusal by a receiver causes no backoff. A small document now passes 43 failing receivers in time, and 193 within 10 minutes. What stays open: a sender learns that a receiver fails only by sending to it, so a document is late once those streams need the grace period. Sending to several at once would multiply the copies and share the same uplink.
+- **Cost:** Up to 256 attempts without a pause. The seeds once had at most 8 failing receivers. They now have no cap, and their oracle counts the uplink time of the first stream to each as part of the holder's load. One of 1,000 seeds needed that.
+- **Test:** `TestDocumentPassesManyFailingReceivers`, `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod`.

@@ -150,6 +150,17 @@ func TestWitnessWhoseRouterClosesIsReplacedAndStillServes(t *testing.T) {
 	})
 }
 
+func TestPeerBecomesDialableSoonAfterItsPortOpens(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(c *testcluster.Cluster) {
+		peer := c.JoinPeerInHome(homenet.Spec{})
+		// Only a conclusive check sets KeepsPorts, and the next full one is 10 minutes later.
+		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.KeepsPorts })
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.ForwardsPort = true })
+		waitForRecord(c, peer, isDialable)
+	})
+}
+
 func TestReadContinuesWhenItsRelaysFail(t *testing.T) {
 	t.Parallel()
 	for name, failRelay := range map[string]func(*testcluster.Cluster, *testcluster.Peer){

@@ -7750,8 +7750,8 @@ func (z *ObjectReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -7764,6 +7764,7 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.ShareLimit.UploadDuration)
 	o = msgp.AppendDuration(o, z.SenderLatency)
 	o = msgp.AppendBool(o, z.ChecksGroup)
+	o = msgp.AppendBool(o, z.IsWithdrawn)
 	return
 }
 
@@ -7882,6 +7883,14 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsWithdrawn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsWithdrawn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7896,7 +7905,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -11,7 +11,7 @@ const (
 	PurposeEvacuation
 	PurposeStore
 	PurposeBacklog // A rotation that is late by more than half an epoch.
-	PurposeSalvage // From a revoked peer. It has only one receiver, so that may be a witness of the group.
+	PurposeSalvage // From a revoked peer, or a rescue that no other peer accepts. Its receiver may be a witness of the group.
 )
 
 // Offer asks a peer to reserve capacity for a handoff. The reply is LoadReport or an Error.
@@ -30,6 +30,8 @@ type Offer struct {
 	SenderLatency time.Duration
 	// ChecksGroup makes the peer accept only once the group's leader has answered it.
 	ChecksGroup bool
+	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero, which an earlier release refuses.
+	IsWithdrawn bool
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	clientcore "custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
@@ -87,5 +88,23 @@ func TestReadWaitsForASlowHolderOnceAnotherPeerHasReturned(t *testing.T) {
 		reader.process.Post(2*time.Second, holder.process.Resume)
 		code, duration := c.measureRead(reader, false)
 		c.assertTrue(code == protocol.CodeOK, "the read of a holder that answers after 2 s had code %s after %s, expected success", code, duration)
+	})
+}
+
+func TestReadOfAnAbsentHolderEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		const timeout = 2 * time.Second
+		cl, holder := c.clients[0], c.getHolder(c.objects[0])
+		c.addCut(func(from, to protocol.PeerID) bool { return from == cl.process.Caller.ID && to == holder.record.ID })
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.RunFor(time.Minute)
+		var err error
+		cl.process.Run(func() {
+			read := cl.operations.NewRead(clientcore.ReadOptions{Object: c.objects[0], Timeout: timeout, Downloader: &readCall{client: cl}})
+			read.Open(clientcore.Range{Length: 1}, nil, func(_ *protocol.ReadHeader, openErr error) { err = openErr })
+		})
+		c.RunFor(timeout + time.Millisecond)
+		c.assertTrue(err != nil, "the read is still running after its timeout of %s", timeout)
 	})
 }

@@ -47,6 +47,9 @@ type diskImage struct {
 
 // disk implements witness.Log and holder.Store. Its image changes only when a write becomes durable.
 type disk struct {
+	// incomingStreams have space, and no keys yet.
+	incomingStreams []*stream
+
 	diskImage
 	host           *host
 	maxWriteTime   time.Duration
@@ -164,6 +167,11 @@ func (d *disk) GetAvailableBytes() int64 {
 	available := d.quota
 	for _, stored := range d.copies {
 		available -= stored.label.Size
+	}
+	for _, s := range d.incomingStreams {
+		if !s.target.IsCrashed() {
+			available -= s.size
+		}
 	}
 	return max(available, 0)
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -292,23 +293,19 @@ func TestPeerWhoseStreamsAlwaysFailAnnouncesAFault(t *testing.T) {
 	})
 }
 
-func TestKnownIssueNewWitnessKeepsItsGroupInAPause(t *testing.T) {
+func TestNewWitnessHandsOffItsGroupInAPause(t *testing.T) {
 	t.Parallel()
 	size := minimalShape
 	size.peerCount, size.objectCount = 8, 30
-	var violation error
 	runScript(t, size, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.storeLargeDocuments(c.objects, smallObjectSize)
 		c.listWitnesses()[0].destroyHost()
 		c.waitUntil(repairTimeout, c.checkGroups)
-		violation = cmp.Or(violation, catchFailure(func() {
-			c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
-				return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
-			})
-		}))
+		c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
+			return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
+		})
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 // findLateRotation returns a violation of P5 that follows injectFault under some seed, or nil.
@@ -321,16 +318,34 @@ func findLateRotation(t *testing.T, size shape, injectFault func(*cluster)) (vio
 	return violation
 }
 
+func (c *cluster) failAllReceiversButOne(documentSize int64) {
+	c.loadObjects(documentSize)
+	for _, h := range c.listReceivers()[1:] {
+		h.failsStreams = true
+	}
+}
+
+func TestDocumentPassesManyFailingReceivers(t *testing.T) {
+	t.Parallel()
+	for peerCount, timeout := range map[int]time.Duration{50: spareShape.epoch + protocol.GracePeriod, 200: 10 * time.Minute} {
+		t.Run(fmt.Sprint(peerCount), func(t *testing.T) {
+			t.Parallel()
+			size := spareShape
+			size.peerCount = peerCount
+			runScript(t, size, func(c *cluster) {
+				c.failAllReceiversButOne(smallObjectSize)
+				holder := c.getHolder(c.objects[0])
+				c.waitForCondition(timeout, "the object has changed holder", func() bool { return c.getHolder(c.objects[0]) != holder })
+			})
+		})
+	}
+}
+
 func TestKnownIssueManyFailingReceiversUseUpTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.peerCount = 50
-	testassert.ExpectKnownIssue(t, findLateRotation(t, size, func(c *cluster) {
-		c.loadObjects(largeObjectSize)
-		for _, h := range c.listReceivers()[1:] {
-			h.failsStreams = true
-		}
-	}))
+	testassert.ExpectKnownIssue(t, findLateRotation(t, size, func(c *cluster) { c.failAllReceiversButOne(largeObjectSize) }))
 }
 
 func TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate(t *testing.T) {
@@ -339,5 +354,38 @@ func TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate(t *testing.T) {
 		c.loadLargeObjects(32 << 20)
 		c.waitForRotation()
 		c.getHolder(c.objects[0]).uplink.rate /= 20
+	}))
+}
+
+func TestEvacuationAfterAnUplinkHasSlowedDownKeepsItsStreams(t *testing.T) {
+	t.Parallel()
+	const documentSize, uplink = 4 << 20, 1e6 / 8
+	size := createEpochShape(time.Hour)
+	size.objectCount = 4
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(documentSize)
+		c.RunFor(2 * time.Minute)
+		sender := c.getHolder(c.objects[0])
+		sendDuration := time.Duration(sender.node.Holder.GetStatus().ByteCount/uplink) * time.Second
+		sender.uplink.rate = uplink
+		c.evacuateHolder(sendDuration + 15*time.Second)
+	})
+}
+
+func TestKnownIssuePeersWithoutADirectPathDoNotHandOff(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findLateRotation(t, minimalShape, func(c *cluster) {
+		relays := c.listWitnesses()
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) }) {
+			h.attachToRelays(relays[0], relays[1])
+			h.process.Run(func() {
+				h.node.Gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Reachability.KeepsPorts = false })
+			})
+		}
+		c.RunFor(time.Second)
+		c.setRotationPaused(false)
 	}))
 }

@@ -38,6 +38,10 @@ type host struct {
 	isDestroyed     bool
 	dropsStreams    bool // Its data connections stall, while its messages arrive.
 	failsStreams    bool // It accepts offers and passes its health checks, but stores no transfer.
+	// rejectedSenders, if not nil, records the hosts whose streams this one has failed to store.
+	rejectedSenders map[*host]bool
+	// rejectedSendDuration is the uplink time of its first stream to each host that has it in rejectedSenders.
+	rejectedSendDuration time.Duration
 	// isGivenUp is set once a recovery has gone ahead without the host, which may then still run the superseded generation.
 	isGivenUp bool
 

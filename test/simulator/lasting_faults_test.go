@@ -87,11 +87,10 @@ func splitAroundPeer(i *injector, victim *host) (undo func()) {
 	return i.addCut(func(from, to protocol.PeerID) bool { return from != id && to != id && side[from] != side[to] })
 }
 
-// changeHosts calls setFault with true for a random share of the hosts, and at most maxCount.
-func (i *injector) changeHosts(name string, maxCount int, setFault func(h *host, isActive bool)) (undo func()) {
+// changeHosts calls setFault with true for a random share of the hosts.
+func (i *injector) changeHosts(name string, setFault func(h *host, isActive bool)) (undo func()) {
 	side := i.drawSide(nil, []float64{0.2, 0.5, 0.8}[i.Random.IntN(3)])
 	victims := i.listHosts(func(h *host) bool { return side[h.record.ID] })
-	victims = victims[:min(len(victims), maxCount)]
 	i.recordEvent(name, "peers", victims)
 	for _, h := range victims {
 		setFault(h, true)
@@ -104,13 +103,15 @@ func (i *injector) changeHosts(name string, maxCount int, setFault func(h *host,
 }
 
 func failIncomingStreams(i *injector, _ *host) (undo func()) {
-	const maxFailingCount = 8 // See TestKnownIssueManyFailingReceiversUseUpTheGracePeriod.
-	failingCount := len(i.listHosts(func(h *host) bool { return h.failsStreams }))
-	return i.changeHosts("failing receivers", maxFailingCount-failingCount, func(h *host, isActive bool) { h.failsStreams = isActive })
+	return i.changeHosts("failing receivers", func(h *host, isActive bool) {
+		if h.failsStreams, h.rejectedSenders = isActive, nil; isActive {
+			h.rejectedSenders = map[*host]bool{}
+		}
+	})
 }
 
 func fillQuotas(i *injector, _ *host) (undo func()) {
-	return i.changeHosts("full peers", len(i.hosts), func(h *host, isActive bool) {
+	return i.changeHosts("full peers", func(h *host, isActive bool) {
 		if h.disk.quota = 0; isActive {
 			h.disk.quota = 1
 		}

@@ -21,6 +21,8 @@ type progressOracle struct {
 	*cluster
 	// movableSince has the time from which an object's holder, a witness majority and one eligible receiver have reached each other.
 	movableSince map[handoffPath]time.Duration
+	// rejectedBefore has the rejectedSendDuration that the holder of each copy had when the copy arrived.
+	rejectedBefore map[copyKey]time.Duration
 	// spareSince has the time from which a copy has not been current, while its peer could learn that.
 	spareSince map[copyKey]time.Duration
 	firstSeen  map[copyKey]time.Duration
@@ -37,7 +39,9 @@ type handoffPath struct {
 }
 
 func newProgressOracle(c *cluster) *progressOracle {
-	return &progressOracle{cluster: c, firstSeen: map[copyKey]time.Duration{}, sendDurations: map[*host]time.Duration{}}
+	return &progressOracle{
+		cluster: c, firstSeen: map[copyKey]time.Duration{}, rejectedBefore: map[copyKey]time.Duration{}, sendDurations: map[*host]time.Duration{},
+	}
 }
 
 // runChecks advances the world by duration.
@@ -106,7 +110,9 @@ func (o *progressOracle) checkHoldDurations(majorities [][][]*host) {
 				}
 				o.movableSince[path] = since
 				// No rule can move the bytes that a peer held when its link slowed down any faster than that link.
-				limit := o.epoch + max(protocol.GracePeriod, protocol.GracePeriod/2+o.sendDurations[holder])
+				// The same holds for the stream that first shows a receiver to fail: see TestKnownIssueManyFailingReceiversUseUpTheGracePeriod.
+				sendDuration := o.sendDurations[holder] + holder.rejectedSendDuration - o.rejectedBefore[object.getCopyKey()]
+				limit := o.epoch + max(protocol.GracePeriod, protocol.GracePeriod/2+sendDuration)
 				if duration := now - max(since, object.heldSince); duration > limit {
 					o.failRun("P5: copy %+v has been on peer %s for %s in which peer %s could take it, expected at most %s; failures: %v",
 						object.record.Label.GetRef(), holder, duration, receiver, limit, holder.node.Holder.GetStatus().FailureCounts)
@@ -125,7 +131,7 @@ func (o *progressOracle) checkCopyCounts(majorities [][][]*host) {
 		for _, key := range h.disk.listCopyKeys() {
 			label, group := h.disk.copies[key].label, o.getGroup(key.object)
 			if byteCount += label.Size; o.firstSeen[key] == 0 {
-				o.firstSeen[key] = now
+				o.firstSeen[key], o.rejectedBefore[key] = now, h.rejectedSendDuration
 			}
 			if o.firstSeen[key] <= o.changedAt+maxKeyDelay && !o.canReachMajority(majorities[group], h) {
 				continue

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	clientcore "custody/internal/core/operation"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -186,5 +188,86 @@ func TestBatchesWithoutAReceiverDoNotDelayTheOthers(t *testing.T) {
 			return !slices.ContainsFunc(holder.disk.listCopyKeys(), func(key copyKey) bool { return isMovable(key.object) })
 		})
 		c.assertTrue(len(holder.disk.copies) > 0, "the peer in danger has no copy without a receiver")
+	})
+}
+
+func TestFailingReceiverThatAnswersFirstGetsNoSecondStream(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 8, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		failing := c.listReceivers()[0]
+		failing.failsStreams = true
+		c.delayLoadReports(1500*time.Millisecond, func(h *host) bool { return h != failing })
+		for range 4 {
+			c.waitForRotation()
+		}
+	})
+}
+
+func (c *cluster) delayLoadReports(delay time.Duration, isDelayed func(*host) bool) {
+	c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+		if _, isReport := envelope.Body.Message.(*protocol.LoadReport); !isReport || !isDelayed(c.hostsByID[from]) {
+			return false
+		}
+		c.Schedule(delay, deliver)
+		return true
+	}
+}
+
+func TestAcceptanceThatComesTooLateKeepsNoReservation(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		receivers := c.listReceivers()
+		c.delayLoadReports(time.Second, func(*host) bool { return true })
+		c.evacuateHolder(5 * time.Second)
+		c.RunFor(2 * time.Second)
+		for _, h := range receivers {
+			var report *protocol.LoadReport
+			caller := c.listWitnesses()[0].process
+			caller.Run(func() {
+				offer := &protocol.Offer{Purpose: protocol.PurposeStore, ObjectCount: 1}
+				reactor.Call(caller.Reactor, h.record.ID, offer, 5*time.Second, func(reply *protocol.LoadReport, _ error) { report = reply })
+			})
+			c.passMessages()
+			c.waitForCondition(time.Second, "the receiver has answered", func() bool { return report != nil })
+			c.assertTrue(report.ObjectCount == len(h.disk.copies), "peer %s expects %d objects, and has %d", h, report.ObjectCount, len(h.disk.copies))
+		}
+	})
+}
+
+var twoHolderShape = shape{peerCount: 5, groupCount: 1, witnessCount: 3, objectCount: 2, clientCount: 1, epoch: time.Hour}
+
+func TestCopyThatFitsNowhereDoesNotKeepItsBatch(t *testing.T) {
+	t.Parallel()
+	size := twoHolderShape
+	size.objectCount = 30
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			batch := &clientcore.Batch{}
+			for index, object := range c.objects {
+				_, write := cl.createWrite(object, map[bool]int64{true: 3_000_000, false: 2000}[index == 0], false, func() {})
+				c.assertTrue(batch.TryAdd(write), "object %d does not fit in the batch", index)
+			}
+			cl.operations.StoreBatch(batch, done)
+		})
+		sender := c.getHolder(c.objects[0])
+		c.listReceivers()[0].disk.quota = 2_000_000
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "only the large copy is left", func() bool { return len(sender.disk.copies) == 1 })
+	})
+}
+
+func TestRunningUploadCountsOnceAgainstTheQuota(t *testing.T) {
+	t.Parallel()
+	runScript(t, twoHolderShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.storeLargeDocuments(c.objects[:1], smallObjectSize)
+		receiver := c.listReceivers()[0]
+		c.getHolder(c.objects[0]).disk.quota, receiver.disk.quota, receiver.downlink.rate = 1, 100_000_000, 500_000
+		c.clients[0].process.Run(func() { c.clients[0].storeObjects(c.objects[1:], 55_000_000, false, func() {}) })
+		c.waitForCondition(10*time.Second, "the upload runs", func() bool { return len(receiver.disk.incomingStreams) == 1 })
+		c.evacuateHolder(10 * time.Second)
 	})
 }

@@ -45,6 +45,20 @@ func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
 	})
 }
 
+func TestSpareCopyIsRescuedInAnArchiveOfTheMinimumSize(t *testing.T) {
+	t.Parallel()
+	runScript(t, minimalShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		sender, _ := c.handOffWithoutWipe()
+		c.corruptFirstObject()
+		sender.startPeer()
+		c.waitForCondition(time.Minute, "the spare's holder is the recorded one", func() bool { return c.getHolder(c.objects[0]) == sender })
+		c.assertFirstObjectIs(1)
+		c.waitUntilEmpty(c.listWitnesses()...)
+	})
+}
+
 func TestOverwrittenCopyDoesNotRescueCorruptRecord(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {

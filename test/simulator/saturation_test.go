@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,11 +50,17 @@ func TestRemovedWitnessIsEmptyBeforeAnElectionTimeout(t *testing.T) {
 func TestSlowRepliesSpreadAnEvacuationWithinItsLimit(t *testing.T) {
 	t.Parallel()
 	const holderCount, fairLoad = 3, 3400
-	for _, test := range []struct{ replyDelay, minPeriod, maxPeriod time.Duration }{
-		{0, 2 * time.Second, 7 * time.Second},
-		{700 * time.Millisecond, 7 * time.Second, 11 * time.Second},
+	for _, test := range []struct {
+		state                            protocol.PeerState
+		replyDelay, minPeriod, maxPeriod time.Duration
+	}{
+		{protocol.PeerLeaving, 0, 2 * time.Second, 7 * time.Second},
+		{protocol.PeerLeaving, 700 * time.Millisecond, 7 * time.Second, 11 * time.Second},
+		// Danger is not paced, so its maxPeriod is the minPeriod of the other states.
+		{protocol.PeerDanger, 0, 0, 2 * time.Second},
+		{protocol.PeerDanger, 700 * time.Millisecond, 0, 7 * time.Second},
 	} {
-		t.Run(test.replyDelay.String(), func(t *testing.T) {
+		t.Run(fmt.Sprint(test.state, " ", test.replyDelay), func(t *testing.T) {
 			t.Parallel()
 			size := shape{peerCount: 3 + holderCount, groupCount: 1, witnessCount: 3, objectCount: holderCount * fairLoad, clientCount: 1, epoch: time.Hour}
 			runScript(t, size, func(c *cluster) {
@@ -74,7 +81,7 @@ func TestSlowRepliesSpreadAnEvacuationWithinItsLimit(t *testing.T) {
 					}
 					return isDelayed
 				}
-				holder.setState(protocol.PeerLeaving)
+				holder.setState(test.state)
 				c.waitForCondition(time.Minute, "the holder is empty", holder.node.Holder.IsEmpty)
 				period := (lastStartAt - startedAt) * fairLoad / time.Duration(copyCount)
 				c.assertTrue(period >= test.minPeriod && period <= test.maxPeriod,

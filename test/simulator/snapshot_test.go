@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func getAllocatedByteCount() int {
@@ -31,6 +33,7 @@ func runLargeLedgerScript(t *testing.T, script func(*cluster)) {
 // assertReplaced waits until a witness is replaced, and expects every ledger to equal the leader's.
 func (c *cluster) assertReplaced(lost, leader *host) {
 	c.waitForCondition(time.Minute, "the learner replaces the lost witness", func() bool { return !c.isWitness(lost, 0) })
+	c.waitUntilEmpty(c.listWitnesses()...) // The handoffs of a new witness change the ledger.
 	c.RunFor(time.Second)
 	expected := leader.node.Witness.GetLedger(0).EncodeSnapshot()
 	for _, witness := range c.listWitnesses() {
@@ -103,4 +106,26 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 			firstPosition, c.oracle.groups[0].position, first.Offset, second.Offset)
 		c.assertReplaced(followers[0], leader)
 	})
+}
+
+func TestKnownIssueNewLeaderRestartsASnapshot(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runLargeLedgerScript(t, func(c *cluster) {
+		leader, followers := c.getRoles()
+		var sentOffset int64
+		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+			if chunk, isChunk := message.(*protocol.SnapshotChunk); isChunk && from == leader {
+				sentOffset = int64(chunk.Offset)
+			} else if isChunk && chunk.Offset == 0 {
+				violation = fmt.Errorf("the new leader starts at offset 0, expected about %d", sentOffset)
+			}
+			return false
+		})
+		followers[0].setState(protocol.PeerLeaving)
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return sentOffset > 200_000 }), "the leader has sent %d bytes of a snapshot", sentOffset)
+		leader.crashPeer(false)
+		c.RunFor(20 * time.Second)
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -120,11 +120,19 @@ func (e *estimator) renewEstimate() {
 func (e *estimator) requestMeasurement() {
 	l := e.link
 	isUseful := l.urgency == UrgencyRotation || !e.IsMeasured && slices.ContainsFunc(l.transfers, (*Transfer).isHeldByNetwork)
-	if e.running == nil && isUseful && l.reactor.GetNow() >= e.allowedAt {
+	if isUseful {
+		e.startMeasurement()
+	}
+}
+
+// startMeasurement reports whether a measurement runs. It starts none during the pause after the last.
+func (e *estimator) startMeasurement() bool {
+	if l := e.link; e.running == nil && l.reactor.GetNow() >= e.allowedAt {
 		e.running = &measurement{link: l, urgency: l.urgency}
 		e.running.timer = l.reactor.RunAfter(samplingInterval, e.running.takeSample)
 		e.running.sendPadding(trialSize)
 	}
+	return e.running != nil
 }
 
 func (e *estimator) raiseEstimate(provenRate float64) {
@@ -206,6 +214,7 @@ func (m *measurement) sendPadding(size int64) {
 
 func (m *measurement) takeSample() {
 	l, limitedCount := m.link, 0
+	l.meter.hasPadding = true
 	l.pollTransfers()
 	for index := range m.streams {
 		if l.pollStream(&m.streams[index]); m.streams[index].isNetworkLimited {

@@ -29,8 +29,8 @@ type meter struct {
 	windowStart         reactor.Instant
 	startCounts         ByteCounts
 	startDeliveredBytes int64
+	hasPadding          bool // A measurement has run in the current window.
 	slowTickCount       int
-	congestedUntil      reactor.Instant // See congestionLifetime.
 }
 
 // closeWindow updates the rates if windowDuration has passed. A rate above the estimate of the uplink replaces it.
@@ -48,6 +48,10 @@ func (l *Link) closeWindow() {
 	m.peakSendRate = max(m.peakSendRate*peakDecay, deliveryRate)
 	m.peakReceiveRate = max(m.peakReceiveRate*peakDecay, float64(counts.Received-m.startCounts.Received)/seconds)
 	m.windowStart, m.startCounts, m.startDeliveredBytes = now, counts, l.deliveredBytes
+	if !m.hasPadding {
+		l.contention.recordWindow(now, deliveryRate, m.sendRate-deliveryRate, float64(l.GetUplink()))
+	}
+	m.hasPadding = false
 	l.estimator.raiseEstimate(deliveryRate)
 }
 
@@ -72,10 +76,13 @@ func (l *Link) checkEstimate() {
 	if l.meter.slowTickCount++; slowCount <= otherCount || uplink > 0 && l.meter.sendRate >= slowShare*uplink {
 		l.meter.slowTickCount = 0
 	}
-	if l.meter.slowTickCount >= int(slowDuration/tickInterval) {
+	if l.meter.isSlow() {
 		l.estimator.requestMeasurement()
 	}
 }
+
+// isSlow reports whether the streams have contradicted the estimate for slowDuration.
+func (m *meter) isSlow() bool { return m.slowTickCount >= int(slowDuration/tickInterval) }
 
 // checkUnlimitedEstimate drops the estimate if the network has limited streams in most samples. Unpaced streams may be too short to have a rate.
 func (l *Link) checkUnlimitedEstimate() {

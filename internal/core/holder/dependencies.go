@@ -14,6 +14,7 @@ import (
 type Store interface {
 	membership.DiskProber
 	// GetAvailableBytes returns how many more object bytes fit within the quota and the file system.
+	// The whole size of a stream counts as used from the start of its ReceiveBytes.
 	GetAvailableBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
 	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))

@@ -115,7 +115,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			continue
 		}
 		copyStatus := statuses[index]
-		held.isUnknown = copyStatus == protocol.CopyStatusUnknown
+		held.isUnknown, held.isSpare = copyStatus == protocol.CopyStatusUnknown, copyStatus == protocol.CopyStatusSpare
 		held.isRetained = held.isRetained && held.state == stateDamaged
 		isInherited := protocol.Position(held.label.Version).GetGeneration() < generation
 		// An evacuation does not wait for the listing of a recovery. A salvage offers such copies itself.

@@ -35,12 +35,12 @@ func (h *Holder) isHandoffDue(b *batch) bool {
 // rescueCopies hands off spare copies, also while rotation is paused. The next check retries those that do not start or fail.
 func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
 	now := h.reactor.GetNow()
-	spares = slices.DeleteFunc(spares, func(held *heldCopy) bool { return held.batch.retryAt > now })
+	spares = orderForSizeLimit(slices.DeleteFunc(spares, func(held *heldCopy) bool { return held.batch.retryAt > now }))
 	// Rotation can keep the link full, so one rescue does not wait for it.
 	for len(spares) > 0 && (h.hasFreeSlot() || h.maySend() && h.scheduler.rescueCount == 0) {
 		outgoing := &handoff{group: g, purpose: protocol.PurposeEvacuation, deadline: now, isRescue: true}
 		for _, held := range spares[:min(len(spares), protocol.MaxBatchCount)] {
-			if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > h.link.GetBatchSize() {
+			if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > h.getSizeLimit(spares[0].batch) {
 				break
 			}
 			outgoing.copies, outgoing.size = append(outgoing.copies, held), outgoing.size+held.label.Size
@@ -49,6 +49,17 @@ func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
 		// This peer's own load estimates the fair one, which saves a request to the group.
 		h.runHandoff(outgoing, &protocol.PlacementHints{FairLoad: h.inventory.copyCount})
 	}
+}
+
+// offerSpares offers a rescue that no other peer accepts to a random witness, which passes the copies on at once.
+// In an archive of the minimum size, the only other peer outside the group is the one whose disk damaged them.
+func (h *Holder) offerSpares(outgoing *handoff, done func(receiver protocol.PeerID)) {
+	members := h.table.GetRoute(outgoing.group.id).Members
+	if len(members) == 0 || h.isWitness(outgoing.group.id) {
+		done(0)
+		return
+	}
+	h.offerAsSalvage(outgoing, members[h.reactor.Random.IntN(len(members))].Peer, done)
 }
 
 // getEffectiveStatuses treats a copy as a spare if its record is marked as damaged although the holder knows of no damage.

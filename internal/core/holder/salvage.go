@@ -47,7 +47,10 @@ func (h *Holder) maySend() bool {
 
 // offerSalvage is findReceiver for a revoked peer.
 func (h *Holder) offerSalvage(outgoing *handoff, done func(receiver protocol.PeerID)) {
-	receiver := h.salvage.receiver
+	h.offerAsSalvage(outgoing, h.salvage.receiver, done)
+}
+
+func (h *Holder) offerAsSalvage(outgoing *handoff, receiver protocol.PeerID, done func(receiver protocol.PeerID)) {
 	outgoing.purpose = protocol.PurposeSalvage
 	offer := &protocol.Offer{Group: outgoing.group.id, Purpose: outgoing.purpose, ObjectCount: len(outgoing.copies), ByteCount: outgoing.size}
 	reactor.Call(h.reactor, receiver, offer, h.reactor.ScalePeerTimeout(receiver, commandTimeout), func(_ protocol.Message, err error) {

@@ -12,7 +12,7 @@ import (
 const (
 	// The receiver of a failed stream goes last for an epoch, and at least for minDemotionPeriod.
 	minDemotionPeriod      = 2 * time.Minute
-	maxFailedReceiverCount = 64
+	maxFailedReceiverCount = 256
 	// A wrong digest may be the sender's fault, so mismatchDemotionPeriod only covers the next attempt.
 	mismatchDemotionPeriod = 5 * time.Second
 	// The sender has a fault if all its streams have broken for minBreakPeriod, to minBrokenReceiverCount peers that had just accepted its offers.
@@ -27,6 +27,7 @@ const (
 // streamResults has what the recent outgoing streams show about their receivers, and about this peer.
 type streamResults struct {
 	failedReceivers []failedReceiver // In the order of the failures.
+	hasLastFailed   bool
 
 	brokenReceivers []protocol.PeerID // Since firstBreakAt, at most minBrokenReceiverCount.
 	firstBreakAt    reactor.Instant
@@ -48,8 +49,16 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 		if protocol.GetCode(err) == protocol.CodeCorrupt {
 			added.expiresAt = now + h.reactor.ScaleTimeout(mismatchDemotionPeriod)
 		}
+		// No demotion expires during a run of failures, or the first receivers would be tried again before the last.
+		for index := range others {
+			if s.hasLastFailed {
+				others[index].expiresAt = max(others[index].expiresAt, added.expiresAt)
+			}
+		}
 		s.failedReceivers = append(s.failedReceivers[max(len(others)+1-maxFailedReceiverCount, 0):], added)
+		h.searchHistory.ForgetReceiver(receiver)
 	}
+	s.hasLastFailed = err != nil
 	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
 	if !isBroken || h.reactor.GetLatency() > overloadLatency {
 		h.forgetBrokenStreams()
@@ -65,6 +74,14 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 	if period := now - s.firstBreakAt; period >= minBreakPeriod && len(s.brokenReceivers) == minBrokenReceiverCount {
 		h.health.SetFault(protocol.RefusalFailingHandoffs, fmt.Errorf("every stream has broken for %s", period.Round(time.Second)))
 	}
+}
+
+// isNewReceiverFault reports whether a stream failed for a cause that receiver has named and that another receiver will not share.
+// That holds once in each demotion period of receiver, which bounds the retries that need no backoff.
+func (h *Holder) isNewReceiverFault(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) bool {
+	code := protocol.GetCode(err)
+	return cause == protocol.FailureRefused && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded &&
+		!h.hasFailedStream(receiver) && len(h.streamResults.failedReceivers) < maxFailedReceiverCount
 }
 
 func (h *Holder) forgetBrokenStreams() {

@@ -190,6 +190,33 @@ func TestTableOf100000LivePeersFitsIn6MB(t *testing.T) {
 	}
 }
 
+func TestKnownIssuePeerWithANewAddressAndNoLiveContactCannotRejoin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 10)
+	returning, emptied := c.peers[9], directory.NewTable(testArchive)
+	self := returning.gossip.GetSelf()
+	emptied.MergePeer(c.peers[8].gossip.GetSelf())
+	crashPeers(c.peers[8:])
+	self.Address, self.Revision = "moved:7420", self.Revision+2
+	c.startPeer(self, emptied.Encode())
+	c.RunFor(10 * time.Minute)
+	var violation error
+	if record, _ := c.peers[0].table.GetPeer(self.ID); record.Address != self.Address {
+		violation = fmt.Errorf("the address of the peer is %q, expected %q", record.Address, self.Address)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueDirectoryKeepsEveryID(t *testing.T) {
+	t.Parallel()
+	const peerCount = 100
+	var violation error
+	if count := runChurn(peerCount, 366*day, 3*day).GetIDCount(); count > 100*peerCount {
+		violation = fmt.Errorf("the directory of %d live peers has %d IDs after a year of churn", peerCount, count)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestYearOfChurn(t *testing.T) {
 	baseline := measureHeap()
 	month := runChurn(*yearPeerCount, 30*day, 3*day)

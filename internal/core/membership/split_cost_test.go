@@ -2,12 +2,14 @@ package membership
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 var (
@@ -63,4 +65,16 @@ func TestChurnIsReportedBesideDeferredAbsences(t *testing.T) {
 		c.RunFor(time.Minute)
 	}
 	c.waitForEligiblePeers(time.Minute, c.peers[:280])
+}
+
+func TestKnownIssueAbsencesOfAMassLossAreListedLate(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 600)
+	crashPeers(c.peers[300:])
+	c.RunFor(10 * time.Minute)
+	var violation error
+	if count := c.peers[0].table.GetEligibleCount(); count > 300 {
+		violation = fmt.Errorf("%d peers are eligible after 10 minutes, expected 300", count)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

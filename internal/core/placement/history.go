@@ -34,6 +34,13 @@ func NewHistory() *History {
 	return &History{pendingCounts: map[protocol.PeerID]int{}, sweepBudget: tokenbucket.Bucket{Capacity: sweepBurstCount, RefillInterval: sweepInterval}}
 }
 
+// ForgetReceiver makes the sweep go on beyond a receiver whose stream has failed.
+func (h *History) ForgetReceiver(peer protocol.PeerID) {
+	if h.sweepResult == peer {
+		h.sweepResult = 0
+	}
+}
+
 // recordOffer counts an offer to peer as pending until the returned function is called.
 func (h *History) recordOffer(peer protocol.PeerID) (recordAnswer func()) {
 	h.pendingCounts[peer]++

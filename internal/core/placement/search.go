@@ -69,6 +69,7 @@ type runningSearch struct {
 	done       func(Receiver) // Nil once the search has ended.
 
 	pendingCount, acceptedCount int
+	preferredCount              int // Of the pending offers, those to peers that are neither suspect nor slow.
 	asked                       []protocol.PeerID
 	isSweeping                  bool
 	best                        Receiver
@@ -105,6 +106,13 @@ func (s *runningSearch) mayExtend() bool {
 	return s.reactor.GetNow()-s.startedAt < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount
 }
 
+func (s *runningSearch) isSlow(id protocol.PeerID) bool { return s.IsSlow != nil && s.IsSlow(id) }
+
+// isDeferred reports whether a handoff's offer to id must wait for pending ones, because a receiver that fails may answer first.
+func (s *runningSearch) isDeferred(id protocol.PeerID) bool {
+	return s.preferredCount > 0 && s.Offer.Purpose != protocol.PurposeStore && s.isSlow(id)
+}
+
 func (s *runningSearch) isNew(id protocol.PeerID) bool { return !slices.Contains(s.asked, id) }
 
 // isAwaited reports whether a suspect peer has yet to answer another offer. One search that waits for it is enough.
@@ -121,7 +129,7 @@ func (s *runningSearch) isLimitLifted() bool {
 		return false
 	case len(s.declined) == 0:
 		return len(s.asked) >= limitedOfferCount
-	case s.reactor.IsSuspect(s.Candidates[0]) || s.IsSlow != nil && s.IsSlow(s.Candidates[0]):
+	case s.reactor.IsSuspect(s.Candidates[0]) || s.isSlow(s.Candidates[0]):
 		return true
 	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > cmp.Or(s.TimeLimit/2, limitedDuration) &&
 		s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
@@ -152,6 +160,9 @@ func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protoc
 		offer.ShareLimit = protocol.ShareLimit{}
 	}
 	if isLimitLifted && len(s.declined) > 0 {
+		if s.isDeferred(s.declined[0].ID) {
+			return 0, offer
+		}
 		// Concurrent searches choose the same peer, which must decline again once they have raised its load.
 		if utilization := s.Scale.getUtilization(s.declined[0].Load); utilization < 1 {
 			offer.ShareLimit.UploadDuration = time.Duration(min(utilization+loadTolerance/2, 1) * float64(s.Scale.GetUploadBudget()))
@@ -160,7 +171,7 @@ func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protoc
 			offer.ShareLimit.ByteCount = max(load.ByteCount+s.Scale.TransferSize+load.Uplink, int64(float64(load.Uplink)*s.Scale.GetUploadBudget().Seconds()))
 		}
 		candidate, s.declined = s.declined[0].ID, s.declined[1:]
-	} else if len(s.Candidates) > 0 {
+	} else if len(s.Candidates) > 0 && !s.isDeferred(s.Candidates[0]) {
 		candidate, s.Candidates = s.Candidates[0], s.Candidates[1:]
 	}
 	return candidate, offer
@@ -176,14 +187,23 @@ func (s *runningSearch) sendNextOffer() {
 	}
 	s.asked = append(s.asked, candidate)
 	s.pendingCount++
+	isPreferred := !s.isSlow(candidate) && !s.reactor.IsSuspect(candidate)
+	if isPreferred {
+		s.preferredCount++
+	}
 	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
 	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
 	recordAnswer := s.History.recordOffer(candidate)
 	reactor.Call(s.reactor, candidate, &offer, timeout, func(report *protocol.LoadReport, err error) {
 		recordAnswer()
-		s.pendingCount--
+		if s.pendingCount--; isPreferred {
+			s.preferredCount--
+		}
 		switch {
 		case s.done == nil:
+			if err == nil && !report.IsDeclined && offer.Purpose != protocol.PurposeStore {
+				WithdrawOffer(s.reactor, candidate, offer.Group, offer.ByteCount)
+			}
 			return
 		case err == nil:
 			s.recordAnswer(Receiver{ID: candidate, Load: *report})
@@ -200,6 +220,11 @@ func (s *runningSearch) sendNextOffer() {
 			s.finishSearch()
 		}
 	})
+}
+
+// WithdrawOffer frees the slot that receiver has reserved for a handoff which will not follow.
+func WithdrawOffer(r *reactor.Reactor, receiver protocol.PeerID, id protocol.GroupID, byteCount int64) {
+	r.Notify(receiver, &protocol.Offer{Group: id, ByteCount: byteCount, IsWithdrawn: true})
 }
 
 func (s *runningSearch) recordAnswer(answer Receiver) {

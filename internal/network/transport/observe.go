@@ -20,19 +20,27 @@ const (
 	FamilyIPv6 Family = "tcp6"
 )
 
+// SocketAddresses has the two ends of a connection, as this side sees them.
+type SocketAddresses struct{ Local, Remote netip.AddrPort }
+
 // RequestDialBack sends query to an observer on a new, direct connection of one family,
-// also if the directory says that the observer cannot be dialled. local is the address of this side's socket.
+// also if the directory says that the observer cannot be dialled.
 func (e *Endpoint) RequestDialBack(
 	ctx context.Context, observer protocol.PeerRecord, family Family, query *protocol.DialBack,
-) (observed *protocol.DialBackResult, local netip.AddrPort, err error) {
+) (observed *protocol.DialBackResult, ends SocketAddresses, err error) {
 	observer.Reachability.IsOutboundOnly = false
 	c, err := e.dialAddresses(ctx, identity.Target{Peer: observer.ID, Channel: identity.ChannelControl}, family, listDirectAddresses(observer)...)
 	if err != nil {
-		return nil, local, err
+		return nil, ends, err
 	}
-	local = c.socket.LocalAddr().(*net.TCPAddr).AddrPort()
+	ends = SocketAddresses{Local: convertAddress(c.socket.LocalAddr()), Remote: convertAddress(c.socket.RemoteAddr())}
 	observed, err = protocol.CastReply[*protocol.DialBackResult](c.callOnce(ctx, query))
-	return observed, netip.AddrPortFrom(local.Addr().Unmap(), local.Port()), err
+	return observed, ends, err
+}
+
+func convertAddress(address net.Addr) netip.AddrPort {
+	converted := address.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(converted.Addr().Unmap(), converted.Port())
 }
 
 // Probe checks that the peer completes a handshake on a new connection to address.

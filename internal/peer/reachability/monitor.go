@@ -41,7 +41,7 @@ const (
 // checkBackoff follows a full check that decides nothing.
 var checkBackoff = reactor.Backoff{Min: time.Second, Max: 15 * time.Second}
 
-// secondFamilyBackoff shortens the first intervals of a peer whose public IPv6 address is not announced.
+// secondFamilyBackoff shortens the first intervals of a peer whose public IPv6 address is not announced, or that has just become outbound-only.
 // A check is conclusive with one family, although the observers of the other may have been unreachable.
 var secondFamilyBackoff = reactor.Backoff{Min: portCheckInterval, Max: fullCheckInterval}
 
@@ -70,8 +70,10 @@ type Monitor struct {
 	staleMapping  *portmap.Mapping
 	nextMappingAt time.Time
 	failureCount  int
-	observedIPv4  netip.AddrPort // In the last conclusive check.
-	portObservers map[transport.Family]protocol.PeerID
+	// demotedCheckCount counts the full checks since the peer ceased to be dialable. The cheap check cannot restore a port mapping.
+	demotedCheckCount int
+	observedIPv4      netip.AddrPort // In the last conclusive check.
+	portObservers     map[transport.Family]protocol.PeerID
 }
 
 // NewMonitor returns a Monitor that only answers CollectObservations until Run is called.
@@ -101,6 +103,9 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) getCheckInterval(checkCount int) time.Duration {
+	if m.demotedCheckCount > 0 {
+		return secondFamilyBackoff.GetDelay(m.demotedCheckCount - 1)
+	}
 	if m.getSelf().Reachability.SecondAddress == "" && m.findInterfaceAddress(transport.FamilyIPv6).IsValid() {
 		return secondFamilyBackoff.GetDelay(checkCount)
 	}
@@ -123,6 +128,9 @@ func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
 		self := m.getSelf()
 		if !self.Reachability.IsOutboundOnly && !m.hasRecentCaller(self.Address) && m.isPortClosed(ctx, self.Address, transport.FamilyAny) {
 			m.failureCount++
+			return
+		}
+		if self.Reachability.IsOutboundOnly && m.hasPortOpened(ctx, self.Address) {
 			return
 		}
 		if second := self.Reachability.SecondAddress; second != "" && m.isPortClosed(ctx, second, getFamily(second)) {
@@ -175,9 +183,12 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 	m.observedIPv4 = found.ipv4.address
 	address, next := found.decideReachability()
 	if !next.IsOutboundOnly {
-		m.failureCount = 0
+		m.failureCount, m.demotedCheckCount = 0, 0
 	} else if m.failureCount++; m.failureCount < demotionFailureCount && !self.Reachability.IsOutboundOnly {
 		return false
+	} else if m.demotedCheckCount > 0 || !self.Reachability.IsOutboundOnly {
+		m.demotedCheckCount++
+		m.nextMappingAt = time.Time{}
 	}
 	m.publishReachability(address, next)
 	return true

@@ -24,9 +24,17 @@ const (
 // Observation is what one other peer reports about this one.
 type Observation struct {
 	Local, Source netip.AddrPort // The two ends' views of where the request came from.
+	Observer      netip.AddrPort // The address at which the other was reached.
 	DialPort      uint16
 	DialError     string        // Empty if the other could connect to this peer.
 	ClockOffset   time.Duration // This peer's clock minus the other's.
+}
+
+// isFromProxy reports whether Source is that of a proxy in front of the observer, such as a container runtime.
+// No connection to a public address arrives from a private one that is not this machine's, unless a dial-back proves it.
+func (o Observation) isFromProxy() bool {
+	return o.DialPort != 0 && o.DialError != "" && o.Source.Addr() != o.Local.Addr() &&
+		IsPublicAddress(o.Observer.String()) && !IsPublicAddress(o.Source.String())
 }
 
 // CollectObservations asks a few peers to connect to the announced port, at the IP address from which they see this peer.
@@ -36,7 +44,7 @@ func (m *Monitor) CollectObservations(ctx context.Context) []Observation {
 }
 
 func (m *Monitor) observeFamily(ctx context.Context, family transport.Family, port uint16) []Observation {
-	return m.askObservers(ctx, family, &protocol.DialBack{DialPort: port})
+	return slices.DeleteFunc(m.askObservers(ctx, family, &protocol.DialBack{DialPort: port}), Observation.isFromProxy)
 }
 
 // IsPublicAddress reports whether address is a globally routable IP address with a port.
@@ -77,7 +85,7 @@ func (m *Monitor) askObservers(ctx context.Context, family transport.Family, que
 	var calls sync.WaitGroup
 	for _, observer := range m.chooseObservers(observerCount, family) {
 		calls.Go(func() {
-			reply, local, err := m.Host.Endpoint.RequestDialBack(ctx, observer, family, query)
+			reply, ends, err := m.Host.Endpoint.RequestDialBack(ctx, observer, family, query)
 			if err != nil {
 				return
 			}
@@ -85,7 +93,7 @@ func (m *Monitor) askObservers(ctx context.Context, family transport.Family, que
 			mutex.Lock()
 			defer mutex.Unlock()
 			observations = append(observations, Observation{
-				Local: local, Source: netip.AddrPortFrom(host, reply.Port), DialPort: query.DialPort, DialError: reply.DialError,
+				Local: ends.Local, Observer: ends.Remote, Source: netip.AddrPortFrom(host, reply.Port), DialPort: query.DialPort, DialError: reply.DialError,
 				ClockOffset: protocol.NewTimestamp(time.Now()).Sub(reply.Time),
 			})
 		})
@@ -141,8 +149,19 @@ func (m *Monitor) choosePeers(count int, isAllowed func(protocol.PeerRecord) boo
 	return chosen[:min(len(chosen), count)]
 }
 
-// isPortClosed is the cheap check. It keeps its observer of family for as long as that answers.
+// isPortClosed is the cheap check of an announced address.
 func (m *Monitor) isPortClosed(ctx context.Context, address string, family transport.Family) bool {
+	return m.contradictsRecord(ctx, address, family, true)
+}
+
+// hasPortOpened is the cheap check of an outbound-only peer. It needs a handshake, because a router may forward the port to another machine.
+func (m *Monitor) hasPortOpened(ctx context.Context, address string) bool {
+	return m.contradictsRecord(ctx, address, transport.FamilyAny, false)
+}
+
+// contradictsRecord reports whether the result of one dial to address differs from isDialable.
+// It keeps its observer of family for as long as that answers and agrees.
+func (m *Monitor) contradictsRecord(ctx context.Context, address string, family transport.Family, isDialable bool) bool {
 	if m.portObservers[family] == 0 {
 		observers := m.chooseObservers(1, family)
 		if len(observers) == 0 {
@@ -152,15 +171,16 @@ func (m *Monitor) isPortClosed(ctx context.Context, address string, family trans
 	}
 	replies := make(chan *protocol.DialBackResult, 1)
 	m.Host.Run(func() {
-		query := &protocol.DialBack{DialAddress: address, SkipsHandshake: true}
+		query := &protocol.DialBack{DialAddress: address, SkipsHandshake: isDialable}
 		reactor.Call(m.Host.Reactor, m.portObservers[family], query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
 	})
 	select {
 	case reply := <-replies:
-		if reply == nil || reply.DialError != "" {
+		isContradicted := reply != nil && (reply.DialError == "") != isDialable
+		if reply == nil || isContradicted {
 			delete(m.portObservers, family)
 		}
-		return reply != nil && reply.DialError != ""
+		return isContradicted
 	case <-ctx.Done():
 		return false
 	}

@@ -66,3 +66,25 @@ func TestReachabilityFollowsFromBothFamilies(t *testing.T) {
 		t.Error("a check without IPv4 observers would replace an IPv4 address")
 	}
 }
+
+func TestPrivateSourceFromAPublicObserverIsAProxy(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		observer, source, dialError string
+		expected                    bool
+	}{
+		"container runtime":     {"192.0.2.9:7", "172.17.0.1:500", "refused", true},
+		"proxy on loopback":     {"192.0.2.9:7", "127.0.0.1:500", "refused", true},
+		"NAT":                   {"192.0.2.9:7", "192.0.2.1:500", "timeout", false},
+		"routed private source": {"192.0.2.9:7", "10.0.0.2:500", "timeout", false},
+		"proved by a dial-back": {"192.0.2.9:7", "10.1.0.2:500", "", false},
+		"private network":       {"10.1.0.9:7", "10.1.0.2:500", "timeout", false},
+	} {
+		observation := Observation{
+			Local: netip.MustParseAddrPort("10.0.0.2:500"), Source: netip.MustParseAddrPort(testCase.source),
+			Observer: netip.MustParseAddrPort(testCase.observer), DialPort: 7, DialError: testCase.dialError,
+		}
+		if actual := observation.isFromProxy(); actual != testCase.expected {
+			t.Errorf("%s: isFromProxy is %t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}

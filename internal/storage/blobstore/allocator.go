@@ -13,11 +13,15 @@ import (
 // freeSpaceMaxAge is how long GetAvailableBytes relies on one measurement of the file system.
 const freeSpaceMaxAge = time.Second
 
+// freeSpaceTimeout bounds the wait for a new measurement, because the query of a hung file system may never return.
+const freeSpaceTimeout = 250 * time.Millisecond
+
 // allocator assigns space in the label and object files within one quota.
 type allocator struct {
 	directory    string
 	limitBytes   int64 // For the busy and idle pages of both files.
 	reserveBytes int64
+	getFreeBytes func(directory string) (int64, error)
 	// releaseUnlabelledSpace frees the space that is set aside, if it can. It requires mutex.
 	releaseUnlabelledSpace func()
 
@@ -29,8 +33,9 @@ type allocator struct {
 	busyBytes, idleBytes atomic.Int64
 	damagedLabelCount    atomic.Int64
 	hasUnlabelledBytes   atomic.Bool
-	releasableBytes      atomic.Int64 // The part of idleBytes that is set aside.
-	freeSpace            atomic.Pointer[freeSpaceMeasurement]
+	releasableBytes      atomic.Int64                         // The part of idleBytes that is set aside.
+	freeSpace            atomic.Pointer[freeSpaceMeasurement] // Never nil.
+	isMeasuring          atomic.Bool
 }
 
 type freeSpaceMeasurement struct {
@@ -69,7 +74,7 @@ func (a *allocator) publishUsage() (usedBytes int64) {
 // measureFreeSpace reports no usable space if the file system cannot be queried.
 func (a *allocator) measureFreeSpace() (*freeSpaceMeasurement, error) {
 	measurement := &freeSpaceMeasurement{measuredAt: time.Now()}
-	freeBytes, err := fsutil.GetFreeBytes(a.directory)
+	freeBytes, err := a.getFreeBytes(a.directory)
 	if err == nil {
 		measurement.limitBytes = a.busyBytes.Load() + a.idleBytes.Load() + freeBytes - a.reserveBytes
 	}
@@ -79,11 +84,27 @@ func (a *allocator) measureFreeSpace() (*freeSpaceMeasurement, error) {
 
 // getAvailableBytes returns the disk space that new batches may occupy.
 func (a *allocator) getAvailableBytes() int64 {
-	measurement := a.freeSpace.Load()
-	if measurement == nil || time.Since(measurement.measuredAt) > freeSpaceMaxAge {
-		measurement, _ = a.measureFreeSpace()
+	if time.Since(a.freeSpace.Load().measuredAt) > freeSpaceMaxAge {
+		a.refreshFreeSpace()
 	}
-	return max(min(a.limitBytes, measurement.limitBytes)-a.busyBytes.Load(), 0)
+	return max(min(a.limitBytes, a.freeSpace.Load().limitBytes)-a.busyBytes.Load(), 0)
+}
+
+// refreshFreeSpace starts a measurement unless one runs, and waits for at most freeSpaceTimeout.
+func (a *allocator) refreshFreeSpace() {
+	if a.isMeasuring.Swap(true) {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		_, _ = a.measureFreeSpace() // A failure counts as no space.
+		a.isMeasuring.Store(false)
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(freeSpaceTimeout):
+	}
 }
 
 // reserveSpace allocates contiguous slots and contiguous bytes, each in pages that are entirely free.

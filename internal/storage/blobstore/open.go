@@ -61,6 +61,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 	objectFile, labelFile := s.files[0].File, s.files[1].File
 	s.objects.diskFile, s.labels.diskFile = wrapFile(s.files[0]), wrapFile(s.files[1])
 	s.allocator = allocator{
+		getFreeBytes:           fsutil.GetFreeBytes,
 		directory:              directory,
 		limitBytes:             getUsageLimit(options.QuotaBytes),
 		reserveBytes:           options.ReserveBytes,
@@ -110,6 +111,7 @@ func (s *Store) loadAllocations(slots []slot) error {
 		return err
 	}
 	s.allocator.publishUsage()
+	_, _ = s.allocator.measureFreeSpace() // A failure counts as no space.
 	return nil
 }
 

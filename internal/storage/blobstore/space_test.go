@@ -141,3 +141,18 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 		}
 	}
 }
+
+func TestAvailableBytesDoNotWaitForAHungFileSystem(t *testing.T) {
+	t.Parallel()
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	store.allocator.freeSpace.Store(&freeSpaceMeasurement{limitBytes: 1 << 30})
+	store.allocator.getFreeBytes = func(string) (int64, error) {
+		<-t.Context().Done()
+		return 0, nil
+	}
+	for range 2 {
+		if store.GetAvailableBytes() == 0 {
+			t.Fatal("no bytes are available, expected those of the last measurement")
+		}
+	}
+}

@@ -104,7 +104,7 @@ type Store struct {
 
 // GetAvailableBytes returns how many more object bytes fit within the quota and
 // the file system, assuming objects of at least 4 KiB. It never waits for
-// another operation, and queries the file system at most once a second.
+// another operation or a hung file system, and queries the file system at most once a second.
 func (s *Store) GetAvailableBytes() int64 {
 	const smallObjectSize = 4096
 	diskBytes := max(s.allocator.getAvailableBytes()-2*fsutil.PageSize, 0)
