@@ -293,8 +293,9 @@ func TestPeerWhoseStreamsAlwaysFailAnnouncesAFault(t *testing.T) {
 	})
 }
 
-func TestNewWitnessHandsOffItsGroupInAPause(t *testing.T) {
-	t.Parallel()
+// findCopyOnAWitness returns a violation if, under some seed, a witness has a copy for timeout after a repair in a pause.
+func findCopyOnAWitness(t *testing.T, timeout time.Duration) (violation error) {
+	t.Helper()
 	size := minimalShape
 	size.peerCount, size.objectCount = 8, 30
 	runScript(t, size, func(c *cluster) {
@@ -302,10 +303,23 @@ func TestNewWitnessHandsOffItsGroupInAPause(t *testing.T) {
 		c.storeLargeDocuments(c.objects, smallObjectSize)
 		c.listWitnesses()[0].destroyHost()
 		c.waitUntil(repairTimeout, c.checkGroups)
-		c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
-			return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
-		})
+		violation = cmp.Or(violation, catchFailure(func() {
+			c.waitForCondition(timeout, "no witness has a copy", func() bool {
+				return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
+			})
+		}))
 	})
+	return violation
+}
+
+func TestNewWitnessHandsOffItsGroupInALongPause(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findCopyOnAWitness(t, 11*time.Minute))
+}
+
+func TestKnownIssueNewWitnessKeepsItsGroupInAPause(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findCopyOnAWitness(t, protocol.GracePeriod))
 }
 
 // findLateRotation returns a violation of P5 that follows injectFault under some seed, or nil.

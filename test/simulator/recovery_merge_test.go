@@ -196,8 +196,6 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		c.assertTrue(group.ledger.IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
 			"the record has %+v, expected the aborted store while a witness is awaited", object.record.Label.GetRef())
 
-		c.waitUntilEmpty(c.listWitnesses()...)
-		receiver = c.getHolder(c.objects[0])
 		receiver.disk.corruptCopy(object.getCopyKey())
 		receiver.crashPeer(false)
 		delete(receiver.disk.copies, object.getCopyKey())

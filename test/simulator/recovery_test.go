@@ -258,7 +258,6 @@ func TestRepeatedAdoptCommandSharesOneLogEntry(t *testing.T) {
 			const requestCount = 3
 			initialIndex, replyCount := getLastIndex(), 0
 			deliverRaftMessages := c.holdMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message) })
-			c.dropMessages(isGroupRequest[*protocol.PrepareHandoff]) // The holder may have become a witness.
 			administrator.process.Run(func() {
 				command := &protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels, Generation: 1}
 				for range requestCount {

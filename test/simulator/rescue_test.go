@@ -53,8 +53,9 @@ func TestSpareCopyIsRescuedInAnArchiveOfTheMinimumSize(t *testing.T) {
 		sender, _ := c.handOffWithoutWipe()
 		c.corruptFirstObject()
 		sender.startPeer()
-		c.waitForCondition(time.Minute, "the spare's holder is the recorded one", func() bool { return c.getHolder(c.objects[0]) == sender })
+		c.waitUntilEmpty(sender)
 		c.assertFirstObjectIs(1)
+		c.setRotationPaused(false)
 		c.waitUntilEmpty(c.listWitnesses()...)
 	})
 }

@@ -33,7 +33,6 @@ func runLargeLedgerScript(t *testing.T, script func(*cluster)) {
 // assertReplaced waits until a witness is replaced, and expects every ledger to equal the leader's.
 func (c *cluster) assertReplaced(lost, leader *host) {
 	c.waitForCondition(time.Minute, "the learner replaces the lost witness", func() bool { return !c.isWitness(lost, 0) })
-	c.waitUntilEmpty(c.listWitnesses()...) // The handoffs of a new witness change the ledger.
 	c.RunFor(time.Second)
 	expected := leader.node.Witness.GetLedger(0).EncodeSnapshot()
 	for _, witness := range c.listWitnesses() {

@@ -51,7 +51,7 @@ func (h *Holder) rescueCopies(g *group, spares []*heldCopy) {
 	}
 }
 
-// offerSpares offers a rescue that no other peer accepts to a random witness, which passes the copies on at once.
+// offerSpares offers a rescue that no other peer accepts to a random witness, which then hands the copies off.
 // In an archive of the minimum size, the only other peer outside the group is the one whose disk damaged them.
 func (h *Holder) offerSpares(outgoing *handoff, done func(receiver protocol.PeerID)) {
 	members := h.table.GetRoute(outgoing.group.id).Members
