@@ -1,8 +1,44 @@
-# Placeholders made rclone delete intact documents
+# Placeholders made rclone delete intact documents, and originals
 
-- **Found by:** Independent testing of the S3 gateway and the clients, on real processes.
-- **Symptom:** While a holder restarted, rclone deleted and overwrote its documents.
-- **Cause:** The listing gave them the date 1970 and a wrong size, and HEAD failed.
-- **Fix:** True date, a false ETag for each version, and HEAD 200 with `mtime` 1 ms early. Only a known loss changes the size. In trials on a mock, HEAD 503 made `move --update` delete a newer file, and the true ETag made `move` delete the original.
-- **Cost:** Beside an unreachable holder, `aws s3 sync` and `rclone --size-only` now see no difference, and `rclone move --modify-window 1s` deletes the original. A larger shift of `mtime` was not tried.
-- **Test:** `TestRcloneFindsAndRepairsLostDocuments`, `TestKnownIssueUnreachableDocumentHasItsTrueSize`.
+- **Found by:** An independent tester of the S3 gateway, on real processes. Two more broke the first fix by `--modify-window`, by an SFTP source, and by `--update` of a document without `mtime`.
+- **Symptom:** While a holder restarted, rclone deleted and overwrote its documents. `rclone copy --update` repaired no lost document, and `move --update` deleted its original. `If-None-Match` got 304 for a lost document.
+- **Cause:** S3 cannot mark a key as unreadable. The listing gave all such documents one ETag, the date 1970 and a wrong size, and HEAD failed, which rclone takes for the time "now".
+- **Fix:** The true date, a false ETag for each version, and HEAD 200 with `mtime` 3 s early, so that rclone compares digests. A known loss also changes the size, and dates a missing `mtime` to 1970. A 304 needs the holder.
+- **Cost:** Beside an unreachable holder, tools that compare only size and date see no difference. `rclone delete --min-age` can remove the record of a lost document without `mtime`.
+- **Test:** `TestRcloneFindsAndRepairsLostDocuments`, `TestAWSCLIKeepsOriginalsAndRepairsLostDocuments`, `TestRcloneMovesNoOriginalOntoAnUnreadableDocument`, `TestRcloneUpdatesALostDocumentThatHasNoModificationTime`.
+
+## Trials
+
+rclone 1.73.3 and the aws CLI 2.36.47 ran against a real gateway and 7 peers, each command once, in its own bucket of 30 documents that rclone had stored.
+The local files were the same unless the row says otherwise. "Restart": a holder was killed, and returned afterwards. "Lost": it was revoked.
+The last column is the build `71a83a0`.
+
+| Command | Restart | Lost | Lost, before |
+|---|---|---|---|
+| `check` | Reports it | Reports it | Reports it |
+| `check --size-only` | **No difference** | Reports it | Reports it |
+| `copy`, `copy --checksum`, `sync`, `move`, `move --modify-window 2s` | Stores again | Repairs | Repairs |
+| `copy --update` | Stores again | Repairs | **No repair** |
+| `move --update`, same or newer files | Stores again | Repairs | **Deletes the only copy** |
+| `move --size-only` | **Deletes the original** | Repairs | Repairs |
+| `move --update --use-server-modtime` | **Deletes the original** | **Deletes the only copy** | Repairs |
+| `copy` or `move --ignore-existing` | No change | **No repair** | **No repair** |
+| `copy --update` of older files, also with `--use-server-modtime` | No change | No change | Stores the older file with that flag |
+| `sync`, `sync --inplace`, `move` from the archive | Fails, keeps both | Fails, keeps both | Fails, keeps both |
+| `sync --max-age 1d --use-server-modtime` from the archive | Fails, keeps both | Fails, keeps both | **Deletes the only copy** |
+| `dedupe --by-hash`, `delete --min-age 365d --use-server-modtime` | No change | No change | Deletes the records |
+| `delete --min-age 365d` | No change | No change | No change |
+| `aws s3 sync` to the archive | No change | Repairs | Repairs |
+| `aws s3 sync --delete` from the archive | **No difference** | Fails, keeps both | Fails, keeps both |
+| `aws s3 mv` to the archive | Stores again | Repairs | Repairs |
+| `aws s3 mv` from the archive | Fails, keeps it | Fails, keeps it | Fails, keeps it |
+
+With one group below its majority, and the gateway's `--timeout 2s`, all 30 commands exited with 1 and destroyed nothing. `aws s3 mv` moved the 20 files of the other groups.
+
+## What no placeholder can prevent
+
+- **The date.** `move --update --use-server-modtime` keeps an original only if the document seems older than it, and `sync --max-age --use-server-modtime` only if it seems recent. The two builds above show each side. The same choice for `mtime` is made only for a known loss that has none: there `move --update` is far more common than a deleting `sync --max-age`.
+- **The size.** An unreachable holder looks like a dead one. With a false size, `aws s3 sync` would replace an intact document by an older file, as it does in the state "lost".
+- **`--ignore-existing`** compares nothing. Only an omitted key would be repaired, and then `sync` from the archive would delete its original.
+
+`TestKnownIssueUnreachableDocumentHasItsTrueSize` and `TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt` show these.

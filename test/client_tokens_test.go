@@ -121,3 +121,30 @@ func TestEmptyPutsNeedNoForceToReplaceEmptyContents(t *testing.T) {
 	cluster.RunCommand("put", "bucket/letter", emptyPath).ExpectExitCode(1)
 	cluster.ExpectDocuments(testcluster.Documents{"bucket/letter": []byte("hello")})
 }
+
+func TestKnownIssueInterruptedPutInABusyGroupStaysUnresolved(t *testing.T) {
+	t.Parallel()
+	const retainedOutcomeCount, workerCount = 4096, 64
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	token, returned := client.NewToken(), make(chan struct{})
+	interrupt := sync.OnceFunc(func() {
+		var writes sync.WaitGroup
+		for range workerCount {
+			writes.Go(func() {
+				for range retainedOutcomeCount/workerCount + 2 {
+					_ = cluster.Client.Delete(ctx, "bucket/other", client.DeleteOptions{Token: client.NewToken()}) // The group records each failure.
+				}
+			})
+		}
+		writes.Wait()
+		cancel()
+	})
+	slow := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: testcluster.Timeout})
+	_, err := putText(ctx, slow, "bucket/key", "hello", client.PutOptions{Token: token, OnSent: func(int64) { interrupt(); <-returned }})
+	close(returned)
+	testassert.RequireErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, _, err = slow.ResolvePut(t.Context(), "bucket/key", token)
+	testassert.ExpectKnownIssue(t, err)
+}

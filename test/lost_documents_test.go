@@ -223,13 +223,54 @@ func TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt(t *testing.T) {
 	for relative := range a.files {
 		testassert.RequireNoError(t, os.Chtimes(filepath.Join(a.source, relative), time.Time{}, time.Now().Add(-time.Hour)))
 	}
-	for _, flag := range []string{"--ignore-existing", "--update"} {
+	for _, flags := range [][]string{{"--ignore-existing"}, {"--update", "--use-server-modtime"}} {
 		var violation error
-		_, err := gateway.tryTool(nil, rclone, "copy", flag, a.source, "custody:scans", "--config", gateway.writeConfig("rclone"))
+		_, err := gateway.tryTool(nil, rclone, append(flags, "copy", a.source, "custody:scans", "--config", gateway.writeConfig("rclone"))...)
 		if err == nil && a.runAsWriter(t, "verify", "scans").ExitCode == 1 {
-			violation = fmt.Errorf("copy %s succeeded, and documents are still lost", flag)
+			violation = fmt.Errorf("copy with %q succeeded, and documents are still lost", flags)
 		}
 		testassert.ExpectKnownIssue(t, violation)
+	}
+}
+
+func TestRcloneUpdatesALostDocumentThatHasNoModificationTime(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	source, documents := t.TempDir(), testcluster.Documents{"bucket/key": []byte("hello")}
+	writeFileTree(t, source, documents)
+	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "bucket/key"), time.Time{}, time.Now().Add(-time.Hour)))
+	cluster.PutDocuments(documents)
+	holderFaults[2].inject(cluster, cluster.GetHolder("bucket/key"))
+	cluster.WaitUntil("the gateway reports the document as lost", func(context.Context) error {
+		if size := gateway.sendRequest(http.MethodHead, "/bucket/key", "").header.Get("Content-Length"); size != "6" {
+			return fmt.Errorf("its size is %q, expected 6", size)
+		}
+		return nil
+	})
+	gateway.runTool(nil, rclone, "move", "--update", filepath.Join(source, "bucket"), "custody:bucket", "--config", gateway.writeConfig("rclone"))
+	cluster.ExpectDocuments(documents)
+}
+
+func TestPlaceholderNeitherFailsAnUploadNorEntersStoredMetadata(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const modificationTime = "1700000000"
+	gateway.storeObject(t, "/bucket/key", "hello", rcloneUserAgent, "X-Amz-Meta-Mtime: "+modificationTime)
+	cluster.GetHolder("bucket/key").Kill()
+	for index, expected := range []struct {
+		userAgent                string
+		hasTrueETag, hasTrueTime bool
+	}{
+		{"User-Agent: s3fs/1.90", false, true},
+		{"User-Agent: Boto3/1.43.0", false, true},
+		{rcloneUserAgent, true, true}, // It verifies its upload.
+		{rcloneUserAgent, false, false},
+	} {
+		header := gateway.repeatRequest(http.MethodHead, "/bucket/key", "", expected.userAgent).expectResult(t, http.StatusOK, "").header
+		if (header.Get("ETag") == helloETag) != expected.hasTrueETag || (header.Get("X-Amz-Meta-Mtime") == modificationTime) != expected.hasTrueTime {
+			t.Errorf("header of response %d is %v, expected %+v", index, header, expected)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"hash/maphash"
-	"strings"
 	"sync"
 	"time"
 )
@@ -31,8 +30,6 @@ type descriptionTable struct {
 }
 
 var descriptionSeed = maphash.MakeSeed()
-
-func (c callerID) isRclone() bool { return strings.HasPrefix(c.userAgent, "rclone/") }
 
 func (d description) isTracked(modifiedAt time.Time) bool {
 	return d.caller.isRclone() && time.Since(modifiedAt) < recentVersionAge

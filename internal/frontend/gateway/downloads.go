@@ -79,7 +79,7 @@ func (d *download) holdContents(deadline time.Time) error {
 func (d *download) Read(buffer []byte) (int, error) {
 	count, err := d.source.Read(buffer)
 	if d.sentSize += int64(count); err != nil && !errors.Is(err, io.EOF) {
-		d.backend.downloads.recordBreak(d.caller, d.reader, d.reader.Offset+d.sentSize)
+		d.backend.downloads.recordBreak(d.caller, d.reader)
 	}
 	return count, err
 }
@@ -87,7 +87,7 @@ func (d *download) Read(buffer []byte) (int, error) {
 func (d *download) Close() error {
 	// Other clients close a response early on purpose, and read the next version without a condition.
 	if d.caller.isRclone() && d.sentSize > 0 && d.sentSize < d.reader.Length {
-		d.backend.downloads.recordBreak(d.caller, d.reader, 0)
+		d.backend.downloads.recordBreak(d.caller, d.reader)
 	}
 	d.backend.heldBytes.Release(d.heldSize)
 	d.backend.downloads.removeDownload(d.reader.Name)
@@ -112,9 +112,8 @@ type brokenDownloadKey struct {
 }
 
 type brokenDownload struct {
-	version  client.Version
-	position int64 // The caller may keep any byte before it when it reads the whole object again.
-	endedAt  time.Time
+	version client.Version
+	endedAt time.Time
 }
 
 func (t *downloadTable) addDownload(name string) {
@@ -159,7 +158,7 @@ func (t *downloadTable) awaitOtherDownload(ctx context.Context, name string) boo
 	}
 }
 
-func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader, position int64) {
+func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.broken == nil {
@@ -168,16 +167,15 @@ func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader, posi
 	maps.DeleteFunc(t.broken, func(_ brokenDownloadKey, broken brokenDownload) bool {
 		return time.Since(broken.endedAt) > brokenDownloadTimeout || len(t.broken) >= maxBrokenDownloadCount
 	})
-	key := brokenDownloadKey{caller, reader.ObjectID}
-	t.broken[key] = brokenDownload{version: reader.Version, position: max(position, t.broken[key].position), endedAt: time.Now()}
+	t.broken[brokenDownloadKey{caller, reader.ObjectID}] = brokenDownload{version: reader.Version, endedAt: time.Now()}
 }
 
-// isContinuation reports whether the bytes of reader could be joined with those of another version. rclone
-// requests the rest, and boto3 writes the whole object over its partial file without truncating that.
+// isContinuation reports whether the bytes of reader could be joined with those of another version. rclone requests
+// the rest. boto3 requests the whole object, and writes it over its partial file without truncating that, or appends it to a pipe.
 func (t *downloadTable) isContinuation(caller callerID, reader *client.Reader) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	broken, found := t.broken[brokenDownloadKey{caller, reader.ObjectID}]
 	return found && time.Since(broken.endedAt) <= brokenDownloadTimeout && broken.version != reader.Version &&
-		(reader.Offset > 0 || reader.Size < broken.position)
+		(reader.Offset > 0 || !caller.isRclone())
 }

@@ -28,7 +28,7 @@ func TestDownloadThatTheHolderEndsEarlyHasNoContinuation(t *testing.T) {
 		}{
 			"rest of another version":       {caller, newReader(2, 10, 5), true},
 			"shorter version":               {caller, newReader(2, 4, 0), true},
-			"whole version":                 {caller, newReader(2, 10, 0), false},
+			"whole version":                 {caller, newReader(2, 10, 0), true},
 			"rest of the same version":      {caller, newReader(1, 10, 5), false},
 			"range of an unrelated program": {callerID{address: "127.0.0.2"}, newReader(2, 10, 5), false},
 		} {

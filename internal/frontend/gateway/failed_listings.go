@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"maps"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -12,66 +11,119 @@ import (
 const (
 	failedListingIdleTimeout = 10 * time.Minute
 	maxFailedListingCount    = 4096
+	maxLaterLookupCount      = 1 << 16
 )
 
-// callerID tells S3 clients apart as far as their requests allow, since all share one access key. The zero value stands for all.
-type callerID struct{ address, userAgent string }
+// scopeDepth tells which of the names that start with a prefix a lookup covers.
+type scopeDepth uint8
 
-func getCallerID(request *http.Request) callerID {
-	const maxUserAgentSize = 256
-	address, _, _ := net.SplitHostPort(request.RemoteAddr)
-	userAgent := request.UserAgent()
-	return callerID{address: address, userAgent: strings.Clone(userAgent[:min(len(userAgent), maxUserAgentSize)])}
-}
+const (
+	allNames       scopeDepth = iota
+	directoryNames            // Those without a further slash.
+	exactName
+)
 
-type failedListing struct {
+// lookup is a listing or a HeadObject by one caller. The zero value covers every caller and name.
+type lookup struct {
 	caller callerID
 	prefix string // Of names, so it includes the bucket.
+	depth  scopeDepth
+}
+
+func (l lookup) coversName(caller callerID, name string) bool {
+	rest, hasPrefix := strings.CutPrefix(name, l.prefix)
+	return l == lookup{} || l.caller == caller && hasPrefix &&
+		(l.depth == allNames || l.depth == directoryNames && !strings.Contains(rest, "/") || rest == "")
+}
+
+type failedLookup struct {
+	failedAt, usedAt time.Time
+	isFinal          bool // No later success ends it.
 }
 
 // failedListingTable has the prefixes that a caller has failed to list. rclone takes such a prefix for empty, and would
-// overwrite every document in it, even with --ignore-existing. The zero value is ready for use.
+// overwrite every document in it, even with --ignore-existing. s3fs likewise takes a failed HeadObject for an absent
+// file, and would replace the document by what is appended. The zero value is ready for use.
 type failedListingTable struct {
-	mutex  sync.Mutex
-	usedAt map[failedListing]time.Time
+	mutex       sync.Mutex
+	failures    map[lookup]failedLookup
+	succeededAt map[lookup]time.Time // Only while there are failures.
 }
 
-func (t *failedListingTable) recordFailure(caller callerID, prefix string) {
+// recordLookup follows each call. Only a listing knows whether it is complete, so ListBucket records its own success.
+func (t *failedListingTable) recordLookup(current *call, status int) {
+	isAnswered := status < http.StatusBadRequest || status == http.StatusNotFound
+	// s3fs asks for a directory once it has given up on the file. It may then open the file as empty, whatever it learns later.
+	if name, isDirectory := strings.CutSuffix(current.getName(), "/"); isDirectory && current.operation == headObject &&
+		current.caller.isS3fs() && t.isBlind(current.caller, name) {
+		t.recordFailure(lookup{current.caller, name, exactName}, true)
+	}
+	switch object := (lookup{current.caller, current.getName(), exactName}); {
+	case current.caller.isBotocore(): // It reports every failure to its user.
+	case current.operation == listObjects && !isAnswered:
+		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, false)
+	case current.operation == headObject && !isAnswered && current.caller.isS3fs():
+		t.recordFailure(object, false)
+	case current.operation == headObject && status == http.StatusOK:
+		t.recordSuccess(object)
+	}
+}
+
+func (t *failedListingTable) recordFailure(failure lookup, isFinal bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeExpired()
-	failure := failedListing{caller, prefix}
-	if t.usedAt == nil {
-		t.usedAt = map[failedListing]time.Time{}
-	} else if len(t.usedAt) >= maxFailedListingCount {
-		failure = failedListing{} // It covers every caller and name.
+	if t.failures == nil {
+		t.failures = map[lookup]failedLookup{}
+	} else if len(t.failures) >= maxFailedListingCount {
+		failure = lookup{}
 	}
-	t.usedAt[failure] = time.Now()
+	t.failures[failure] = failedLookup{time.Now(), time.Now(), isFinal || t.failures[failure].isFinal}
 }
 
-// recordSuccess follows the last page of a listing.
-func (t *failedListingTable) recordSuccess(caller callerID, prefix string, isRecursive bool) {
+// recordSuccess lets the caller overwrite the names that success covers, until it fails again.
+func (t *failedListingTable) recordSuccess(success lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.usedAt, func(failure failedListing, _ time.Time) bool {
-		return failure.caller == caller && (failure.prefix == prefix || isRecursive && strings.HasPrefix(failure.prefix, prefix))
-	})
+	if len(t.failures) == 0 {
+		return
+	}
+	if t.succeededAt == nil || len(t.succeededAt) >= maxLaterLookupCount {
+		t.succeededAt = map[lookup]time.Time{}
+	}
+	t.succeededAt[success] = time.Now()
 }
 
-// isBlind reports whether caller, which is about to write name, has failed to list a prefix of it. That restarts the idle timeout.
+// isBlind reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
 func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.removeExpired()
-	_, isBlind = t.usedAt[failedListing{}]
-	for failure := range t.usedAt {
-		if failure.caller == caller && strings.HasPrefix(name, failure.prefix) {
-			t.usedAt[failure], isBlind = time.Now(), true
+	if t.removeExpired(); len(t.failures) == 0 {
+		return false
+	}
+	succeededAt := t.findLatestSuccess(caller, name)
+	for failure, times := range t.failures {
+		if failure.coversName(caller, name) && (times.isFinal || !succeededAt.After(times.failedAt)) {
+			t.failures[failure], isBlind = failedLookup{times.failedAt, time.Now(), times.isFinal}, true
 		}
 	}
 	return isBlind
 }
 
+func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {
+	for size := range len(name) + 1 {
+		for _, depth := range []scopeDepth{allNames, directoryNames, exactName} {
+			if success := (lookup{caller, name[:size], depth}); success.coversName(caller, name) && t.succeededAt[success].After(latest) {
+				latest = t.succeededAt[success]
+			}
+		}
+	}
+	return latest
+}
+
 func (t *failedListingTable) removeExpired() {
-	maps.DeleteFunc(t.usedAt, func(_ failedListing, usedAt time.Time) bool { return time.Since(usedAt) > failedListingIdleTimeout })
+	maps.DeleteFunc(t.failures, func(_ lookup, times failedLookup) bool { return time.Since(times.usedAt) > failedListingIdleTimeout })
+	if len(t.failures) == 0 {
+		t.succeededAt = nil
+	}
 }

@@ -61,10 +61,11 @@ type backend struct {
 	spoolBytes *semaphore.Weighted
 	heldBytes  *semaphore.Weighted
 	// markerSuffix ends each marker that may continue a snapshot of this process.
-	markerSuffix   string
-	failedListings failedListingTable
-	downloads      downloadTable
-	descriptions   descriptionTable
+	markerSuffix     string
+	failedListings   failedListingTable
+	downloads        downloadTable
+	descriptions     descriptionTable
+	unverifiedStores unverifiedStoreTable
 	// forgetUpload makes gofakes3 discard its own record of an upload.
 	forgetUpload func(*staging.Upload)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -37,9 +38,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err := h.serveCall(response, request, current); err != nil {
 		response.writeError(current.convertError(err))
 	}
-	if current.operation == listObjects && response.status != http.StatusOK && response.status != http.StatusNotFound {
-		h.backend.failedListings.recordFailure(current.caller, joinName(current.bucket, current.query.Get("prefix")))
-	}
+	h.backend.failedListings.recordLookup(current, cmp.Or(response.status, http.StatusOK))
 	response.finishResponse()
 	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)
 }

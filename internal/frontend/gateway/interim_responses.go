@@ -3,7 +3,6 @@ package gateway
 import (
 	"maps"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -19,7 +18,7 @@ type interimSender struct {
 // startInterimResponses requires that the request's body has been read. Only botocore, on which the aws CLI
 // is built, gets any: it skips each, whereas other clients may limit their number.
 func (w *responseWriter) startInterimResponses() {
-	if w.interim != nil || !strings.Contains(w.call.caller.userAgent, "Boto") && !strings.HasPrefix(w.call.caller.userAgent, "aws-cli/") {
+	if w.interim != nil || !w.call.caller.isBotocore() {
 		return
 	}
 	sender := &interimSender{stop: make(chan struct{}), stopped: make(chan struct{}), header: w.Header().Clone()}

@@ -48,8 +48,8 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			result.NextMarker += b.markerSuffix
 		}
 		current.nextMarker = result.NextMarker
-	} else {
-		b.failedListings.recordSuccess(current.caller, joinName(bucket, prefix.Prefix), prefix.Delimiter == "")
+	} else if depth, isKnown := map[string]scopeDepth{"": allNames, "/": directoryNames}[prefix.Delimiter]; isKnown {
+		b.failedListings.recordSuccess(lookup{current.caller, joinName(bucket, prefix.Prefix), depth})
 	}
 	for _, entry := range page.Entries {
 		if entry.IsCommonPrefix() {

@@ -21,6 +21,9 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
+	if current.operation == headObject && b.unverifiedStores.takeStore(current.caller, &record.Info) && !client.IsLoss(record.Damage) {
+		record.Damage = client.CodeOK // The holder has confirmed its copy by the store.
+	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)
 	return current.checkRecord(key, &record)
@@ -29,6 +32,9 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 // checkRecord returns an object without contents, or the error of a read condition.
 func (c *call) checkRecord(key string, record *client.Record) (*gofakes3.Object, error) {
 	info := getPublishedInfo(record)
+	if c.caller.isBotocore() || c.caller.isS3fs() { // They compare no metadata, and may store it again by a copy.
+		info.Metadata = record.Metadata
+	}
 	object, code := describeObject(key, &info), c.readConditions.evaluate(record)
 	if c.operation == getObject || c.operation == headObject {
 		c.etag = info.GetETag()

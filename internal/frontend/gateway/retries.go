@@ -152,7 +152,9 @@ func (b *backend) resolveAttempts(ctx context.Context) (info client.Info, isAppl
 		return client.Info{}, false, nil
 	}
 	info, isApplied, err = b.client.ResolvePut(ctx, current.getName(), current.getToken())
-	current.mayBeApplied = isApplied || err != nil
+	if current.mayBeApplied = isApplied || err != nil; isApplied {
+		b.unverifiedStores.recordStore(current.caller, &info)
+	}
 	return info, isApplied, err
 }
 

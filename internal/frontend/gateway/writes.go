@@ -77,7 +77,9 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 	options.Token = current.getToken()
 	info, err = b.client.Put(ctx, name, spooled, options)
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
-	if errors.Is(err, client.ErrPreconditionFailed) {
+	if err == nil {
+		b.unverifiedStores.recordStore(current.caller, &info)
+	} else if errors.Is(err, client.ErrPreconditionFailed) {
 		err = b.explainConflict(ctx, name, err)
 	}
 	return info, err

@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"strings"
+)
+
+// callerID tells S3 clients apart as far as their requests allow, since all share one access key. The zero value stands for all.
+type callerID struct{ address, userAgent string }
+
+func getCallerID(request *http.Request) callerID {
+	const maxUserAgentSize = 256
+	address, _, _ := net.SplitHostPort(request.RemoteAddr)
+	userAgent := request.UserAgent()
+	return callerID{address: address, userAgent: strings.Clone(userAgent[:min(len(userAgent), maxUserAgentSize)])}
+}
+
+func (c callerID) isRclone() bool { return strings.HasPrefix(c.userAgent, "rclone/") }
+
+func (c callerID) isS3fs() bool { return strings.HasPrefix(c.userAgent, "s3fs/") }
+
+// isBotocore recognizes boto3 and the aws CLI.
+func (c callerID) isBotocore() bool {
+	return strings.Contains(c.userAgent, "Boto") || strings.HasPrefix(c.userAgent, "aws-cli/")
+}

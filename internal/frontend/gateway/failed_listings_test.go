@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"net/http"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table failedListingTable
+		rclone, s3fs, boto3 := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "s3fs/1"}, callerID{userAgent: "Boto3/1"}
+		recordCall := func(caller callerID, kind operation, key string, status int) {
+			time.Sleep(time.Second)
+			table.recordLookup(&call{caller: caller, operation: kind, bucket: "b", key: key, query: url.Values{}}, status)
+			time.Sleep(time.Second)
+		}
+		expectBlind := func(caller callerID, expected map[string]bool) {
+			t.Helper()
+			for name, isBlind := range expected {
+				if table.isBlind(caller, name) != isBlind {
+					t.Errorf("isBlind(%s, %s) is %t, expected %t", caller.userAgent, name, !isBlind, isBlind)
+				}
+			}
+		}
+		for _, caller := range []callerID{rclone, boto3} {
+			recordCall(caller, listObjects, "", http.StatusServiceUnavailable)
+		}
+		table.recordSuccess(lookup{rclone, "b/flat/", directoryNames})
+		table.recordSuccess(lookup{rclone, "b/deep/", allNames})
+		recordCall(rclone, headObject, "one", http.StatusOK)
+		expectBlind(rclone, map[string]bool{"b/key": true, "c/key": false, "b/flat/key": false, "b/flat/d/key": true, "b/deep/d/key": false, "b/one": false, "b/one2": true})
+		expectBlind(boto3, map[string]bool{"b/key": false})
+		recordCall(rclone, listObjects, "", http.StatusServiceUnavailable)
+		expectBlind(rclone, map[string]bool{"b/flat/key": true, "b/one": true})
+
+		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
+		expectBlind(s3fs, map[string]bool{"b/log": true, "b/log2": false})
+		recordCall(s3fs, headObject, "log", http.StatusOK)
+		expectBlind(s3fs, map[string]bool{"b/log": false})
+		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
+		recordCall(s3fs, headObject, "log/", http.StatusNotFound)
+		recordCall(s3fs, headObject, "log", http.StatusOK)
+		expectBlind(s3fs, map[string]bool{"b/log": true})
+		time.Sleep(failedListingIdleTimeout + time.Second)
+		expectBlind(rclone, map[string]bool{"b/key": false})
+	})
+}
