@@ -8,3 +8,4 @@
 - **Still open:** Beside an earlier release, an order that only the silent peers have becomes void. Such a release has one way to deny an administrator, and it voids every order that it does not list, so no command can have both.
 - **Cost:** One status request for each peer if three are away.
 - **Test:** `TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit`, `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit`.
+- **Regression:** Another tester showed that a bootstrap member that had never started counted as an earlier release, so a confirmed alert became void without `--force`. Such a record no longer counts: `TestUnstartedPeerIsNoEarlierRelease`.

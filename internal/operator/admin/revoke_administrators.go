@@ -68,8 +68,13 @@ func (a *Admin) countPeersWithoutSuspension(ctx context.Context, responsive, sil
 		if status, record := statuses[id], a.getPeerRecord(id); status != nil {
 			count += countIf(status.Time == 0)
 		} else {
-			count += countIf(!record.IsExpired() && !isUpgraded[record.SoftwareVersion])
+			count += countIf(mayRunEarlierRelease(record, isUpgraded))
 		}
 	}
 	return count
+}
+
+// mayRunEarlierRelease is false for the record that init creates, whose peer has never run.
+func mayRunEarlierRelease(record protocol.PeerRecord, isUpgraded map[string]bool) bool {
+	return record.SoftwareVersion != "" && !record.IsExpired() && !isUpgraded[record.SoftwareVersion]
 }
