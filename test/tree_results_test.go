@@ -1,10 +1,12 @@
 package test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"regexp"
@@ -13,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/client"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 	"custody/test/testdisk"
@@ -155,15 +158,33 @@ func TestImportRepairsADocumentThatVerifyHasJustReportedAsLost(t *testing.T) {
 			flipFileBit(t, stored.Path, stored.Offset+size-1000)
 			cluster.RunCommand("verify", "b").ExpectExitCode(1)
 			if restartsHolder {
-				cluster.WaitUntil("the holder has saved its suspicion", func(context.Context) error {
-					_, err := os.Stat(filepath.Join(holder.DataDirectory, "damage"))
-					return err
-				})
 				cluster.RestartPeer(holder)
 			}
 			expectTreeSummary(t, cluster.RunCommand("import", source, "b", "--json"), 0, treeSummary{CopiedCount: 1})
 		})
 	}
+}
+
+func TestHolderSavesDamageBeforeItTellsAReader(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	const size = 1 << 20
+	cluster.PutDocuments(testcluster.Documents{"b/scan": make([]byte, size)})
+	holder := cluster.GetHolder("b/scan")
+	stored := listPeerCopies(t, holder)[0]
+	flipFileBit(t, stored.Path, stored.Offset+size-1000)
+	tracer := exec.CommandContext(t.Context(), findTool(t, "strace"),
+		"-f", "-o", os.DevNull, "-p", fmt.Sprint(holder.GetProcessID()), "-e", "trace=/^rename", "-e", "inject=/^rename:delay_enter=2s")
+	notices := testassert.RequireValue(tracer.StderrPipe())
+	testassert.RequireNoError(t, tracer.Start())
+	defer func() { _, _ = tracer.Process.Signal(os.Interrupt), tracer.Wait() }()
+	if notice, _ := bufio.NewReader(notices).ReadString('\n'); !strings.Contains(notice, "attached") {
+		testassert.SkipOutsideCI(t, "strace cannot attach to the holder: %s", notice)
+	}
+	_, readErr := testcluster.ReadDocument(t.Context(), cluster.Client, "b/scan", client.GetOptions{ViaPeer: holder.ID})
+	_, err := os.Stat(filepath.Join(holder.DataDirectory, "damage"))
+	testassert.RequireNoError(t, err)
+	testassert.RequireCode(t, readErr, client.CodeCorrupt)
 }
 
 func TestVerifyCountsANameThatNoFileCanHaveAsExtra(t *testing.T) {

@@ -94,12 +94,22 @@ func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer, fl
 		isAnswered, err := stream.ServeRead(exchange, answer.Header, func(destination io.Writer) error {
 			writer.destination = destination
 			return p.readPacer.paceBody(ref.Object, writer, func(paced io.Writer) error {
-				return p.disk.store.CopyRange(paced, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
+				err := p.disk.store.CopyRange(paced, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
+				p.saveDamage(ref, protocol.GetCode(err))
+				return err
 			})
 		})
 		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered, ByteCount: writer.byteCount}
 	}
 	return delivery
+}
+
+// saveDamage returns once the damage that a read has found is durable, so that a restart cannot hide what the reader is told.
+func (p *Peer) saveDamage(ref protocol.CopyRef, code protocol.Code) {
+	if code == protocol.CodeMissing || code == protocol.CodeCorrupt {
+		p.host.Run(func() { p.node.Holder.ReportDamage(p.getGroup(ref.Object), code, []protocol.CopyRef{ref}) })
+		_ = p.disk.saveDamageRecord() // The maintenance repeats and logs a failed write.
+	}
 }
 
 func (c readConnection) flushOutput() {
