@@ -25,6 +25,8 @@ The last column is the build `71a83a0`.
 | `copy` or `move --ignore-existing` | No change | **No repair** | **No repair** |
 | `copy --update` of older files, also with `--use-server-modtime` | No change | No change | Stores the older file with that flag |
 | `sync`, `sync --inplace`, `move` from the archive | Fails, keeps both | Fails, keeps both | Fails, keeps both |
+| `sync --backup-dir` to the archive | Fails, keeps both | Fails, keeps both | Not run |
+| `sync --backup-dir` from the archive | Fails, and the file is in that directory | The same | Not run |
 | `sync --max-age 1d --use-server-modtime` from the archive | Fails, keeps both | Fails, keeps both | **Deletes the only copy** |
 | `dedupe --by-hash`, `delete --min-age 365d --use-server-modtime` | No change | No change | Deletes the records |
 | `delete --min-age 365d` | No change | No change | No change |
@@ -33,7 +35,7 @@ The last column is the build `71a83a0`.
 | `aws s3 mv` to the archive | Stores again | Repairs | Repairs |
 | `aws s3 mv` from the archive | Fails, keeps it | Fails, keeps it | Fails, keeps it |
 
-With one group below its majority, and the gateway's `--timeout 2s`, all 30 commands exited with 1 and destroyed nothing. `aws s3 mv` moved the 20 files of the other groups.
+With one group below its majority, and the gateway's `--timeout 2s`, all 33 commands failed and destroyed nothing. `aws s3 mv` moved the files of the other groups.
 
 ## What no placeholder can prevent
 

@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -240,15 +239,18 @@ func TestKnownIssueBoto3KeepsTheTailOfABrokenDownload(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestKnownIssueGatewayRestartForgetsAFailedListing(t *testing.T) {
+func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
 	t.Parallel()
 	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	gateway.storeObject(t, "/bucket/key", "hello")
 	gateway.sendRequest(http.MethodGet, "/bucket?max-keys=-1", "", rcloneUserAgent).expectResult(t, http.StatusBadRequest, "InvalidArgument")
-	gateway.kill()
-	var violation error
-	if startGateway(t, cluster.GetClientProfilePath()).repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).status == http.StatusOK {
-		violation = errors.New("a client whose listing has failed overwrote a document")
+	gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.listPage(t, "/bucket", rcloneUserAgent)
+	for cause, target := range map[string]*s3Gateway{"the listing of another process": gateway, "a restart": startGateway(t, cluster.GetClientProfilePath())} {
+		var violation error
+		if target.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).status == http.StatusOK {
+			violation = fmt.Errorf("after %s, a client whose listing has failed overwrote a document", cause)
+		}
+		testassert.ExpectKnownIssue(t, violation)
 	}
-	testassert.ExpectKnownIssue(t, violation)
 }
