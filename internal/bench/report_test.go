@@ -54,9 +54,6 @@ func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if percent := NewReport(merged).Run.Reads.AnsweredWhereUpPercent; percent != 90 {
-		t.Errorf("without faults, %g%% are answered where all is up, expected 90%%", percent)
-	}
 	merged.ExpectsFaults = true
 	report := NewReport(merged)
 	for name, values := range map[string][2]float64{
@@ -68,7 +65,7 @@ func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 		"CPU per peer":      {report.Run.PeerCorePercent, 2},
 		"fullest peer":      {report.Run.FullestOverMean, 1.3},
 		"answered":          {report.Run.Reads.AnsweredPercent, 90},
-		"answered where up": {report.Run.Reads.AnsweredWhereUpPercent, 100},
+		"with live holders": {report.Run.Reads.AnsweredWithoutDeadHoldersPercent, 90},
 		"read p50":          {report.Run.Reads.P50, 1},
 		"read p99":          {report.Run.Reads.P99, 100},
 		"relative range":    {report.Ranges[0].Seconds, 10},

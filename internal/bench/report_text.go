@@ -111,8 +111,8 @@ func (t textReport) printOperations(name string, s *OperationSummary) {
 	if len(s.Counts) == 0 {
 		return
 	}
-	t.printRow("  "+name, "%.0f/s, %.3f%% answered, %.3f%% without dead holders, %.3f%% where holder and majority are up (%s)",
-		s.AnsweredRate, s.AnsweredPercent, s.AnsweredWithoutDeadHoldersPercent, s.AnsweredWhereUpPercent, formatMap(s.Counts))
+	t.printRow("  "+name, "%.0f/s, %.3f%% answered, %.3f%% without dead holders (%s)",
+		s.AnsweredRate, s.AnsweredPercent, s.AnsweredWithoutDeadHoldersPercent, formatMap(s.Counts))
 	t.printRow("    latency", "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms", s.P50, s.P99, s.P999, s.Max)
 }
 

@@ -99,7 +99,7 @@ func (s *scenario) measureStage(name string, stage func() error) error {
 		return err
 	}
 	s.addFigure(name+"_seconds", end.Sub(start).Seconds())
-	if reads := summarizeOperations(s.windowReads.takeOperations(), end.Sub(start).Seconds(), s.ExpectsFaults); len(reads.Counts) > 0 {
+	if reads := summarizeOperations(s.windowReads.takeOperations(), end.Sub(start).Seconds()); len(reads.Counts) > 0 {
 		s.addFigure(name+"_read_p99_milliseconds", reads.P99)
 		s.addFigure(name+"_reads_answered_percent", reads.AnsweredPercent)
 	}

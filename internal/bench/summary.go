@@ -64,19 +64,15 @@ type OperationSummary struct {
 	AnsweredPercent float64            `json:"answered_percent"`
 	// AnsweredWithoutDeadHoldersPercent disregards only Operations.DeadHolderCount.
 	AnsweredWithoutDeadHoldersPercent float64 `json:"answered_without_dead_holders_percent"`
-	// AnsweredWhereUpPercent disregards refusals for an unreachable holder or a missing majority,
-	// but only in a run that expects faults: overload causes the same refusals.
-	AnsweredWhereUpPercent float64 `json:"answered_where_up_percent"`
-	P50                    float64 `json:"p50_milliseconds"`
-	P99                    float64 `json:"p99_milliseconds"`
-	P999                   float64 `json:"p999_milliseconds"`
-	Max                    float64 `json:"max_milliseconds"`
+	P50                               float64 `json:"p50_milliseconds"`
+	P99                               float64 `json:"p99_milliseconds"`
+	P999                              float64 `json:"p999_milliseconds"`
+	Max                               float64 `json:"max_milliseconds"`
 }
 
 // summarizeIntervals computes the figures of intervals, which must not be empty.
 func summarizeIntervals(name string, intervals []Interval, result *Result) Summary {
 	summary := Summary{Name: name, Start: intervals[0].Start, Series: map[SeriesName]OperationSummary{}}
-	expectsFaults := result.ExpectsFaults
 	var flows Flows
 	var levelSum Levels
 	for index := range intervals {
@@ -87,10 +83,10 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 		summary.recordMaxima(interval)
 	}
 	summary.recordFlows(&flows)
-	summary.Reads = summarizeOperations(&flows.Reads, summary.Seconds, expectsFaults)
-	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds, expectsFaults)
+	summary.Reads = summarizeOperations(&flows.Reads, summary.Seconds)
+	summary.Writes = summarizeOperations(&flows.Writes, summary.Seconds)
 	for name, operations := range flows.Series {
-		summary.Series[name] = summarizeOperations(operations, summary.Seconds, expectsFaults)
+		summary.Series[name] = summarizeOperations(operations, summary.Seconds)
 	}
 	if result.Links != nil {
 		summary.Links = result.Links.summarizeFlows(&flows, &summary)
@@ -139,17 +135,13 @@ func (s *Summary) recordFlows(flows *Flows) {
 	s.ElectionCount, s.ReplacementCount, s.PeerRestartCount = flows.ElectionCount, flows.ReplacementCount, flows.PeerRestartCount
 }
 
-func summarizeOperations(operations *Operations, seconds float64, expectsFaults bool) OperationSummary {
+func summarizeOperations(operations *Operations, seconds float64) OperationSummary {
 	counts, total := operations.Counts, operations.getTotal()
-	answered, answerable := counts[VerdictAnswered], total
-	if expectsFaults {
-		answerable -= counts[VerdictHolderUnreachable] + counts[VerdictNoMajority]
-	}
+	answered := counts[VerdictAnswered]
 	return OperationSummary{
 		Counts:                            counts,
 		AnsweredRate:                      computeRatio(answered, seconds),
 		AnsweredPercent:                   100 * computeRatio(answered, total),
-		AnsweredWhereUpPercent:            100 * computeRatio(answered, answerable),
 		AnsweredWithoutDeadHoldersPercent: 100 * computeRatio(answered, total-operations.DeadHolderCount),
 		P50:                               getMilliseconds(&operations.Latency, 0.5),
 		P99:                               getMilliseconds(&operations.Latency, 0.99),

@@ -62,22 +62,59 @@ func (v *violationList) addIf(isViolated bool, format string, arguments ...any) 
 	}
 }
 
-// checkCurrentCopiesExist accepts a missing or corrupt copy only if the checker destroyed it, or made its reads fail.
+// checkCurrentCopiesExist accepts a missing or corrupt copy only if the checker destroyed it, or made its reads fail,
+// and no earlier answer has shown a later copy as current.
 func checkCurrentCopiesExist(history *record) []string {
 	var violations violationList
-	lost, lostObjects := history.getLostCopies(), map[client.ObjectID]bool{}
-	for found := range lost {
-		lostObjects[found.Object] = true
+	lost, observed, lostByObject := history.getLostCopies(), collectObservedCopies(history), map[client.ObjectID][]lostCopy{}
+	for _, found := range history.LostCopies {
+		lostByObject[found.Object] = append(lostByObject[found.Object], found)
 	}
 	for _, result := range history.Probes {
 		violations.addIf(!result.IsOnDisk && !lost[result.Current], "%s the current copy %v was not on its disk", result.formatBounds(), result.Current)
 	}
 	for _, call := range history.Operations {
-		if call.Code == client.CodeCorrupt.String() || call.Code == client.CodeMissing.String() && !lostObjects[call.Object] {
-			violations.addIf(!isExplainedByDamage(history, call), "%s", call.describeCall())
+		isAffected := func(found lostCopy) bool {
+			return call.End >= found.LostAt && observed.mayBeCurrent(found.diskCopy, call)
+		}
+		if call.Code == client.CodeCorrupt.String() || call.Code == client.CodeMissing.String() && !slices.ContainsFunc(lostByObject[call.Object], isAffected) {
+			violations.addIf(!isExplainedByDamage(history, observed, call), "%s", call.describeCall())
 		}
 	}
 	return violations
+}
+
+// observedCopy is a copy that an answer showed as current. A put and a get show no transfer.
+type observedCopy struct {
+	answeredAt time.Duration
+	version    client.Version
+	transfer   client.TransferID
+}
+
+type observedCopies map[client.ObjectID][]observedCopy
+
+func collectObservedCopies(history *record) observedCopies {
+	observed := observedCopies{}
+	for index := range history.Operations {
+		if call := &history.Operations[index]; call.Custody != nil {
+			observed[call.Custody.Object] = append(observed[call.Custody.Object], observedCopy{call.End, call.Version, call.Custody.Transfer})
+		} else if call.Outcome == outcomeOK {
+			observed[call.Object] = append(observed[call.Object], observedCopy{call.End, call.Version, 0})
+		}
+	}
+	for _, final := range history.FinalStates {
+		for _, found := range final.Records {
+			observed[found.Object] = append(observed[found.Object], observedCopy{final.ScannedAt, found.Version, found.Transfer})
+		}
+	}
+	return observed
+}
+
+// mayBeCurrent reports whether found is a copy of the object of call, and no answer before call has shown a later one.
+func (o observedCopies) mayBeCurrent(found diskCopy, call operation) bool {
+	return found.Object == call.Object && !slices.ContainsFunc(o[found.Object], func(other observedCopy) bool {
+		return other.answeredAt < call.Start && (other.version > found.Version || other.version == found.Version && other.transfer > found.Transfer)
+	})
 }
 
 // checkUniqueHolders requires that all observers agree on the holder of each epoch, and that an epoch never decreases.
@@ -135,18 +172,39 @@ func checkFormerHolders(history *record) []string {
 }
 
 func checkSingleCopies(history *record, final *finalState) []string {
+	violations := checkScannedCopies(history, &final.diskScan)
+	if final.BeforeDiscard != nil {
+		violations = append(violations, checkScannedCopies(history, final.BeforeDiscard)...)
+	}
+	return violations
+}
+
+// checkScannedCopies accepts a copy that is not current only if its version is listed as kept.
+// Only a handoff can decide between two copies of that version, so it accepts both.
+func checkScannedCopies(history *record, scan *diskScan) []string {
 	var violations violationList
 	lost, counts := history.getLostCopies(), map[diskCopy]int{}
-	for _, found := range final.Copies {
+	for _, found := range scan.Copies {
 		counts[found]++
 	}
-	for _, found := range final.Records {
+	for _, found := range scan.Records {
 		current := found.getCopy()
 		violations.addIf(counts[current] == 0 && !lost[current], "the copy %v of %s is not on its disk", current, found.Name)
 		counts[current]--
 	}
+	isKept, spares := map[string]bool{}, map[keptCopy]bool{}
+	for _, kept := range scan.KeptCopies {
+		isKept[kept.ID] = true
+	}
 	for spare, count := range counts {
-		violations.addIf(count > 0, "the copy %v is a duplicate", spare)
+		if count > 0 {
+			id := fmt.Sprintf("%s.%d", spare.Object, spare.Version)
+			spares[keptCopy{id, spare.Peer}] = true
+			violations.addIf(count > 1 || !isKept[id], "the copy %v is a duplicate", spare)
+		}
+	}
+	for _, kept := range scan.KeptCopies {
+		violations.addIf(!spares[kept], "the kept copy %v is not on its disk", kept)
 	}
 	return violations
 }
@@ -219,7 +277,7 @@ func checkEvacuations(history *record) []string {
 		violations.addIf(entry.CopyCount > 0 || entry.CustodyLogSize > 0,
 			"%s, but the disk has %d copies and %d bytes of custody log", subject, entry.CopyCount, entry.CustodyLogSize)
 		for _, object := range entry.ListedObjects {
-			isLost := slices.ContainsFunc(history.LostCopies, func(lost diskCopy) bool { return lost.Peer == entry.Peer && lost.Object == object })
+			isLost := slices.ContainsFunc(history.LostCopies, func(lost lostCopy) bool { return lost.Peer == entry.Peer && lost.Object == object })
 			violations.addIf(!isLost, "%s and listed object %s, which it did not lose", subject, object)
 		}
 	}
@@ -245,18 +303,22 @@ type holdDuration struct {
 	interval
 	object client.ObjectID
 	holder client.PeerID
+	group  client.GroupID
 }
 
 // listHoldDurations returns the periods between consecutive epochs, and those that were still open at the last listing.
 func listHoldDurations(history *record) (holdDurations []holdDuration) {
 	previous := map[client.ObjectID]epochEvent{}
-	held := map[client.ObjectID]time.Time{}
+	held, groups := map[client.ObjectID]time.Time{}, map[client.ObjectID]client.GroupID{}
+	for index := range history.Operations {
+		groups[history.Operations[index].Object] = history.Operations[index].Group
+	}
 	for _, event := range history.Events {
 		last, isKnown := previous[event.Object]
 		isConsecutive := isKnown && event.Epoch == last.Epoch+1
 		if isConsecutive {
 			period := interval{held[event.Object].Sub(history.Origin), event.CommittedAt.Sub(history.Origin)}
-			holdDurations = append(holdDurations, holdDuration{period, event.Object, last.Holder})
+			holdDurations = append(holdDurations, holdDuration{period, event.Object, last.Holder, groups[event.Object]})
 		}
 		if previous[event.Object] = event; !isConsecutive || event.Holder != last.Holder {
 			held[event.Object] = event.CommittedAt
@@ -266,7 +328,8 @@ func listHoldDurations(history *record) (holdDurations []holdDuration) {
 	for _, final := range history.FinalStates {
 		for _, found := range final.Rotated {
 			if !lost[found.getCopy()] {
-				holdDurations = append(holdDurations, holdDuration{interval{found.HeldSince.Sub(history.Origin), final.RotatedAt}, found.Object, found.Holder})
+				period := interval{found.HeldSince.Sub(history.Origin), final.RotatedAt}
+				holdDurations = append(holdDurations, holdDuration{period, found.Object, found.Holder, groups[found.Object]})
 			}
 		}
 	}
@@ -277,7 +340,8 @@ func listHoldDurations(history *record) (holdDurations []holdDuration) {
 func measureUndisturbedTime(held holdDuration, faultsByStart []injectedFault) (longest time.Duration) {
 	start := held.Start
 	for _, entry := range faultsByStart {
-		if entry.overlapsWith(held.interval) && (entry.IsWidespread || len(entry.Peers) > witnessCount/2 || slices.Contains(entry.Peers, held.holder)) {
+		if entry.overlapsWith(held.interval) && !slices.Contains(entry.Undisturbed, groupHolder{held.group, held.holder}) &&
+			(entry.IsWidespread || len(entry.Peers) > witnessCount/2 || slices.Contains(entry.Peers, held.holder)) {
 			longest, start = max(longest, entry.Start-start), max(start, entry.End)
 		}
 	}

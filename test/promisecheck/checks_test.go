@@ -109,15 +109,16 @@ func newValidRecord() *record {
 			{interval: interval{110, 130}, Group: 1, ExitCode: 4, Generation: 1},
 			{interval: interval{210, 220}, Group: 1, Generation: 1, IsOpen: true},
 		},
-		LostCopies: []diskCopy{lost.getCopy()},
+		LostCopies: []lostCopy{{lost.getCopy(), 20}},
 		Operations: arrangeCalls(
 			newCall(kindPut, outcomeOK, "a", 1), newCall(kindStat, outcomeOK, "a", 1), newCall(kindList, outcomeOK, "a", 1),
 			newCall(kindGet, outcomeOK, "a", 1), newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeRefused, "", 0)),
 	}
 	for range 2 {
 		history.FinalStates = append(history.FinalStates, &finalState{
-			RotatedAt: 100 * time.Second, Rotated: []custodyRecord{intact, lost}, Records: []custodyRecord{intact, lost},
-			Copies: []diskCopy{intact.getCopy()}, StrandedNames: []string{"lost"}, AuditExitCode: 1,
+			RotatedAt: 100 * time.Second, Rotated: []custodyRecord{intact, lost}, AuditExitCode: 1,
+			diskScan:      diskScan{ScannedAt: 101 * time.Second, Records: []custodyRecord{intact, lost}, Copies: []diskCopy{intact.getCopy()}, StrandedNames: []string{"lost"}},
+			BeforeDiscard: &diskScan{Copies: []diskCopy{{4, intact.Object, 7, 7}}, KeptCopies: []keptCopy{{intact.Object.String() + ".7", 4}}},
 			Reads: []operation{
 				{Kind: kindGet, Name: "intact", Outcome: outcomeOK, Version: 1},
 				{Kind: kindGet, Name: "lost", Outcome: outcomeRefused, Code: "missing"},
@@ -164,8 +165,11 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.FinalStates[1].Copies = nil },
 			func(r *record) { r.FinalStates[1].Copies = append(r.FinalStates[1].Copies, r.FinalStates[1].Copies[0]) },
 			func(r *record) {
-				r.FinalStates[1].Copies = append(r.FinalStates[1].Copies, diskCopy{1, client.ObjectID{1}, 10})
+				r.FinalStates[1].Copies = append(r.FinalStates[1].Copies, diskCopy{1, client.ObjectID{1}, 10, 1})
 			},
+			func(r *record) { r.FinalStates[1].BeforeDiscard.KeptCopies = nil },
+			func(r *record) { r.FinalStates[1].BeforeDiscard.KeptCopies[0].Holder++ },
+			func(r *record) { r.FinalStates[1].BeforeDiscard.Copies[0].Version++ },
 		},
 		"P3 every object is readable at the end": {
 			func(r *record) { r.FinalStates[1].Reads[0].Outcome = outcomeRefused },
@@ -178,6 +182,7 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 		"P5 rotation": {
 			func(r *record) { r.Faults[0].End = 29 * time.Second },
 			func(r *record) { r.Faults[0].Peers[0] = 4 },
+			func(r *record) { r.Faults[0].IsWidespread, r.Faults[0].Undisturbed = true, []groupHolder{{0, 1}} },
 			func(r *record) { r.FinalStates[1].RotatedAt = 161 * time.Second },
 			func(r *record) { r.FinalStates[1].Rotated = nil },
 		},
@@ -228,7 +233,7 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 				r.Operations, r.Discards = arrangeCalls(newCall(kindGet, outcomeOK, "a", 2), overwrite), []discard{newDiscard(1)}
 			},
 		},
-		"only the group's answer wipes": {func(r *record) { r.Damages[0].WipedCopies = r.LostCopies }},
+		"only the group's answer wipes": {func(r *record) { r.Damages[0].WipedCopies = make([]diskCopy, 1) }},
 		"the last intact copy is rescued": {
 			func(r *record) { r.Rescues[0].IsDamageRecorded = false },
 			func(r *record) { r.Rescues[0].LastRead.Outcome = outcomeRefused },
@@ -329,15 +334,16 @@ func TestBlockedGroupCountsAsOpenOnlyAfterAPutWithinTheGracePeriod(t *testing.T)
 		generation uint64
 		isOpen     bool
 	}{
-		"put within the period": {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, true},
-		"closed generation":     {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 1, false},
-		"earlier put":           {operation{interval: interval{5, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
-		"later put":             {operation{interval: interval{20, 80}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
-		"refused put":           {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeRefused}, 0, false},
+		"put within the period":  {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, true},
+		"put before the rebuild": {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK, Group: 1}, 0, false},
+		"closed generation":      {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeOK}, 1, false},
+		"earlier put":            {operation{interval: interval{5, 30}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
+		"later put":              {operation{interval: interval{20, 80}, Kind: kindPut, Outcome: outcomeOK}, 0, false},
+		"refused put":            {operation{interval: interval{20, 30}, Kind: kindPut, Outcome: outcomeRefused}, 0, false},
 	} {
 		history := &record{Operations: []operation{testCase.call}}
-		run := massRecoveryRun{exitCode: 4, Groups: []groupRecovery{{Generation: testCase.generation}}}
-		if actual := run.isEveryGroupOpen(history.findWrittenGroups(interval{10, 70})); actual != testCase.isOpen {
+		run := massRecoveryRun{exitCode: 4, Groups: []groupRecovery{{Group: testCase.call.Group, Generation: testCase.generation}}}
+		if actual := run.isEveryGroupOpen(history.findWrittenGroups(interval{10, 70}, map[client.GroupID]uint64{1: 1})); actual != testCase.isOpen {
 			t.Errorf("%s: isEveryGroupOpen is %t, expected %t", name, actual, testCase.isOpen)
 		}
 	}
@@ -359,8 +365,67 @@ func TestInjectedReadErrorExplainsOnlyRefusalsOfItsFileAndInterval(t *testing.T)
 		{operation{interval: interval{11, 12}, Error: "read /2/objects: input/output error"}, false},
 		{operation{interval: interval{11, 12}, Error: "read /1/objects: bad file descriptor"}, false},
 	} {
-		if actual := isExplainedByDamage(history, testCase.call); actual != testCase.expected {
+		if actual := isExplainedByDamage(history, nil, testCase.call); actual != testCase.expected {
 			t.Errorf("isExplainedByDamage(%s) = %t, expected %t", testCase.call.describeCall(), actual, testCase.expected)
+		}
+	}
+}
+
+func TestDestroyedCopyExplainsRefusalsOnlyUntilALaterCopyIsObserved(t *testing.T) {
+	destroyed := diskCopy{Transfer: 5, Version: 2}
+	for _, code := range []string{"missing", "corrupt"} {
+		for name, testCase := range map[string]struct {
+			earlier     operation
+			destroyedAt time.Duration
+			isExplained bool
+		}{
+			"same copy":       {operation{Outcome: outcomeOK, Version: 2, Custody: &custodyRecord{Transfer: 5}}, 0, true},
+			"later transfer":  {operation{Outcome: outcomeOK, Version: 2, Custody: &custodyRecord{Transfer: 6}}, 0, false},
+			"later version":   {newCall(kindPut, outcomeOK, "a", 7), 0, false},
+			"concurrent put":  {operation{interval: interval{1, 12}, Kind: kindPut, Outcome: outcomeOK, Version: 7}, 0, true},
+			"destroyed later": {newCall(kindPut, outcomeOK, "a", 2), 100, false},
+		} {
+			history := &record{Operations: arrangeCalls(testCase.earlier, operation{Kind: kindGet, Outcome: outcomeRefused, Code: code})}
+			if code == "missing" {
+				history.addLostCopies(testCase.destroyedAt, destroyed)
+			} else {
+				history.Damages = []diskDamage{{interval: interval{Start: testCase.destroyedAt}, UnreadableCopies: []diskCopy{destroyed}}}
+			}
+			if violations := checkCurrentCopiesExist(history); (len(violations) == 0) != testCase.isExplained {
+				t.Errorf("%s, code %s: violations are %q, expected explained=%t", name, code, violations, testCase.isExplained)
+			}
+		}
+	}
+}
+
+func TestLostWritesExplainOnlyALastDeleteOrRefusal(t *testing.T) {
+	putA, getA := newCall(kindPut, outcomeOK, "a", 1), newCall(kindGet, outcomeOK, "a", 1)
+	putB, getB := newCall(kindPut, outcomeOK, "b", 2), newCall(kindGet, outcomeOK, "b", 2)
+	refusedC, getC := newCall(kindPut, outcomeRefused, "c", 0), newCall(kindGet, outcomeOK, "c", 3)
+	remove, notFound := newCall(kindDelete, outcomeOK, "", 0), newCall(kindGet, outcomeNotFound, "", 0)
+	// The third and fourth call are the last writes.
+	for name, testCase := range map[string]struct {
+		isExplained bool
+		calls       []operation
+	}{
+		"undone delete":               {true, []operation{putA, getA, remove, notFound, getA, putB, getB}},
+		"served refusal":              {true, []operation{putA, getA, refusedC, getA, getC}},
+		"undone overwrite":            {false, []operation{putA, getA, putB, getB, getA}},
+		"lost document":               {false, []operation{putA, getA, refusedC, getA, notFound}},
+		"earlier delete":              {false, []operation{putA, remove, notFound, notFound, getA}},
+		"earlier refusal":             {false, []operation{putA, refusedC, getA, getA, getC}},
+		"put after the delete":        {false, []operation{putA, getA, remove, putB, getA}},
+		"put after the refusal":       {false, []operation{putA, getA, refusedC, putB, getC}},
+		"stale read before the loss":  {false, []operation{putA, getA, remove, getA, getA}},
+		"delete undone after a read":  {false, []operation{putA, getA, remove, notFound, notFound, getA}},
+		"refusal served after a read": {false, []operation{putA, getA, refusedC, getA, getA, getC}},
+	} {
+		for _, generation := range []uint64{0, 1} {
+			history := &record{Operations: arrangeCalls(testCase.calls...), Loss: groupLoss{LastWrites: interval{20, 40}}, RecoveryRuns: []recoveryRun{{Generation: generation}}}
+			violations, undoneNames := judgeHistories(history)
+			if expected := testCase.isExplained && generation > 0; len(violations)+len(undoneNames) != 1 || (len(undoneNames) == 1) != expected {
+				t.Errorf("%s, generation %d: violations are %q and undone names %q, expected explained=%t", name, generation, violations, undoneNames, expected)
+			}
 		}
 	}
 }

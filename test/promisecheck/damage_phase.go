@@ -54,7 +54,7 @@ func (e *experiment) finishPhase(ctx context.Context, kind string, start time.Du
 	}
 	appendTo(e.history, &e.history.Faults, injectedFault{interval: interval{start, e.history.getNow()}, Kind: kind, IsWidespread: true})
 	e.printProgress("the fault %q is reverted", kind)
-	return e.collectFinalState(ctx, stopLoad)
+	return e.collectFinalState(ctx, stopLoad, e.history.MassLoss.Closed.Start, e.history.MassLoss.RebuiltGroups)
 }
 
 // newScriptedFault returns a fault outside the random schedule.
@@ -108,7 +108,7 @@ func (f *fault) discardDamagedCopies(ctx context.Context) error {
 			return err
 		}
 		f.recordDamage(entry)
-		appendTo(f.history, &f.history.LostCopies, entry.UnreadableCopies...)
+		f.history.addLostCopies(entry.Start, entry.UnreadableCopies...)
 		for _, lost := range entry.UnreadableCopies {
 			lostObjects[lost.Object] = true
 		}
@@ -212,7 +212,7 @@ func (e *experiment) flipCopyBit(ctx context.Context, target diskCopy) error {
 			e.recordDamage(diskDamage{
 				interval: interval{Start: e.history.getNow()}, damageSpec: damageSpec{damageBitFlip, objectsFile}, Peer: holder.ID, UnreadableCopies: []diskCopy{target},
 			})
-			appendTo(e.history, &e.history.LostCopies, target)
+			e.history.addLostCopies(e.history.getNow(), target)
 			err = errors.Join(err, xorFileBytes(found.Path, found.Offset, []byte{1}))
 		}
 	}

@@ -222,8 +222,9 @@ func checkUnansweredWipes(history *record) []string {
 }
 
 // isExplainedByDamage reports whether a damaged disk may have caused a refusal with the code corrupt or missing.
-func isExplainedByDamage(history *record, call operation) bool {
+func isExplainedByDamage(history *record, observed observedCopies, call operation) bool {
 	hasObject := func(found diskCopy) bool { return found.Object == call.Object }
+	mayBeCurrent := func(found diskCopy) bool { return observed.mayBeCurrent(found, call) }
 	hasHeldObject := func(entry diskDamage) bool {
 		return slices.ContainsFunc(entry.InitialCopies, hasObject) || strings.Contains(call.Error, entry.Peer.String()) ||
 			strings.Contains(call.Error, "read "+entry.Path+": "+syscall.EIO.Error()) ||
@@ -231,7 +232,7 @@ func isExplainedByDamage(history *record, call operation) bool {
 	}
 	return slices.ContainsFunc(history.Damages, func(entry diskDamage) bool {
 		failsReads := (entry.Kind == damageReadError || entry.Kind == damageBadRead) && (entry.File == labelsFile || entry.File == objectsFile)
-		return call.End >= entry.Start && (slices.ContainsFunc(entry.UnreadableCopies, hasObject) ||
-			failsReads && (call.Start <= entry.End && hasHeldObject(entry) || slices.ContainsFunc(entry.ExposedCopies, hasObject)))
+		return call.End >= entry.Start && (slices.ContainsFunc(entry.UnreadableCopies, mayBeCurrent) ||
+			failsReads && (call.Start <= entry.End && hasHeldObject(entry) || slices.ContainsFunc(entry.ExposedCopies, mayBeCurrent)))
 	})
 }

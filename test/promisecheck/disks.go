@@ -39,17 +39,13 @@ func (e *experiment) listCopies(ctx context.Context, peer *testbed.Peer) ([]disk
 func (e *experiment) damageDisk(ctx context.Context, peer *testbed.Peer, damage func() error) error {
 	peer.Kill()
 	defer e.lockDisk(peer)()
+	lostAt := e.history.getNow()
 	before, err := e.listCopies(ctx, peer)
 	if err = errors.Join(err, damage()); err != nil {
 		return err
 	}
 	after, err := e.listCopies(ctx, peer)
-	remaining := collectSet(after)
-	for _, found := range before {
-		if !remaining[found] {
-			appendTo(e.history, &e.history.LostCopies, found)
-		}
-	}
+	e.history.addLostCopies(lostAt, subtractCopies(before, after)...)
 	return err
 }
 

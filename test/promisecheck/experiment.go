@@ -63,7 +63,7 @@ func (o options) getHangTimeout() time.Duration {
 func runExperiment(ctx context.Context, settings options, directory string, output io.Writer) (*record, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	hangTimer := time.AfterFunc(settings.faultDuration+settings.getHangTimeout(), func() { cancel(context.DeadlineExceeded) })
+	hangTimer := time.AfterFunc(settings.splitDuration+settings.faultDuration+settings.getHangTimeout(), func() { cancel(context.DeadlineExceeded) })
 	defer hangTimer.Stop()
 	e := &experiment{
 		options: settings, directory: directory, output: output,
@@ -183,6 +183,11 @@ func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) err
 	}
 	stopLoad := e.startLoad(ctx, workers)
 	defer stopLoad()
+	if err := e.cutLeaderOneWay(ctx, connection.GetGroup(e.names.hot[0])); err != nil {
+		return errors.Join(err, stopS3Clients())
+	}
+	e.runLongSplit(ctx)
+	e.printProgress("the long split is healed")
 	period, endPeriod := context.WithTimeout(ctx, e.faultDuration)
 	defer endPeriod()
 	var hotGroups []client.GroupID
@@ -195,7 +200,7 @@ func (e *experiment) runRandomFaults(ctx context.Context, workers []*worker) err
 		return err
 	}
 	e.printProgress("every fault is reverted")
-	return e.collectFinalState(ctx, stopLoad)
+	return e.collectFinalState(ctx, stopLoad, 0, nil)
 }
 
 // startLoad gives each worker its role.
@@ -302,9 +307,9 @@ func (e *experiment) waitForRotation(ctx context.Context, final *finalState) {
 	}
 }
 
-// collectFinalState waits for one rotation, stops the load, pauses rotation,
-// and reads the records and the disks until they agree or the grace period ends.
-func (e *experiment) collectFinalState(ctx context.Context, stopLoad func()) error {
+// collectFinalState waits for one rotation, stops the load, pauses rotation, and reads the records and the disks.
+// If rebuiltGroups is not empty, it reads them before and after it discards their kept copies.
+func (e *experiment) collectFinalState(ctx context.Context, stopLoad func(), lostAt time.Duration, rebuiltGroups []client.GroupID) error {
 	final := &finalState{}
 	appendTo(e.history, &e.history.FinalStates, final)
 	e.waitForRotation(ctx, final)
@@ -312,16 +317,13 @@ func (e *experiment) collectFinalState(ctx context.Context, stopLoad func()) err
 	if err := e.setRotation(ctx, "paused"); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
-		err := e.readRecordsAndDisks(ctx, final)
-		if err == nil && len(checkSingleCopies(e.history, final))+len(checkStrandedList(e.history, final)) == 0 {
-			e.printProgress("disks and records agree")
-			break
-		} else if time.Now().After(deadline) || ctx.Err() != nil {
-			e.printProgress("disks and records disagree; error of the last scan: %v", err)
-			break
+	if len(rebuiltGroups) > 0 {
+		final.BeforeDiscard = new(e.waitForAgreement(ctx, rebuiltGroups))
+		if err := e.discardKeptCopies(ctx, lostAt, rebuiltGroups); err != nil {
+			return err
 		}
 	}
+	final.diskScan = e.waitForAgreement(ctx, nil)
 	for _, peer := range e.archive.GetPeers() {
 		e.expectRunning(peer)
 	}
@@ -338,16 +340,38 @@ func (e *experiment) readDocuments(ctx context.Context, names []string) (reads [
 	return reads
 }
 
-func (e *experiment) readRecordsAndDisks(ctx context.Context, final *finalState) (err error) {
-	final.Copies, final.StrandedNames = nil, nil
-	final.Records, err = queryRows[custodyRecord](ctx, e, "ls", "--timeout", "5s")
+// waitForAgreement reads the records, the disks and the kept copies of rebuiltGroups until they agree or the grace period ends.
+func (e *experiment) waitForAgreement(ctx context.Context, rebuiltGroups []client.GroupID) diskScan {
+	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
+		scan, err := e.readRecordsAndDisks(ctx, rebuiltGroups)
+		if err == nil && len(checkScannedCopies(e.history, &scan))+len(checkStrandedList(e.history, &finalState{diskScan: scan})) == 0 {
+			e.printProgress("disks and records agree, with %d kept copies", len(scan.KeptCopies))
+			return scan
+		} else if time.Now().After(deadline) || ctx.Err() != nil {
+			e.printProgress("disks and records disagree; error of the last scan: %v", err)
+			return scan
+		}
+	}
+}
+
+func (e *experiment) readRecordsAndDisks(ctx context.Context, rebuiltGroups []client.GroupID) (scan diskScan, err error) {
+	scan.Records, err = queryRows[custodyRecord](ctx, e, "ls", "--timeout", "5s")
 	stranded, strandedErr := queryRows[custodyRecord](ctx, e, "ls", "--stranded", "--timeout", "5s")
 	for _, found := range stranded {
-		final.StrandedNames = append(final.StrandedNames, found.Name)
+		scan.StrandedNames = append(scan.StrandedNames, found.Name)
 	}
-	return errors.Join(err, strandedErr, visitPeers(e.archive.GetPeers(), func(peer *testbed.Peer) error {
+	for _, group := range rebuiltGroups {
+		kept, listErr := e.archive.Admin.ListKeptCopies(ctx, group)
+		for _, found := range kept {
+			scan.KeptCopies = append(scan.KeptCopies, keptCopy{found.ID, found.Holder})
+		}
+		err = errors.Join(err, listErr)
+	}
+	err = errors.Join(err, strandedErr, visitPeers(e.archive.GetPeers(), func(peer *testbed.Peer) error {
 		copies, err := e.inspectDisk(ctx, peer)
-		appendTo(e.history, &final.Copies, copies...)
+		appendTo(e.history, &scan.Copies, copies...)
 		return err
 	}))
+	scan.ScannedAt = e.history.getNow()
+	return scan, err
 }

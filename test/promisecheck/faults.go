@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -56,6 +58,12 @@ var faultKinds = []faultKind{
 	dangerKind,
 	{name: "alert", inject: (*fault).alertPeers, countTargets: countPercentage(17), needsIntactDisk: true},
 	{name: "leave", inject: (*fault).replacePeer, countTargets: countOne, needsIntactDisk: true},
+}
+
+// oneWayFaultKinds join faultKinds only in a period of a minute or more. In a shorter one they would displace the other network faults.
+var oneWayFaultKinds = []faultKind{
+	{name: "one-way cut", inject: (*fault).cutOneWay, countTargets: countFew, isNetwork: true},
+	{name: "one-way cut of a leader", inject: (*fault).cutOneWay, countTargets: countOne, isNetwork: true, targetsLeader: true},
 }
 
 var (
@@ -210,6 +218,68 @@ func (f *fault) splitPeers(context.Context) error {
 	f.waitForRevert()
 	f.archive.Heal()
 	return nil
+}
+
+// cutOneWay lets requests arrive without their replies. Clients still reach every peer.
+func (f *fault) cutOneWay(context.Context) error {
+	f.archive.CutOneWay(f.random.IntN(2) == 0, f.peers...)
+	f.waitForRevert()
+	f.archive.Heal()
+	return nil
+}
+
+// cutLeaderOneWay blocks what the leader of group sends, and then what its next leader receives, each until after an election.
+func (e *experiment) cutLeaderOneWay(ctx context.Context, group client.GroupID) error {
+	const duration = 6 * time.Second
+	for _, isInbound := range []bool{false, true} {
+		var leader *testbed.Peer
+		err := testbed.WaitUntil(ctx, func() error {
+			groups, err := queryRows[groupReport](ctx, e, "groups", "--reply-timeout", "2s")
+			if err != nil {
+				return err
+			}
+			if leader = e.archive.FindPeer(groups[group].Leader); leader == nil {
+				return fmt.Errorf("group %d has no leader", group)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		start := e.history.getNow()
+		e.archive.CutOneWay(isInbound, leader)
+		sleepFor(ctx, duration)
+		e.archive.Heal()
+		appendTo(e.history, &e.history.Faults, injectedFault{interval: interval{start, e.history.getNow()}, Kind: "one-way cut of a leader", Peers: []client.PeerID{leader.ID}})
+	}
+	return nil
+}
+
+// runLongSplit splits the peers 60/40 for splitDuration, without any other fault.
+func (e *experiment) runLongSplit(ctx context.Context) {
+	peers := e.archive.GetPeers()
+	rand.New(rand.NewPCG(e.seed, math.MaxUint64)).Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	minorityCount := len(peers) * 2 / 5
+	entry := injectedFault{Kind: "long split", IsWidespread: true, interval: interval{Start: e.history.getNow()}}
+	for _, peer := range peers[:minorityCount] {
+		entry.Peers = append(entry.Peers, peer.ID)
+	}
+	e.archive.Partition(peers[:minorityCount]...)
+	sleepFor(ctx, e.splitDuration)
+	// A group that does not answer counts as disturbed on both sides. Behind routers, a side may lack a reachable receiver.
+	groups, _ := queryRows[groupReport](ctx, e, "groups", "--reply-timeout", "2s")
+	for _, group := range groups {
+		for _, side := range [][]*testbed.Peer{peers[:minorityCount], peers[minorityCount:]} {
+			if e.homes == nil && group.HasMajority && len(side) >= witnessCount+2 && slices.Contains(side, e.archive.FindPeer(group.Leader)) {
+				for _, peer := range side {
+					entry.Undisturbed = append(entry.Undisturbed, groupHolder{group.ID, peer.ID})
+				}
+			}
+		}
+	}
+	e.archive.Heal()
+	entry.End = e.history.getNow()
+	appendTo(e.history, &e.history.Faults, entry)
 }
 
 func (e *experiment) checkRouterSupport() error {

@@ -133,19 +133,38 @@ var registerModel = (&porcupine.NondeterministicModel{
 	},
 }).ToModel()
 
-// checkLinearizability omits refused operations, so any effect of a refused write is a violation.
-func checkLinearizability(history *record) (violations []string) {
-	callsByName := map[string][]*operation{}
+func checkLinearizability(history *record) []string {
+	violations, _ := judgeHistories(history)
+	return violations
+}
+
+// selectAnsweredCalls omits refused operations, so any effect of a refused write is a violation.
+func selectAnsweredCalls(calls []*operation) []*operation {
+	return slices.DeleteFunc(slices.Clone(calls), func(call *operation) bool {
+		return call.Outcome == outcomeRefused || call.Outcome == outcomeUnclassified || call.Outcome == outcomeUnknown && !call.isWrite()
+	})
+}
+
+func searchOrder(calls []*operation) porcupine.CheckResult {
+	calls = selectAnsweredCalls(calls)
+	return porcupine.CheckOperationsTimeout(registerModel, narrowIntervals(buildSteps(calls, countReads(calls))), searchTimeout)
+}
+
+// judgeHistories returns the violations, and separately the names whose only violation is the known issue of isExplainedByLostWrites.
+func judgeHistories(history *record) (violations, undoneNames []string) {
+	callsByName, rebuiltGroups := map[string][]*operation{}, findRebuiltGroups(history)
 	for index := range history.Operations {
 		call := &history.Operations[index]
-		if call.Outcome != outcomeRefused && call.Outcome != outcomeUnclassified && (call.Outcome != outcomeUnknown || call.isWrite()) {
-			callsByName[call.Name] = append(callsByName[call.Name], call)
-		}
+		callsByName[call.Name] = append(callsByName[call.Name], call)
 	}
 	for _, name := range slices.Sorted(maps.Keys(callsByName)) {
 		calls := callsByName[name]
-		steps := narrowIntervals(buildSteps(calls, countReads(calls)))
-		switch porcupine.CheckOperationsTimeout(registerModel, steps, searchTimeout) {
+		result := searchOrder(calls)
+		if result != porcupine.Ok && rebuiltGroups[calls[0].Group] && isExplainedByLostWrites(calls, history.Loss.LastWrites) {
+			undoneNames = append(undoneNames, name)
+			continue
+		}
+		switch calls = selectAnsweredCalls(calls); result {
 		case porcupine.Illegal:
 			violation := name + " is not linearizable"
 			if len(violations) < maxPrintedViolationCount {
@@ -154,10 +173,52 @@ func checkLinearizability(history *record) (violations []string) {
 			}
 			violations = append(violations, violation)
 		case porcupine.Unknown:
-			violations = append(violations, fmt.Sprintf("%s: no order of %d operations was found in %s", name, len(steps), searchTimeout))
+			violations = append(violations, fmt.Sprintf("%s: no order of %d operations was found in %s", name, len(calls), searchTimeout))
 		}
 	}
-	return violations
+	return violations, undoneNames
+}
+
+// isExplainedByLostWrites reports whether the calls of one name show only the known issue of "recover-group --accept-lost-writes",
+// which TestKnownIssueAcceptedRecoveryUndoesADelete runs. The calls until the loss must be linearizable. So must the later ones,
+// from the contents of a put that either failed within lastWrites, or preceded a delete within lastWrites.
+// An acknowledged put after that failure or delete rules it out.
+func isExplainedByLostWrites(calls []*operation, lastWrites interval) bool {
+	var earlier, later []*operation
+	for _, call := range calls {
+		if call.End <= lastWrites.End {
+			earlier = append(earlier, call)
+		}
+		if call.End > lastWrites.End || call.Outcome == outcomeUnknown {
+			later = append(later, call)
+		}
+	}
+	isLastWrite := func(write *operation) bool {
+		return lastWrites.containsInterval(write.interval) && !slices.ContainsFunc(earlier, func(other *operation) bool {
+			return other.Kind == kindPut && other.Outcome == outcomeOK && other.Start > write.End
+		})
+	}
+	hasLostDelete := slices.ContainsFunc(earlier, func(call *operation) bool {
+		return call.Kind == kindDelete && call.mayHaveApplied() && isLastWrite(call)
+	})
+	isServed := func(put *operation) bool {
+		isLostRefusal := !put.mayHaveApplied() && lastWrites.containsInterval(put.interval)
+		mayReturn := hasLostDelete && (put.mayHaveApplied() || isLostRefusal) || isLostRefusal && isLastWrite(put)
+		if put.Kind != kindPut || !mayReturn {
+			return false
+		}
+		versions := map[client.Version]bool{max(put.Version, 1): true}
+		for _, read := range later {
+			if put.Outcome != outcomeOK && !read.isWrite() && read.Outcome == outcomeOK && read.Digest == put.Digest {
+				versions[read.Version] = true
+			}
+		}
+		return slices.ContainsFunc(slices.Collect(maps.Keys(versions)), func(version client.Version) bool {
+			initial := &operation{interval: interval{-2, -1}, Kind: kindPut, Outcome: outcomeOK, Digest: put.Digest, Version: version}
+			return searchOrder(append(slices.Clone(later), initial)) == porcupine.Ok
+		})
+	}
+	return slices.ContainsFunc(earlier, isServed) && searchOrder(earlier) == porcupine.Ok
 }
 
 func countReads(calls []*operation) map[client.Version]int {

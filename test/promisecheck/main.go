@@ -36,6 +36,7 @@ type options struct {
 	peerCount        int
 	clientCount      int
 	faultDuration    time.Duration
+	splitDuration    time.Duration
 	epoch            time.Duration
 	binary           string
 	usesPacketFilter bool
@@ -48,6 +49,7 @@ func main() {
 	flag.IntVar(&settings.peerCount, "peers", 24, "number of peer processes, at least 12")
 	flag.IntVar(&settings.clientCount, "clients", 24, "number of concurrent clients")
 	flag.DurationVar(&settings.faultDuration, "duration", time.Minute, "length of the period with faults")
+	flag.DurationVar(&settings.splitDuration, "split", 80*time.Second, "length of the 60/40 split that precedes the other faults")
 	flag.DurationVar(&settings.epoch, "epoch", 4*time.Second, "epoch of the archive")
 	flag.StringVar(&settings.binary, "binary", "", "custody executable (default: build it)")
 	flag.BoolVar(&settings.usesPacketFilter, "packet-filter", false,
@@ -100,8 +102,8 @@ func runInNamespace() error {
 
 // runAndCheck keeps the archive, the peers' logs and the record unless every promise held.
 func runAndCheck(ctx context.Context, settings options, output io.Writer) error {
-	fmt.Fprintf(output, "promisecheck -seed %d -peers %d -clients %d -duration %s -epoch %s -packet-filter=%t\n",
-		settings.seed, settings.peerCount, settings.clientCount, settings.faultDuration, settings.epoch, settings.usesPacketFilter)
+	fmt.Fprintf(output, "promisecheck -seed %d -peers %d -clients %d -duration %s -split %s -epoch %s -packet-filter=%t\n",
+		settings.seed, settings.peerCount, settings.clientCount, settings.faultDuration, settings.splitDuration, settings.epoch, settings.usesPacketFilter)
 	if homes := settings.homes; homes != nil {
 		fmt.Fprintf(output, "  -links %s -outbound-only %g -symmetric-nat %g\n", homes.Profile, homes.OutboundOnlyShare, homes.SymmetricShare)
 	}

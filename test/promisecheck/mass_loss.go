@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"custody/client"
 	"custody/internal/bench/testbed"
+	"custody/internal/protocol"
 )
 
 const (
@@ -31,12 +33,14 @@ type massLossPhase struct {
 
 	revoked, absent []*testbed.Peer
 	oldCachePath    string
+	generations     map[client.GroupID]uint64 // The highest that a run has started.
 }
 
 // runMassLoss starts from a final state, in which rotation is paused and every obsolete copy is wiped.
 func (e *experiment) runMassLoss(ctx context.Context, workers []*worker) error {
 	p := &massLossPhase{experiment: e, random: e.newRandom(), loss: &e.history.MassLoss, oldCachePath: filepath.Join(e.directory, "old-cache")}
 	p.loss.Start, p.loss.HasSurvivor, p.loss.PausesPeers = e.history.getNow(), p.random.IntN(2) == 0, p.random.IntN(2) == 0
+	p.generations = map[client.GroupID]uint64{}
 	p.loss.Group = workers[0].connection.GetGroup(e.names.bulk[0])
 	idle, err := e.openClient(ctx)
 	if err != nil {
@@ -63,9 +67,6 @@ func (e *experiment) runMassLoss(ctx context.Context, workers []*worker) error {
 		return err
 	}
 	p.loss.AcceptLossExitCode = p.recoverAllGroups(ctx, func(run massRecoveryRun) bool { return run.exitCode == 0 }, "--accept-loss").exitCode
-	if err := p.discardKeptCopies(ctx, p.loss.Closed.Start, p.loss.RebuiltGroups); err != nil {
-		return err
-	}
 	return e.finishPhase(ctx, "mass loss", p.loss.Start, stopLoad)
 }
 
@@ -107,7 +108,9 @@ func (p *massLossPhase) revokeAndRebuild(ctx context.Context) error {
 		return err
 	}
 	gracePeriod := interval{p.loss.Closed.End, p.history.getNow() + rotationGracePeriod}
-	isExpected := func(run massRecoveryRun) bool { return run.isEveryGroupOpen(p.history.findWrittenGroups(gracePeriod)) }
+	isExpected := func(run massRecoveryRun) bool {
+		return run.isEveryGroupOpen(p.history.findWrittenGroups(gracePeriod, p.generations))
+	}
 	if run := p.recoverAllGroups(ctx, isExpected); !isExpected(run) {
 		return fmt.Errorf("%w: a group is closed %s after the return of the absent peers: %+v", errViolation, rotationGracePeriod, run)
 	}
@@ -136,13 +139,14 @@ func (r massRecoveryRun) isEveryGroupOpen(writtenGroups map[client.GroupID]bool)
 	return r.exitCode == 0 || len(r.Groups) > 0 && !slices.ContainsFunc(r.Groups, isClosed)
 }
 
-// findWrittenGroups returns the groups that acknowledged a put which began and ended within period.
-func (r *record) findWrittenGroups(period interval) map[client.GroupID]bool {
+// findWrittenGroups returns the groups that acknowledged a put which began and ended within period, in their entry of generations or a later one.
+func (r *record) findWrittenGroups(period interval, generations map[client.GroupID]uint64) map[client.GroupID]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	groups := map[client.GroupID]bool{}
 	for _, call := range r.Operations {
-		if call.Kind == kindPut && call.Outcome == outcomeOK && period.containsInterval(call.interval) {
+		isNewest := uint64(protocol.Position(call.Version).GetGeneration()) >= generations[call.Group]
+		if call.Kind == kindPut && call.Outcome == outcomeOK && period.containsInterval(call.interval) && isNewest {
 			groups[call.Group] = true
 		}
 	}
@@ -157,10 +161,11 @@ func (p *massLossPhase) recoverAllGroups(ctx context.Context, isExpected func(ma
 		_ = json.Unmarshal(result.stdout, &run) // A run that fails early has no report.
 		for _, group := range run.Groups {
 			// The report of a blocked group has the generation that it would get.
-			if group.Generation > 0 && group.State != "blocked" && !slices.Contains(p.loss.RebuiltGroups, group.Group) {
-				p.loss.RebuiltGroups = append(p.loss.RebuiltGroups, group.Group)
+			if group.Generation > 0 && group.State != "blocked" {
+				p.generations[group.Group] = max(p.generations[group.Group], group.Generation)
 			}
 		}
+		p.loss.RebuiltGroups = slices.Sorted(maps.Keys(p.generations))
 		if isExpected(run) || time.Now().After(deadline) || ctx.Err() != nil {
 			return run
 		}

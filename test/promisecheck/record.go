@@ -58,13 +58,20 @@ type custodyRecord struct {
 	HeldSince time.Time         `json:"held_since"`
 }
 
-func (c custodyRecord) getCopy() diskCopy { return diskCopy{c.Holder, c.Object, c.Transfer} }
+func (c custodyRecord) getCopy() diskCopy { return diskCopy{c.Holder, c.Object, c.Transfer, c.Version} }
 
 // diskCopy is a row of "custody inspect --json", and the peer whose disk has it.
 type diskCopy struct {
 	Peer     client.PeerID     `json:"peer"`
 	Object   client.ObjectID   `json:"object_id"`
 	Transfer client.TransferID `json:"transfer_id"`
+	Version  client.Version    `json:"version"`
+}
+
+// lostCopy is a copy that the checker destroyed with an old, empty or damaged disk, at LostAt or later.
+type lostCopy struct {
+	diskCopy
+	LostAt time.Duration
 }
 
 // operation is one request of a client and its answer.
@@ -89,6 +96,10 @@ type operation struct {
 }
 
 func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }
+
+func (o *operation) mayHaveApplied() bool {
+	return o.Outcome == outcomeOK || o.Outcome == outcomeUnknown
+}
 
 func (o *operation) describeCall() string {
 	text := fmt.Sprintf("%s %s %s", o.formatBounds(), o.Kind, o.Name)
@@ -124,6 +135,13 @@ type injectedFault struct {
 	Peers []client.PeerID
 	// IsWidespread says that the fault may have separated any holder from its witnesses.
 	IsWidespread bool
+	// Undisturbed has the holders that a split left with a receiver and the majority of a group. P5 applies to them.
+	Undisturbed []groupHolder `json:",omitempty"`
+}
+
+type groupHolder struct {
+	Group  client.GroupID
+	Holder client.PeerID
 }
 
 // evacuation is the result of "danger --wait", "leave" or "alert --wait" for one peer, and its disk just afterwards.
@@ -169,6 +187,10 @@ type groupLoss struct {
 	// objects whose previous version is on a running peer.
 	Closed          interval
 	SupersededCount int
+	// LastWrites contains the calls that the survivor misses, and overlaps no other call.
+	LastWrites interval
+	// UnrecoveredNames were deleted within LastWrites, and refused after the recovery.
+	UnrecoveredNames []string
 }
 
 // diskDamage is the period for which a peer ran with a fault of one file.
@@ -214,13 +236,27 @@ type massLoss struct {
 
 // finalState describes the archive after a period with faults.
 type finalState struct {
-	RotatedAt     time.Duration   // When the listing Rotated began.
-	Rotated       []custodyRecord // The last listing before rotation was paused.
-	Records       []custodyRecord
-	Copies        []diskCopy
-	StrandedNames []string
+	RotatedAt time.Duration   // When the listing Rotated began.
+	Rotated   []custodyRecord // The last listing before rotation was paused.
+	diskScan
+	BeforeDiscard *diskScan   `json:",omitempty"` // Only after a recovery.
 	Reads         []operation // One get of every name of the workload.
 	AuditExitCode int
+}
+
+// diskScan has the records and the contents of all disks, without load or rotation.
+type diskScan struct {
+	ScannedAt     time.Duration // When the scan ended.
+	Records       []custodyRecord
+	Copies        []diskCopy
+	KeptCopies    []keptCopy
+	StrandedNames []string
+}
+
+// keptCopy is a copy that its rebuilt group lists as kept.
+type keptCopy struct {
+	ID     string // The object ID, a dot and the version.
+	Holder client.PeerID
 }
 
 // record is everything that a run observed. The checks read nothing else.
@@ -235,7 +271,7 @@ type record struct {
 	Events          []epochEvent // Of the objects that are written only once.
 	Faults          []injectedFault
 	Evacuations     []evacuation
-	LostCopies      []diskCopy // Copies that the checker destroyed with an old, empty or damaged disk.
+	LostCopies      []lostCopy
 	PlaintextFiles  []string
 	ProcessFailures []string
 	Orders          []confirmedOrder
@@ -260,7 +296,17 @@ func appendTo[Row any](r *record, list *[]Row, rows ...Row) {
 func (r *record) getLostCopies() map[diskCopy]bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return collectSet(r.LostCopies)
+	copies := map[diskCopy]bool{}
+	for _, lost := range r.LostCopies {
+		copies[lost.diskCopy] = true
+	}
+	return copies
+}
+
+func (r *record) addLostCopies(lostAt time.Duration, copies ...diskCopy) {
+	for _, found := range copies {
+		appendTo(r, &r.LostCopies, lostCopy{found, lostAt})
+	}
 }
 
 func (r *record) saveTo(path string) error {

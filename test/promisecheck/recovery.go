@@ -26,8 +26,8 @@ const (
 	survivorLag = 2 * time.Second
 )
 
-// recoveryPhase destroys the majority of the group of the bulk names, and rebuilds it under load. It avoids the cases
-// in which docs/promises.md permits a wrong answer, so the history must stay linearizable.
+// recoveryPhase destroys the majority of the group of the bulk names, and rebuilds it under load.
+// The history must stay linearizable, except as isExplainedByLostWrites describes.
 type recoveryPhase struct {
 	*experiment
 	random *rand.Rand
@@ -60,7 +60,7 @@ func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
 	}
 	appendTo(e.history, &e.history.Faults, injectedFault{interval: interval{start, e.history.getNow()}, Kind: "lose group", IsWidespread: true})
 	e.printProgress("the runs of recover-group have ended")
-	return e.collectFinalState(ctx, stopLoad)
+	return e.collectFinalState(ctx, stopLoad, phase.loss.Closed.Start, slices.Sorted(maps.Keys(findRebuiltGroups(e.history))))
 }
 
 // cutOffMajority tries to rebuild the group while its majority is only unreachable.
@@ -138,8 +138,12 @@ func (p *recoveryPhase) destroyMajority(ctx context.Context, workers []*worker) 
 	for _, assigned := range workers {
 		steps = append(steps, p.newLastWriteStep(assigned.connection))
 	}
+	p.loss.LastWrites.Start = p.history.getNow()
 	stopLoad := repeatSteps(ctx, steps...)
-	defer stopLoad()
+	defer func() {
+		stopLoad()
+		p.loss.LastWrites.End = p.history.getNow()
+	}()
 	sleepFor(ctx, survivorLag)
 	destroyed, err := p.findWitnesses(ctx, p.loss.Group)
 	if err != nil {
@@ -158,21 +162,49 @@ func (p *recoveryPhase) destroyMajority(ctx context.Context, workers []*worker) 
 	return errors.Join(err, visitPeers(stopped, func(peer *testbed.Peer) error { return peer.Start(ctx) }))
 }
 
-// newLastWriteStep returns the load in a group's last moments. A recovery may undo a delete or apply a failed store
-// of that time, so it sends no delete and no precondition, and records a refusal as an unknown outcome.
+// newLastWriteStep returns the load in a group's last moments: puts and deletes, of which half have a precondition.
 func (p *recoveryPhase) newLastWriteStep(connection *client.Client) func(context.Context) {
 	w := p.newWorker(p.newRandom(), connection, false)
-	drive := w.drive
-	w.drive = func(ctx context.Context, call *operation, body []byte) {
-		if drive(ctx, call, body); call.Outcome == outcomeRefused {
-			call.Outcome = outcomeUnknown
-		}
-	}
 	return func(ctx context.Context) {
-		names := pickElement(w.random, [][]string{w.names.cold, w.names.bulk})
-		w.performOperation(ctx, operation{Kind: kindPut, Name: pickElement(w.random, names)})
+		name := pickElement(w.random, pickElement(w.random, [][]string{w.names.cold, w.names.bulk}))
+		call := operation{Kind: pickElement(w.random, []operationKind{kindPut, kindPut, kindPut, kindDelete}), Name: name}
+		if w.random.IntN(2) == 0 {
+			if w.random.IntN(2) == 0 { // Otherwise the precondition is usually false.
+				w.performOperation(ctx, operation{Kind: kindStat, Name: name})
+			}
+			if version := w.cache[name].Version; call.Kind == kindPut || version != 0 {
+				call.IfVersion = &version
+			}
+		}
+		w.performOperation(ctx, call)
 		sleepFor(ctx, meanRequestPause)
 	}
+}
+
+// replaceUnrecoveredDocuments reads each name of the last writes, and stores those again that a lost delete has left
+// with a record and no copy. Any other refusal remains, and fails the final state.
+func (p *recoveryPhase) replaceUnrecoveredDocuments(ctx context.Context) error {
+	isDeleted := map[string]bool{}
+	p.history.mutex.Lock()
+	for _, call := range p.history.Operations {
+		if call.isWrite() && p.loss.LastWrites.containsInterval(call.interval) {
+			isDeleted[call.Name] = isDeleted[call.Name] || call.Kind == kindDelete && call.mayHaveApplied()
+		}
+	}
+	p.history.mutex.Unlock()
+	return visitNames(p.sweepWorkers, slices.Sorted(maps.Keys(isDeleted)), func(w *worker, name string) error {
+		read := w.performOperation(ctx, operation{Kind: kindGet, Name: name})
+		isUnanswered := func() bool { return read.Outcome == outcomeRefused && read.Code != client.CodeUnrecovered.String() }
+		for deadline := time.Now().Add(rotationGracePeriod); isUnanswered() && time.Now().Before(deadline) && ctx.Err() == nil; {
+			sleepFor(ctx, probePause)
+			read = w.performOperation(ctx, operation{Kind: kindGet, Name: name})
+		}
+		if !isDeleted[name] || read.Code != client.CodeUnrecovered.String() {
+			return nil
+		}
+		appendTo(p.history, &p.loss.UnrecoveredNames, name)
+		return storeDocuments(ctx, []*worker{w}, []string{name}, nil)
+	})
 }
 
 // rebuildGroups starts the new generation without the absent holder, and finishes it after that holder's return.
@@ -204,7 +236,7 @@ func (p *recoveryPhase) rebuildGroups(ctx context.Context) error {
 			sleepFor(ctx, listingPause)
 		}
 	}
-	return p.discardKeptCopies(ctx, p.loss.Closed.Start, slices.Sorted(maps.Keys(findRebuiltGroups(p.history))))
+	return p.replaceUnrecoveredDocuments(ctx)
 }
 
 func (p *recoveryPhase) drawInterruptionDelay() time.Duration {

@@ -55,6 +55,9 @@ func printSummary(history *record, output io.Writer) {
 		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
 	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups, %d kept copies; group %d had %d superseded copies, survivor: %t\n",
 		len(history.RecoveryRuns), len(findRebuiltGroups(history)), len(history.Discards), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
+	_, undoneNames := judgeHistories(history)
+	fmt.Fprintf(output, "known issue of --accept-lost-writes: %d names are served against a last delete or refusal, and %d deleted ones are refused\n",
+		len(undoneNames), len(history.Loss.UnrecoveredNames))
 	fmt.Fprintf(output, "%d damaged files, %d rescues; %d revoked peers, paused: %t, survivor: %t, %d rebuilt groups\n", len(history.Damages), len(history.Rescues),
 		len(history.MassLoss.RevokedPeers), history.MassLoss.PausesPeers, history.MassLoss.HasSurvivor, len(history.MassLoss.RebuiltGroups))
 	fmt.Fprintf(output, "longest hold duration without a fault: %.1f s of %s\n", longestHoldDuration.Seconds(), history.Epoch+rotationGracePeriod)

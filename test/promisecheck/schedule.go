@@ -107,7 +107,11 @@ func (s *scheduler) injectRandomFaults(ctx, period context.Context) error {
 		s.scheduleFaults(ctx, period, tasks, healthRandom, s.selectSupportedKinds(healthFaultKinds), healthFaultGapFactor)
 		return nil
 	})
-	s.scheduleFaults(ctx, period, tasks, random, slices.Clone(faultKinds), 1)
+	kinds := slices.Clone(faultKinds)
+	if s.faultDuration >= time.Minute {
+		kinds = append(kinds, oneWayFaultKinds...)
+	}
+	s.scheduleFaults(ctx, period, tasks, random, kinds, 1)
 	return tasks.Wait()
 }
 

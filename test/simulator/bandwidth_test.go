@@ -95,7 +95,7 @@ func (c *cluster) assertTimelyRotation(t *testing.T, duration time.Duration) rot
 		figures.longestHoldDuration, 100*figures.uplinkShare, figures.queueDelayP90, figures.failedCount)
 	c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness,
 		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+toleratedLateness)
-	c.assertTrue(int(figures.failedCount) <= figures.streamCount/200, "%d of %d handoffs failed, expected at most 0.5%%", figures.failedCount, figures.streamCount)
+	c.assertTrue(figures.failedCount == 0, "%d of %d handoffs failed, expected 0", figures.failedCount, figures.streamCount)
 	return figures
 }
 
@@ -104,7 +104,6 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
 		figures := c.assertTimelyRotation(t, c.epoch)
-		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
 		c.assertTrue(figures.queueDelayP90 <= 50*time.Millisecond, "the p90 of the queue delay is %s, expected at most 50ms", figures.queueDelayP90)
 		c.assertTrue(figures.uplinkShare <= 0.56, "handoffs use %.2f of the uplinks, expected at most 0.56", figures.uplinkShare)
 		for _, h := range c.hosts {
@@ -194,8 +193,7 @@ func TestLargestDocumentLeavesASlowLinkWithinItsEpoch(t *testing.T) {
 			h.uplink.rate = 5e6 / 8
 		}
 		c.loadLargeObjects(protocol.MaxDocumentSize)
-		figures := c.assertTimelyRotation(t, 3*c.epoch)
-		c.assertTrue(figures.failedCount == 0, "%d handoffs failed, expected 0", figures.failedCount)
+		c.assertTimelyRotation(t, 3*c.epoch)
 	})
 }
 

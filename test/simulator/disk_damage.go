@@ -33,6 +33,9 @@ func (d *disk) readCopy(ref protocol.CopyRef) protocol.Code {
 		d.host.cluster.oracle.failedReadCounts[getCopyKey(ref)]++
 		return protocol.CodeCorrupt
 	}
+	if counts := d.host.cluster.oracle.failedReadCounts; code == protocol.CodeOK && counts[getCopyKey(ref)] == 1 {
+		delete(counts, getCopyKey(ref))
+	}
 	return code
 }
 

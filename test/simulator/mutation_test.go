@@ -446,6 +446,10 @@ var mutations = []mutation{
 		original: "err = NewUnknownOutcomeError(err)", replacement: "",
 	},
 	{
+		name: "write is never in doubt", file: "core/operation/write.go", tests: "StalledStore",
+		original: "return w.doubtingStore != nil", replacement: "return false",
+	},
+	{
 		name: "abandoned object counts as unsent", file: "core/operation/write.go", tests: "AbandonedAfterItsBytesLeft",
 		original: " && s.upload.WithholdObject(w.labelIndex)", replacement: "",
 	},

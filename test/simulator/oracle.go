@@ -29,7 +29,7 @@ type oracle struct {
 	versionCopies map[copyKey][]copyKey
 	// lostCopies holds the copies that an injected disk fault destroyed.
 	lostCopies map[copyKey]bool
-	// failedReadCounts has the number of injected read errors of each intact copy. One must not make it count as damaged.
+	// failedReadCounts has the number of injected read errors of each intact copy. Only two in a row may make it count as damaged.
 	failedReadCounts map[copyKey]int
 	// unlistedCopies holds the copies that a recovery did not wait for, because their labels were unreadable.
 	unlistedCopies map[copyKey]bool

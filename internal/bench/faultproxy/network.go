@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Rule reports whether traffic between two hosts is blocked. It must be symmetric.
+// Rule reports whether traffic from the first host to the second is blocked.
 type Rule func(first, second netip.Addr) bool
 
 // activeRule is a Rule and a channel that is closed when the rule is replaced.
@@ -116,7 +116,7 @@ func (n *Network) getUplink(host netip.Addr) *rate.Limiter {
 	return n.uplinks[host]
 }
 
-// waitUntilUnblocked returns nil once traffic may pass between two hosts, or the error of ctx.
+// waitUntilUnblocked returns nil once traffic may pass from first to second, or the error of ctx.
 func (n *Network) waitUntilUnblocked(ctx context.Context, first, second netip.Addr) error {
 	for {
 		rule := n.rule.Load()

@@ -20,6 +20,15 @@ func (a *Archive) Partition(side ...*Peer) {
 	})
 }
 
+// CutOneWay blocks what the peers of side send to all other peers, or with isInbound what they receive from them.
+// It replaces the previous partition or cut.
+func (a *Archive) CutOneWay(isInbound bool, side ...*Peer) {
+	hosts := collectHosts(side)
+	a.blockTraffic(func(source, destination netip.Addr) bool {
+		return hosts[source] != isInbound && hosts[destination] == isInbound && isPeerHost(source) && isPeerHost(destination)
+	})
+}
+
 // CutOff blocks all traffic of the peers, also with each other and with clients.
 // It replaces the previous partition or cut.
 func (a *Archive) CutOff(peers ...*Peer) {
