@@ -56,7 +56,11 @@ func (a *application) printRecoveryDetails(row groupRecovery) (err error) {
 		printLine("Group %d keeps %d copies that it does not serve and cannot prove obsolete. See --save and --discard.", row.Group, len(row.KeptCopies))
 	}
 	for _, kept := range row.KeptCopies {
-		printLine("  %s on peer %s  %s", kept.ID, kept.Holder, kept.Name)
+		if kept.Damage != protocol.CodeOK {
+			printLine("  %s recorded on peer %s, but no readable copy was found  %s", kept.ID, kept.Holder, kept.Name)
+		} else {
+			printLine("  %s on peer %s  %s", kept.ID, kept.Holder, kept.Name)
+		}
 	}
 	if len(row.Choices) > 0 {
 		printLine("Instead of waiting ('custody revoke --dry-run ID' names a peer's documents):")
