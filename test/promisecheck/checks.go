@@ -199,12 +199,12 @@ func checkScannedCopies(history *record, scan *diskScan) []string {
 	for spare, count := range counts {
 		if count > 0 {
 			id := fmt.Sprintf("%s.%d", spare.Object, spare.Version)
-			spares[keptCopy{id, spare.Peer}] = true
+			spares[keptCopy{ID: id, Holder: spare.Peer}] = true
 			violations.addIf(count > 1 || !isKept[id], "the copy %v is a duplicate", spare)
 		}
 	}
 	for _, kept := range scan.KeptCopies {
-		violations.addIf(!spares[kept], "the kept copy %v is not on its disk", kept)
+		violations.addIf(!kept.IsDamaged && !spares[kept], "the kept copy %v is not on its disk", kept)
 	}
 	return violations
 }

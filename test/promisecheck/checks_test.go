@@ -118,7 +118,7 @@ func newValidRecord() *record {
 		history.FinalStates = append(history.FinalStates, &finalState{
 			RotatedAt: 100 * time.Second, Rotated: []custodyRecord{intact, lost}, AuditExitCode: 1,
 			diskScan:      diskScan{ScannedAt: 101 * time.Second, Records: []custodyRecord{intact, lost}, Copies: []diskCopy{intact.getCopy()}, StrandedNames: []string{"lost"}},
-			BeforeDiscard: &diskScan{Copies: []diskCopy{{4, intact.Object, 7, 7}}, KeptCopies: []keptCopy{{intact.Object.String() + ".7", 4}}},
+			BeforeDiscard: &diskScan{Copies: []diskCopy{{4, intact.Object, 7, 7}}, KeptCopies: []keptCopy{{intact.Object.String() + ".7", 4, false}}},
 			Reads: []operation{
 				{Kind: kindGet, Name: "intact", Outcome: outcomeOK, Version: 1},
 				{Kind: kindGet, Name: "lost", Outcome: outcomeRefused, Code: "missing"},

@@ -304,6 +304,9 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 	}
 	f.waitBetween(time.Second, 12*time.Second)
 	err := f.damageDisk(ctx, peer, func() error { return replaceTree(getBackupPath(peer), peer.DataDirectory) })
+	if f.random.IntN(2) == 0 { // Otherwise the volatile watermarks reveal the old disk before the restart check can.
+		err = errors.Join(err, f.archive.SimulateReboot(peer))
+	}
 	return errors.Join(err, peer.Start(ctx))
 }
 

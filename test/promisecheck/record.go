@@ -255,8 +255,9 @@ type diskScan struct {
 
 // keptCopy is a copy that its rebuilt group lists as kept.
 type keptCopy struct {
-	ID     string // The object ID, a dot and the version.
-	Holder client.PeerID
+	ID        string // The object ID, a dot and the version.
+	Holder    client.PeerID
+	IsDamaged bool // The listing says that no readable copy was found.
 }
 
 // record is everything that a run observed. The checks read nothing else.
