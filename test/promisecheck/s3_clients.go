@@ -33,6 +33,8 @@ const (
 	s3RetryPeriod   = 8 * time.Second
 	maxS3RetryPause = 300 * time.Millisecond
 	maxGatewayLife  = 3 * time.Second
+	// maxHomeGatewayLife replaces maxGatewayLife on home links, where the first write of a gateway takes 2 to 4 s.
+	maxHomeGatewayLife = 9 * time.Second
 	// s3FirstStream separates the random streams of the S3 clients from those of newRandom.
 	s3FirstStream = 1 << 32
 )
@@ -71,8 +73,12 @@ func (e *experiment) startS3Clients(ctx context.Context, connection *client.Clie
 		return nil, err
 	}
 	random := mathrand.New(mathrand.NewPCG(e.seed, s3FirstStream))
+	maxLife := maxGatewayLife
+	if e.homes != nil {
+		maxLife = maxHomeGatewayLife
+	}
 	steps := []func(context.Context){func(ctx context.Context) {
-		sleepFor(ctx, time.Duration(random.Int64N(int64(maxGatewayLife))))
+		sleepFor(ctx, time.Duration(random.Int64N(int64(maxLife))))
 		g.killProcess()
 		_ = g.startProcess(ctx) // It fails while all its contacts are down.
 	}}
