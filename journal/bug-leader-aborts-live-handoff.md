@@ -6,3 +6,4 @@
 - **Fix:** The receiver reports every 4 s through any witness, which postpones the probe. The reply tells it of an abort.
 - **Cost:** One request every 4 s for each long transfer. A leader of an earlier release ignores the report.
 - **Test:** `TestLeaderThatCannotReachTheReceiverAbortsNoLiveHandoff`, `TestReceiverEndsTheStreamOfAnAbortedHandoff`.
+- **Found in the first fix** by an independent tester: The receiver of a store did not report, so `put` sent 5 MB again and again. It now does. `TestLeaderThatCannotReachTheReceiverAbortsNoLiveStore`.

@@ -121,3 +121,30 @@ func TestLeaderAdmitsFewTransfersWhileALearnerCatchesUp(t *testing.T) {
 		c.assertTrue(entryCount == 8, "%d transfers were admitted after the repair, expected 8", entryCount)
 	})
 }
+
+func TestDistantLearnerIsPromotedBesideManyDeletes(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.waitForTrustedReplicas()
+		leader, followers := c.getRoles()
+		c.Intercept = func(from, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			isDistant := from != leader.record.ID && !slices.Contains(followers, c.hostsByID[from]) && hasRaftMessage(envelope.Body.Message)
+			if isDistant {
+				c.Schedule(300*time.Millisecond, deliver)
+			}
+			return isDistant
+		}
+		followers[0].setState(protocol.PeerLeaving)
+		cl := c.clients[0]
+		for index := 0; c.isWitness(followers[0], 0); index++ {
+			c.assertTrue(index < 5000, "the witness is not replaced after 10 s")
+			token := protocol.WriteToken{Request: protocol.RequestID{1, byte(index), byte(index >> 8)}, Since: leader.node.Witness.GetLedger(0).GetApplied()}
+			deletion := &protocol.Delete{Token: token, Object: protocol.ObjectID{15: 0xff}}
+			cl.process.Run(func() {
+				callGroup(cl, deletion.Object, deletion, c.GetNow()+time.Second, func(protocol.Message, error) {})
+			})
+			c.RunFor(2 * time.Millisecond)
+		}
+	})
+}

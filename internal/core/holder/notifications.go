@@ -14,10 +14,12 @@ func (h *Holder) handleCopyNotification(request reactor.Request, notification *p
 		request.Reply(protocol.NewError(protocol.CodeInvalid, "notification names %d copies, expected at most %d", count, protocol.MaxCopyRefCount))
 		return
 	}
+	generation := h.table.GetRoute(notification.Group).Position.GetGeneration()
 	for _, ref := range notification.Copies {
-		if held := h.inventory.findCopy(notification.Group, ref); held == nil {
+		switch held := h.inventory.findCopy(notification.Group, ref); {
+		case held == nil && !h.wipeHistory.hasCopy(obsoleteCopy{ref, generation}, h.reactor.GetNow()):
 			h.addAbsentCopy(notification.Group, ref)
-		} else if notification.IsOverdue {
+		case held != nil && notification.IsOverdue:
 			h.expediteBatch(held.batch)
 		}
 	}

@@ -125,6 +125,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 		switch copyStatus {
 		case protocol.CopyStatusObsolete:
 			obsolete = append(obsolete, held)
+			h.wipeHistory.addCopy(obsoleteCopy{held.label.GetRef(), generation}, h.reactor.GetNow())
 		case protocol.CopyStatusCurrent, protocol.CopyStatusLeaving:
 			// If another check is already requested, this copy status may predate the end of a handoff.
 			if held.state == stateUnconfirmed && !held.batch.needsCheck {

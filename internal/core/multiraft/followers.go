@@ -16,8 +16,10 @@ import (
 const (
 	// unreachableTimeout is how long a member may be unresponsive before it is replaced.
 	unreachableTimeout = 30 * time.Second
-	// maxLearnerLag is how many entries behind the commit index a learner may be when it is promoted.
+	// A learner is promoted if it is at most maxLearnerLag entries behind the commit index, or at most maxLearnerDelay.
+	// A busy group commits more entries than that during one round trip.
 	maxLearnerLag    = 32
+	maxLearnerDelay  = timing.TickInterval * 5 / 2
 	slowLearnerDelay = time.Second
 )
 
@@ -42,6 +44,10 @@ type followerState struct {
 	watermarkDigest uint64 // Of the member's last packet.
 
 	maxSnapshotOffset int // The end of the furthest chunk that the member has acknowledged, in any snapshot.
+
+	// sampledCommit was the commit index at sampledAt. IsCaughtUp measures how long a learner takes to reach it.
+	sampledCommit uint64
+	sampledAt     reactor.Instant
 }
 
 // getFollower treats a member as alive when the leader first considers it.
@@ -146,11 +152,16 @@ func (l *Leader) HasSlowLearner() bool {
 	})
 }
 
-// IsCaughtUp reports whether a member has the applied configuration and lags by at most maxLearnerLag entries.
+// IsCaughtUp reports whether a member has the applied configuration and lags by at most maxLearnerLag entries or maxLearnerDelay.
+// The caller must ask at every tick.
 func (l *Leader) IsCaughtUp(member protocol.Member) bool {
-	progress := l.getProgress(member.Replica)
-	return progress.State == tracker.StateReplicate &&
-		progress.Match >= l.GetRoute().Position.GetIndex() && progress.Match+maxLearnerLag >= l.replica.commit
+	progress, follower, now := l.getProgress(member.Replica), l.getFollower(member.Replica), l.reactor.GetNow()
+	isRecent := progress.Match+maxLearnerLag >= l.replica.commit
+	if progress.Match >= follower.sampledCommit {
+		isRecent = isRecent || follower.sampledCommit > 0 && now-follower.sampledAt <= maxLearnerDelay
+		follower.sampledCommit, follower.sampledAt = l.replica.commit, now
+	}
+	return isRecent && progress.State == tracker.StateReplicate && progress.Match >= l.GetRoute().Position.GetIndex()
 }
 
 func (h *Host) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {

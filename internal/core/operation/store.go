@@ -94,6 +94,9 @@ func (s *store) getResolutionTimeout() time.Duration {
 func (s *store) beginRequest() {
 	remaining := slices.DeleteFunc(slices.Concat(s.writes, s.laterWrites), func(w *Write) bool { return !w.isRunning() })
 	count := min(len(remaining), s.maxWriteCount)
+	if count < len(remaining) { // An object that fits on no receiver must delay no other.
+		slices.SortStableFunc(remaining, func(left, right *Write) int { return cmp.Compare(left.item.Size, right.item.Size) })
+	}
 	if s.writes, s.laterWrites = remaining[:count], remaining[count:]; count == 0 {
 		s.endRun()
 		return

@@ -127,7 +127,9 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	limit := maxProposalCount
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
-		limit = l.getPrepareLimit()
+		if limit = l.getPrepareLimit(); !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
+			limit = min(limit, l.leader.GetLedger().GetFreeTransferCount())
+		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)

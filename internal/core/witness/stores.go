@@ -50,6 +50,10 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", p.group, p.searchCount))
 		return
 	}
+	if p.leader.GetLedger().GetFreeStoreCount(request.Token) <= 0 {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d keeps its remaining pending transfers for handoffs", p.group))
+		return
+	}
 	p.searchCount++
 	budget := searchBudget{
 		deadline:          p.reactor.GetNow() + time.Duration(searchTimeShare*float64(timeout)),
@@ -64,7 +68,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		}
 		placed := *request
 		placed.Receiver = receiver
-		p.leader.ProposeCommand(caller, &placed, p.getPrepareLimit(), reply)
+		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(request.Token)), reply)
 	})
 }
 
