@@ -99,7 +99,6 @@ var accessRules = map[string]accessRule{
 	"PrepareStore": {roles: storeRoles, path: groupPath},
 	"Delete":       {roles: writerRoles, path: groupPath},
 
-	"AdmitReplica":     {roles: administratorRole, path: controlPath},
 	"RecoverGroup":     {roles: administratorRole, path: controlPath},
 	"ListCopies":       {roles: peerRole | administratorRole, path: controlPath},
 	"GetCertificate":   {roles: administratorRole, path: controlPath},

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 
@@ -25,7 +24,7 @@ func TestKilledWitnessVotesAndRebootedOneNamesTheAbsentVoter(t *testing.T) {
 	cluster.StartPeer(witnesses[2])
 	cluster.WaitForGroup(0)
 
-	testassert.RequireNoError(t, cluster.SimulateReboot(restarted))
+	cluster.CutPower(restarted)
 	cluster.StartPeer(restarted)
 	cluster.WaitUntil("doctor names the absent witness", func(context.Context) error {
 		if output := runOnPeerDirectory(cluster, restarted, "doctor").Stdout; !strings.Contains(output, "until the peers ["+absent.ID.String()+"]") {
@@ -35,7 +34,7 @@ func TestKilledWitnessVotesAndRebootedOneNamesTheAbsentVoter(t *testing.T) {
 	})
 
 	for _, peer := range cluster.GetPeers() {
-		testassert.RequireNoError(t, cluster.SimulateReboot(peer))
+		cluster.CutPower(peer)
 	}
 	cluster.StartAllPeers()
 	cluster.ExpectDocuments(documents)

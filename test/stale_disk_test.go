@@ -68,6 +68,15 @@ func TestReturningHolderWipesReplacedCopies(t *testing.T) {
 type diskLoss func(*testcluster.Cluster, *testcluster.Peer) (lose func())
 
 var diskLosses = map[string]diskLoss{
+	"old after a reboot": func(c *testcluster.Cluster, peer *testcluster.Peer) func() {
+		peer.Kill()
+		backupPath := c.CopyDataDirectory(peer)
+		c.StartPeer(peer)
+		return func() {
+			c.CutPower(peer)
+			c.RestoreDataDirectory(peer, backupPath)
+		}
+	},
 	"old": func(c *testcluster.Cluster, peer *testcluster.Peer) func() {
 		peer.Kill()
 		backupPath := c.CopyDataDirectory(peer)
@@ -91,7 +100,7 @@ func runForEachDiskLoss(t *testing.T, test func(*testing.T, *testcluster.Cluster
 
 // Of three witnesses, one misses a write and another forgets it. Together they are a majority, which must not answer.
 func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
-	// refusalPeriod exceeds the 20 s after which a restarted replica stops waiting for all voters.
+	// Earlier releases stopped waiting for all voters after 20 s.
 	const name, refusalPeriod = "stale/document", 30 * time.Second
 	runForEachDiskLoss(t, func(t *testing.T, c *testcluster.Cluster, prepareLoss diskLoss) {
 		recorder := history.NewRecorder()
@@ -124,7 +133,6 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 }
 
 // waitForWatermark waits until a peer outside the group knows how far the log of witness has come.
-// Until then no reachable peer could detect its rollback, which is the documented limit of the restart check.
 func waitForWatermark(c *testcluster.Cluster, witness *testcluster.Peer, witnesses []*testcluster.Peer) {
 	pollReplica := func(ctx context.Context, peer *testcluster.Peer) (*protocol.ReplicaState, error) {
 		return session.Call[*protocol.ReplicaState](ctx, c.Admin.GetSession(), peer.ID, &protocol.PollReplica{Group: 0})

@@ -85,7 +85,6 @@ var custodyRegistrations = []registration{
 	register[Member](69, noRoles),
 	register[RecoverGroup](70, RoleAdministrator),
 	register[Route](71, noRoles),
-	register[AdmitReplica](79, RoleAdministrator),
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(

@@ -112,12 +112,6 @@ type PollReplica struct {
 	WaitingBoot uint32
 }
 
-// AdmitReplica ends the wait of an untrusted replica if a majority of the voters answers it. That may undo acknowledged writes. The reply is Done.
-type AdmitReplica struct {
-	Group   GroupID
-	Replica ReplicaID
-}
-
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
 type ReplicaState struct {
 	Replica    ReplicaID

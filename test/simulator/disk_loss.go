@@ -2,13 +2,13 @@ package simulator
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"custody/internal/core/multiraft"
 	"custody/internal/protocol"
 )
 
-// admissionInterval is how often the administrator looks for replicas that wait for a lost disk.
+// admissionInterval is how often the injector looks for replicas that wait for a lost disk.
 const admissionInterval = 5 * time.Second
 
 // diskLoss is a disk that was rolled back, emptied or destroyed. Each of its replicas counts as
@@ -56,13 +56,12 @@ func (i *injector) cutPower(victim *host) {
 	}
 }
 
-// admitWaitingReplicas plays the administrator once the faults have ended. It admits only the replicas that wait for nothing but
-// the lost disk, so any other wait fails the run. That undoes no write, because the other disks are intact.
+// admitWaitingReplicas stands in for the recovery that a group needs if its rebooted voters wait for the lost disk. Once the faults
+// have ended, it gives such a replica a volatile watermark, which is true because the other disks are intact. Any other wait fails the run.
 func (i *injector) admitWaitingReplicas() {
 	if i.isRepaired(i.diskLoss) {
 		return
 	}
-	administrator := sync.OnceValue(func() *client { return i.startClient(protocol.RoleAdministrator) })
 	var admitReplicas func()
 	admitReplicas = func() {
 		for _, h := range i.listRunningHosts() {
@@ -70,10 +69,8 @@ func (i *injector) admitWaitingReplicas() {
 				state := h.node.Witness.GetReplicaState(group)
 				if slices.Equal(state.AwaitedPeers, []protocol.PeerID{i.diskLoss.host.record.ID}) && !i.hasTrustedMajority(group) {
 					i.recordEvent("admitted replica", "peer", h, "group", group)
-					administrator().table.MergePeer(h.record)
-					administrator().process.Run(func() {
-						administrator().process.Reactor.Notify(h.record.ID, &protocol.AdmitReplica{Group: group, Replica: state.Replica})
-					})
+					h.watermarks[group] = multiraft.VolatileWatermark{Replica: state.Replica}
+					h.restartPeer()
 				}
 			}
 		}

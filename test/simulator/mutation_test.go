@@ -278,7 +278,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "floor forgets a silent voter", file: "core/multiraft/restart.go", tests: "FloorOutlasts",
-		original: "case round.admission != nil && current.hasMajority:", replacement: "case (round.admission != nil || r.node != nil) && current.hasMajority:",
+		original: "floor := tally.freshest", replacement: "floor := tally.freshest\nif r.node != nil && current.hasMajority {\nfloor = current.freshest\n}",
 	},
 	{
 		name: "volatile watermark below the floor", file: "core/multiraft/trust.go", tests: "FloorOutlasts",

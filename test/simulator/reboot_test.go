@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -178,7 +179,7 @@ func TestRebootOfAllPeersNeedsNoAdministrator(t *testing.T) {
 	})
 }
 
-func TestRecoveryAdmitsAWaitingMajorityOnlyWithConsent(t *testing.T) {
+func TestRecoveryRebuildsAWaitingMajorityOnlyWithConsent(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {
 		leader, followers := c.getRoles()
@@ -203,9 +204,47 @@ func TestRecoveryAdmitsAWaitingMajorityOnlyWithConsent(t *testing.T) {
 		c.RunFor(time.Minute)
 		c.assertWaitsFor(followers[0], leader)
 
-		result = runRecovery(recovery.Options{AcceptsLostWrites: true})
-		c.assertTrue(result.Err == nil && result.IsFinished && result.Generation == 0, "with consent the result is %+v", result)
+		c.resumeRecovery(followers[0])
 		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoveryBesideARolledBackMajorityKeepsTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.storeWithoutLastFollowers()
+		leader.destroyHost()
+		c.startPeersExcept(leader)
+		c.RunFor(10 * time.Second)
+		c.resumeRecovery(followers[0])
+		c.assertFirstObjectIs(2)
+	})
+}
+
+func TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		moved, stopped := followers[0], followers[1]
+		moved.crashPeer(true)
+		image, watermarks := moved.disk.takeImage(), maps.Clone(moved.watermarks)
+		moved.rebootPeer()
+		c.RunFor(5 * time.Second)
+		stopped.crashPeer(true)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		for _, h := range c.listHosts(func(h *host) bool { return h != stopped }) {
+			h.cutPower()
+		}
+		moved.disk.restoreImage(image)
+		moved.watermarks = watermarks
+		c.startPeersExcept(leader)
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		// The leader has rebooted beside a disqualified voter, so it cannot resume by itself.
+		leader.startPeer()
+		c.RunFor(10 * time.Second)
+		c.resumeRecovery(stopped)
+		c.assertFirstObjectIs(2)
 	})
 }
 

@@ -134,3 +134,9 @@ func (c *Cluster) GetWitnesses(group protocol.GroupID) (witnesses []*Peer) {
 	}
 	return witnesses
 }
+
+// CutPower kills a peer, and makes its next start count as a reboot.
+func (c *Cluster) CutPower(peer *Peer) {
+	c.t.Helper()
+	testassert.RequireNoError(c.t, c.SimulateReboot(peer))
+}

@@ -106,7 +106,6 @@ func NewHost(config Config) (*Host, error) {
 	reactor.Handle(r, h.handleReplicaGone)
 	reactor.Handle(r, h.handleRecordWatermarks)
 	reactor.Handle(r, h.handlePoll)
-	reactor.Handle(r, h.handleAdmitReplica)
 	r.ObserveDisconnects(h.handleDisconnect)
 	return h, nil
 }

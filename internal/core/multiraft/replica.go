@@ -34,12 +34,13 @@ type Replica struct {
 	isDirty    bool
 	isDeleted  bool
 
-	boot            uint32 // As in protocol.Watermark, as is bootSequence.
-	bootSequence    uint64
-	durableSequence uint64
-	durableRoute    protocol.Route
-	durableTail     logTail
-	writtenCommit   uint64 // The commit index in the last submitted write.
+	boot             uint32 // As in protocol.Watermark, as is bootSequence.
+	bootSequence     uint64
+	durableSequence  uint64
+	durableRoute     protocol.Route
+	durableTail      logTail
+	hasUnwrittenBoot bool   // The log lacks the first watermark of another member's boot.
+	writtenCommit    uint64 // The commit index in the last submitted write.
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
 	unsyncedResponses [][]*raftpb.Message
 	uncompactedSize   int
@@ -80,7 +81,7 @@ func newReplica(host *Host, state *replicaState) *Replica {
 		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(), lastAnswers: pollAnswers{},
 	}
 	r.campaignTimer = host.reactor.NewTimer(r.campaignIfLeaderless)
-	r.pollTimer = host.reactor.NewTimer(func() { r.startPoll(nil) })
+	r.pollTimer = host.reactor.NewTimer(r.startPoll)
 	return r
 }
 
@@ -133,7 +134,7 @@ func (r *Replica) tickReplica() {
 		return
 	}
 	// A recovery may use an outcome only if a survivor knows that it committed, also after a restart.
-	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit {
+	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
 	r.silentTickCount++
@@ -271,7 +272,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 
 func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
 	r.sequence++
-	write.Sequence, r.writtenCommit = r.sequence, write.Commit
+	write.Sequence, r.writtenCommit, r.hasUnwrittenBoot = r.sequence, write.Commit, false
 	sequence, route, tail := r.sequence, r.getRoute(), r.getTail()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
 	r.host.writer.enqueueWrite(r, write, func() {

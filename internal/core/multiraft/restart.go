@@ -38,8 +38,7 @@ type poll struct {
 	barrier      logTail // The entry that a leader has committed for this boot, or zero.
 	hasGroupRun  bool    // A peer outside the group knows of an entry beyond the replica's first snapshot.
 	pendingCount int
-	isFinal      bool             // The replica is superseded. This poll never ends, so no other starts.
-	admission    *reactor.Request // The administrator's AdmitReplica, which lets a majority end the wait.
+	isFinal      bool // The replica is superseded. This poll never ends, so no other starts.
 }
 
 type pollAnswers map[protocol.ReplicaID]*protocol.ReplicaState
@@ -63,10 +62,8 @@ func (r *Replica) schedulePoll(delay time.Duration) {
 
 func (r *Replica) isCheckingRestart() bool { return r.node == nil && !r.isDisqualified }
 
-// startPoll abandons the running poll, if there is one.
-func (r *Replica) startPoll(admission *reactor.Request) {
-	r.pollTimer.Stop()
-	round := &poll{newest: r.getRoute(), answers: pollAnswers{}, admission: admission}
+func (r *Replica) startPoll() {
+	round := &poll{newest: r.getRoute(), answers: pollAnswers{}}
 	r.poll = round
 	r.askMembers(round, r.getRoute())
 	r.askMembers(round, r.host.table.GetRoute(r.group))
@@ -202,6 +199,7 @@ func (r *Replica) evaluatePoll(round *poll) {
 	case r.isCheckingRestart() && isSufficient:
 		r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))
 		r.startRaft()
+		r.announceBoot()
 		if !tally.hasLeader {
 			r.scheduleCampaign()
 		}
@@ -209,11 +207,6 @@ func (r *Replica) evaluatePoll(round *poll) {
 		r.schedulePoll(pollInterval)
 	}
 	r.saveWatermark()
-	if round.admission != nil && isSufficient && !r.isDisqualified {
-		round.admission.Reply(&protocol.Done{})
-	} else if round.admission != nil {
-		round.admission.Reply(protocol.NewError(protocol.CodeNoMajority, "witness %s of group %d is disqualified, or reaches no majority of the voters", r.host.reactor.Self, r.group))
-	}
 }
 
 // updateFloor reports whether an untrusted replica has a bound for the entries that it may have lost. It keeps the lowest such bound.
@@ -233,9 +226,6 @@ func (r *Replica) updateFloor(round *poll, current pollTally) bool {
 	switch {
 	case round.barrier != logTail{}:
 		floor = round.barrier
-	case round.admission != nil && current.hasMajority:
-		r.host.reactor.Logger.Warn("the administrator has admitted a replica that may have lost writes", "group", r.group)
-		floor, r.awaitedPeers = current.freshest, nil
 	case len(tally.silentPeers) > 0, r.isRecreated(round, tally):
 		return false
 	}

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"slices"
 
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -70,19 +69,15 @@ func (l *Leader) commitBarrier(id protocol.ReplicaID, boot uint32) (index uint64
 	return follower.barrierIndex
 }
 
-// handleAdmitReplica replies after a poll that begins after the request.
-func (h *Host) handleAdmitReplica(request reactor.Request, message *protocol.AdmitReplica) {
-	switch replica := h.GetReplica(message.Group); {
-	case replica == nil || replica.id != message.Replica || replica.isDisqualified || replica.IsSuperseded():
-		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s has no replica %d of group %d that may vote", h.reactor.Self, message.Replica, message.Group))
-	case replica.isTrusted:
-		request.Reply(&protocol.Done{})
-	default:
-		replica.startPoll(&request)
-	}
-}
-
 // MayBeRestored reports whether a replica that has run before is untrusted.
 func (h *Host) MayBeRestored() bool {
 	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return !r.isTrusted && r.sequence > 0 })
+}
+
+// announceBoot makes one write after a reboot, whose watermark the other members store. If the data directory was moved,
+// the former machine still has a volatile watermark that would vouch for the copy which stayed there.
+func (r *Replica) announceBoot() {
+	if !r.isTrusted && r.sequence > 0 {
+		r.submitWrite(r.newWrite(nil), nil)
+	}
 }

@@ -75,6 +75,11 @@ func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
 			r.disqualifyReplica("another peer remembers a write that the local log lacks")
 		}
+		if mark.Replica != r.id && mark.BootSequence > 0 && mark.Sequence > mark.BootSequence && !slices.ContainsFunc(r.watermarks, func(known protocol.Watermark) bool {
+			return known.Replica == mark.Replica && known.Sequence > mark.BootSequence
+		}) {
+			r.hasUnwrittenBoot = true
+		}
 	}
 	r.watermarks.mergeMarks(marks)
 }

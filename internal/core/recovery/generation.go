@@ -94,16 +94,13 @@ func (r *Run) planGenerations(done func()) {
 	}
 	visitItems(r.groups, statusConcurrency, func(g *groupRun, done func()) {
 		routing.Call(r.config.Router, g.Group, &protocol.GetGroupStatus{}, r.config.ReplyTimeout, func(status *protocol.GroupStatus, err error) {
-			switch livingMajority, waiting := g.poll.checkMajorityIsLost(), g.poll.listWaitingMajority(); {
+			switch livingMajority := g.poll.checkMajorityIsLost(); {
 			case err == nil:
 				g.Err = r.resumeGeneration(g, status)
 			case protocol.GetCode(err) != protocol.CodeNoMajority:
 				g.Err = err
 			case livingMajority != nil:
 				g.Err = livingMajority
-			case len(waiting) > 0:
-				r.admitVoters(g, waiting, done)
-				return
 			case len(responsive) <= peerCount/2:
 				g.Err = protocol.NewError(protocol.CodeUnreachable,
 					"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
@@ -134,7 +131,7 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 
 // checkNeedsRecovery returns an error that matches ErrGroupIsAlive if the run has found nothing to do.
 func (g *groupRun) checkNeedsRecovery() error {
-	if g.HasMajority = g.isHealthy && len(g.WaitingWitnesses) == 0; g.HasMajority {
+	if g.HasMajority = g.isHealthy; g.HasMajority {
 		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
 	}
 	return nil
@@ -150,8 +147,8 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	}
 	r.findUnreachableWitnesses(g)
 	g.findLostWitnesses()
-	if r.options.IsDryRun {
-		return nil
+	if err := r.checkWaitingVoters(g); err != nil || r.options.IsDryRun {
+		return err
 	}
 	if !r.upgradedPeers[g.plan.bootstrapMember] {
 		return protocol.NewError(protocol.CodeIneligible, "peer %s would start the next generation of group %d, but runs an earlier release: upgrade it", g.plan.bootstrapMember, g.Group)
@@ -162,7 +159,7 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 // findLostWitnesses must follow findUnreachableWitnesses.
 func (g *groupRun) findLostWitnesses() {
 	for _, member := range g.poll.route.Members {
-		if !member.IsLearner && !g.poll.isAlive(member) && !slices.Contains(g.UnreachableWitnesses, member.Peer) {
+		if !member.IsLearner && !g.poll.isAlive(member) && !slices.Contains(g.UnreachableWitnesses, member.Peer) && !g.poll.isUntrusted(member) {
 			g.LostWitnesses = append(g.LostWitnesses, member.Peer)
 		}
 	}
@@ -180,7 +177,7 @@ func (r *Run) checkLostWritesAreAccepted(g *groupRun) error {
 			missing = append(missing, member.Peer)
 		}
 	}
-	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked, did not answer, or have lost their log or a part of it: %v",
+	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked, did not answer, cannot rule out an old disk, or have lost their log or a part of it: %v",
 		ErrWritesMayBeLost, len(missing), g.poll.route.CountVoters(), g.Group, missing)
 }
 

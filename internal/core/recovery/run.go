@@ -53,7 +53,7 @@ type Report struct {
 	Survivors []protocol.PeerID `json:"survivors"`
 	// LostWitnesses are the voters of the lost group that are retired, have no replica, or cannot vouch for theirs.
 	LostWitnesses []protocol.PeerID `json:"lost_witnesses"`
-	// WaitingWitnesses could not rule out an old disk after a reboot. They complete a majority, so a run admits them instead of rebuilding the group.
+	// WaitingWitnesses could not rule out an old disk after a reboot. They would complete a majority.
 	WaitingWitnesses []protocol.PeerID `json:"waiting_witnesses,omitempty"`
 	// UnreachableWitnesses may have a fresher replica than any survivor, or may form a majority elsewhere.
 	// Once the generation has started, they are those whose ledgers it awaits.
