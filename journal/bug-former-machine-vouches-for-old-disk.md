@@ -6,4 +6,4 @@
 - **Fix:** A replica makes one write when it is admitted after a reboot, and the other members store the first watermark of each boot within a tick. Any majority that the old copy polls then has a member that disqualifies it.
 - **Cost:** One more write on each member for each restart of a witness.
 - **Still open:** The members need about a second for that. If those that later form a majority with the old copy all stop within it, that copy is a rollback together with its memory, which no check detects.
-- **Test:** `TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy`.
+- **Test:** `TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy`, `TestMonitorsDisqualifyATrustedCopyOfAMovedWitness`.

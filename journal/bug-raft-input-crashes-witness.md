@@ -6,7 +6,7 @@
   A replica accepted every peer of the gossiped route, and one without a ledger accepted any peer, and an append at index 0.
 - **Fix:** A follower decodes each entry, and checks each membership, before it stores them. A panic of Raft in `Step` or `ApplyConfChange` disqualifies that replica.
   While a replica hears a leader, it accepts only the members of its applied configuration. An empty replica accepts its recruiter and the gossiped members.
-  A monitor stores any peer's watermarks, so a trusted replica ignores them. A rebooted one must believe those about itself, because it may have forgotten the reporter (`TestMonitorDisqualifiesOnlyAnUntrustedReplica`).
+  A monitor stores any peer's watermarks, so a trusted replica believes only those that a member of the monitor's route has reported. Ignoring them all lost evidence against the [old copy of a moved peer](bug-former-machine-vouches-for-old-disk.md). A rebooted one must believe all about itself, because it may have forgotten the reporter (`TestOutsidersWatermarkDisqualifiesOnlyAnUntrustedReplica`).
 - **Cost:** A follower decodes each entry twice. A follower that has missed the addition of its new leader accepts it up to one election timeout later.
 - **Open:** A replica that hears no leader must accept a peer that it does not know: that may be a leader that joined while it was behind.
   Asking a known member to confirm the sender was considered and rejected. If those members have left or died, the group would wait for ever with a live majority.

@@ -12661,8 +12661,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -12694,6 +12694,14 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Uplink)
 	o = msgp.AppendUint64(o, z.CommitIndex)
 	o = msgp.AppendUint64(o, z.CommitTerm)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MemberWatermarks)))
+	for za0003 := range z.MemberWatermarks {
+		o, err = z.MemberWatermarks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MemberWatermarks", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -12884,6 +12892,27 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MemberWatermarks")
+			return
+		}
+		if cap(z.MemberWatermarks) >= int(zb0008) {
+			z.MemberWatermarks = (z.MemberWatermarks)[:zb0008]
+		} else {
+			z.MemberWatermarks = make([]Watermark, zb0008)
+		}
+		for za0003 := range z.MemberWatermarks {
+			bts, err = z.MemberWatermarks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MemberWatermarks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12902,7 +12931,10 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.MemberWatermarks {
+		s += z.MemberWatermarks[za0003].Msgsize()
+	}
 	return
 }
 

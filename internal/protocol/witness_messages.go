@@ -138,6 +138,8 @@ type ReplicaState struct {
 	// CommitIndex is the last entry that the replica knows to be committed, and CommitTerm is the term of that entry.
 	CommitIndex uint64
 	CommitTerm  uint64
+	// MemberWatermarks are those of a monitor's Watermarks that a member of its route has reported.
+	MemberWatermarks []Watermark
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

@@ -99,7 +99,7 @@ func TestDamagedLogsDoNotVoteAndKeepTheirLedgers(t *testing.T) {
 		c.RunFor(3 * c.epoch)
 		witnesses := c.listWitnesses()
 		for _, h := range witnesses {
-			h.crashPeer(false)
+			h.cutPower() // A volatile watermark would reveal the lost records too.
 			h.disk.damageRecordAt(len(h.disk.records) - 2)
 		}
 		for range 2 { // The second start finds a rewritten log.

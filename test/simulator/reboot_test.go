@@ -291,3 +291,26 @@ func TestChurnWithRebootsNeedsNoAdministrator(t *testing.T) {
 		}
 	})
 }
+
+// The second follower stops before the move, so only the monitors know of the later writes.
+func TestMonitorsDisqualifyATrustedCopyOfAMovedWitness(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.waitForTrustedReplicas()
+		leader, followers := c.getRoles()
+		moved := followers[0]
+		followers[1].crashPeer(true)
+		image, watermarks := moved.disk.takeImage(), maps.Clone(moved.watermarks)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.RunFor(3 * time.Second)
+		leader.cutPower()
+		moved.cutPower()
+		moved.disk.restoreImage(image)
+		moved.watermarks = watermarks
+		c.startPeersExcept(leader)
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}

@@ -129,30 +129,54 @@ func TestVoteInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 	})
 }
 
+// commitUnknownPromotion commits the promotion of a learner that has the longest log of the followers.
+func (c *cluster) commitUnknownPromotion(hangsLeaderDisk bool) (leader *host, followers []*host) {
+	leader, followers = c.getRoles()
+	followers[0].setState(protocol.PeerDanger)
+	c.waitForStep(stepMembersChanged)
+	deliverAcknowledgements := c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+		return slices.Contains(followers, from) && hasRaftMessage(message, raftpb.MsgAppResp)
+	})
+	c.RunFor(1500 * time.Millisecond)
+	// Every log ends with the learner's promotion. The learner alone gets one more entry, and no one learns of the commit.
+	c.holdMessages(func(_, to *host, message protocol.Message) bool {
+		return slices.Contains(followers, to) && hasRaftMessage(message)
+	})
+	leader.disk.isHung = hangsLeaderDisk
+	c.proposeEntry(leader)
+	c.holdMessages(isRaftTraffic)
+	deliverAcknowledgements()
+	c.RunFor(2 * time.Second)
+	c.assertTrue(c.oracle.groups[0].route.CountVoters() == 4, "the promotion did not commit")
+	return leader, followers
+}
+
 func TestFreshLogOfUnawarePromotedLearnerDoesNotBlockElection(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.witnessCount = 3
 	runPausedScript(t, size, func(c *cluster) {
-		leader, followers := c.getRoles()
-		followers[0].setState(protocol.PeerDanger)
-		c.waitForStep(stepMembersChanged)
-		deliverAcknowledgements := c.holdMessages(func(from, _ *host, message protocol.Message) bool {
-			return slices.Contains(followers, from) && hasRaftMessage(message, raftpb.MsgAppResp)
-		})
-		c.RunFor(1500 * time.Millisecond)
-		// Every log ends with the learner's promotion. The learner alone gets one more entry, and no one learns of the commit.
-		c.holdMessages(func(_, to *host, message protocol.Message) bool {
-			return slices.Contains(followers, to) && hasRaftMessage(message)
-		})
-		c.proposeEntry(leader)
-		c.holdMessages(isRaftTraffic)
-		deliverAcknowledgements()
-		c.RunFor(2 * time.Second)
-		c.assertTrue(c.oracle.groups[0].route.CountVoters() == 4, "the promotion did not commit")
+		leader, followers := c.commitUnknownPromotion(false)
 		leader.destroyHost()
 		for _, follower := range followers {
 			follower.restartPeer()
+		}
+		c.passMessages()
+		c.RunFor(25 * time.Second)
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}
+
+func TestFreshLogOfUnawarePromotedLearnerIsNoFloorAfterAReboot(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.witnessCount = 3
+	runPausedScript(t, size, func(c *cluster) {
+		leader, followers := c.commitUnknownPromotion(true)
+		leader.disk.writes, leader.disk.isHung = nil, false
+		leader.restartPeer()
+		for _, follower := range followers {
+			follower.rebootPeer()
 		}
 		c.passMessages()
 		c.RunFor(25 * time.Second)

@@ -39,15 +39,16 @@ type Host struct {
 
 	volatileWatermarks WatermarkStore
 
-	replicas     map[protocol.GroupID]*Replica
-	ordered      []*Replica // The same replicas, for deterministic iteration.
-	tickTimer    *reactor.Timer
-	dirty        []*Replica // Replicas that may have a Raft Ready.
-	outbox       []outgoingBatch
-	unsentRounds []*idleRound
-	sentRounds   []*idleRound                      // Unanswered, oldest first.
-	monitored    map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
-	isStopping   bool
+	replicas           map[protocol.GroupID]*Replica
+	ordered            []*Replica // The same replicas, for deterministic iteration.
+	tickTimer          *reactor.Timer
+	dirty              []*Replica // Replicas that may have a Raft Ready.
+	outbox             []outgoingBatch
+	unsentRounds       []*idleRound
+	sentRounds         []*idleRound                      // Unanswered, oldest first.
+	monitored          map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
+	monitoredByMembers map[protocol.GroupID]watermarkSet // Those that a listed member has reported.
+	isStopping         bool
 
 	beginLeadership    func(*Leader) LeaderObserver
 	handleLeaderChange func(*Replica)
@@ -77,7 +78,8 @@ func NewHost(config Config) (*Host, error) {
 	h := &Host{
 		reactor: r, table: table, volatileWatermarks: config.VolatileWatermarks,
 		replicas: map[protocol.GroupID]*Replica{}, monitored: map[protocol.GroupID]watermarkSet{},
-		beginLeadership: config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
+		monitoredByMembers: map[protocol.GroupID]watermarkSet{},
+		beginLeadership:    config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
 	h.tickTimer = r.NewTimer(h.tickReplicas)
 	h.writer = newLogWriter(r, config.Log, config.Records, h.beginCheckpoint)
@@ -160,6 +162,7 @@ func (h *Host) addReplica(state *replicaState) *Replica {
 	h.replicas[state.group], h.ordered = added, append(h.ordered, added)
 	added.watermarks.mergeMarks(h.monitored[state.group])
 	delete(h.monitored, state.group)
+	delete(h.monitoredByMembers, state.group)
 	h.tickTimer.RunWithin(h.reactor.AddJitter(timing.TickInterval))
 	return added
 }

@@ -125,7 +125,7 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 	reactor.Call(r.host.reactor, peer, query, pollTimeout, func(answer *protocol.ReplicaState, err error) {
 		round.pendingCount--
 		if err == nil && !r.isDeleted {
-			r.mergePolledWatermarks(peer, answer.Watermarks)
+			r.mergePolledWatermarks(peer, answer)
 			r.adoptCommit(peer, answer)
 		}
 		if r.poll != round || r.isDeleted {
@@ -285,7 +285,10 @@ func (h *Host) disqualifyAllReplicas() {
 func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	replica := h.replicas[group]
 	if replica == nil || replica.ledger == nil {
-		return &protocol.ReplicaState{Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), SupportsKeptVersions: true}
+		return &protocol.ReplicaState{
+			Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
+			SupportsKeptVersions: true,
+		}
 	}
 	tail := replica.getTail()
 	return &protocol.ReplicaState{

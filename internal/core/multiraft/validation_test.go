@@ -255,7 +255,7 @@ func FuzzRaftMessages(fuzzer *testing.F) {
 	})
 }
 
-func TestMonitorDisqualifiesOnlyAnUntrustedReplica(t *testing.T) {
+func TestOutsidersWatermarkDisqualifiesOnlyAnUntrustedReplica(t *testing.T) {
 	for _, hasRebooted := range []bool{false, true} {
 		f := newMessageFixture(t)
 		f.polledWatermarks = []protocol.Watermark{{Replica: localID, Sequence: 1000}, {Replica: leaderID, Sequence: 1000}}

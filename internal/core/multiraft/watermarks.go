@@ -85,10 +85,14 @@ func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 }
 
 // mergePolledWatermarks limits what a monitor can cause, because it accepts any peer's report.
-// Only an untrusted replica needs its evidence, and only about itself.
-func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, marks []protocol.Watermark) {
+// A replica takes only the evidence about itself, and a trusted one only that which a member has reported.
+func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, answer *protocol.ReplicaState) {
+	marks := answer.Watermarks
 	if !r.acceptsPeer(peer) {
-		marks = slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return r.isTrusted || mark.Replica != r.id })
+		if r.isTrusted {
+			marks = answer.MemberWatermarks
+		}
+		marks = slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return mark.Replica != r.id })
 	}
 	r.mergeWatermarks(marks)
 }
@@ -102,6 +106,11 @@ func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol
 		known := h.monitored[message.Group]
 		known.mergeMarks(message.Watermarks)
 		h.monitored[message.Group] = known
+		if h.table.GetRoute(message.Group).HasPeer(request.Caller.ID) {
+			reported := h.monitoredByMembers[message.Group]
+			reported.mergeMarks(message.Watermarks)
+			h.monitoredByMembers[message.Group] = reported
+		}
 	}
 }
 
