@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"custody/internal/base/fsutil"
@@ -9,6 +10,9 @@ import (
 
 // A power failure can destroy the physical sector that it interrupts. Each batch has label pages of its own, so only a wipe
 // of part of a batch rewrites the slots of other copies. It first makes a backup of those slots in free pages of the label file.
+
+// maxAvoidedBackupCount bounds the failed backups whose pages a retry does not reuse.
+const maxAvoidedBackupCount = 3
 
 // zeroSlots rewrites the pages of slots without them. It requires wipeMutex.
 func (s *Store) zeroSlots(slots extentSet, mark writeMark) error {
@@ -38,7 +42,7 @@ func (s *Store) storePagesWithBackup(encoded []labelPages, exposed []slot, mark 
 	if backupErr == nil && err != nil && !fsutil.IsNoSpace(err) {
 		s.keepBackup(backup, exposed)
 	} else {
-		s.releaseBackup(backup, mark)
+		s.releaseBackup(backup, mark, errors.Is(backupErr, ErrReadBackFailed))
 	}
 	return err
 }
@@ -58,8 +62,8 @@ func (s *Store) keepBackup(backup extent, saved []slot) {
 }
 
 // releaseBackup zeroes a backup. Unless it exceeds the quota, it gets no fsync and becomes a staleBackup. It requires wipeMutex.
-func (s *Store) releaseBackup(backup extent, mark writeMark) {
-	stale := &staleBackup{extent: backup, isErased: s.eraseBackup(backup) == nil, mark: mark}
+func (s *Store) releaseBackup(backup extent, mark writeMark, hasFailed bool) {
+	stale := &staleBackup{extent: backup, isErased: s.eraseBackup(backup) == nil, mark: mark, hasFailed: hasFailed}
 	if s.allocator.exceedsLimit() && stale.isErased && s.labels.syncWrites(mark) == nil && s.readBackPages(newLabelPages(backup)) == nil {
 		s.allocator.freeBackup(backup)
 	} else {
@@ -67,10 +71,10 @@ func (s *Store) releaseBackup(backup extent, mark writeMark) {
 	}
 }
 
-// acquireBackup prefers the pages of a stale backup, so that the retries of a failing wipe allocate none. It requires wipeMutex.
+// acquireBackup prefers the pages of a stale backup, so that the retries of a failing wipe allocate few. It requires wipeMutex.
 func (s *Store) acquireBackup(length int64) (extent, error) {
 	for index, stale := range s.staleBackups {
-		if stale.getLength() >= length {
+		if stale.getLength() >= length && (!stale.hasFailed || len(s.staleBackups) > maxAvoidedBackupCount) {
 			s.staleBackups = slices.Delete(s.staleBackups, index, index+1)
 			return stale.extent, nil
 		}
@@ -88,8 +92,9 @@ func (s *Store) eraseBackup(backup extent) error {
 // staleBackup is a backup whose keys may still be on the disk. Its pages stay allocated until a later wipe succeeds.
 type staleBackup struct {
 	extent
-	isErased bool
-	mark     writeMark // Precedes the erasure, which a failed fsync since then may have discarded.
+	isErased  bool
+	hasFailed bool      // The backup failed its read-back, so its pages may be bad.
+	mark      writeMark // Precedes the erasure, which a failed fsync since then may have discarded.
 }
 
 // eraseStaleBackups returns the backups that the next successful syncWrites(mark) removes from the disk. It requires wipeMutex.

@@ -119,13 +119,13 @@ func (s *Store) storePages(mark writeMark, encoded ...labelPages) error {
 	return nil
 }
 
-// readBackPages accepts an unreadable page if pages have no slots, because no key can be read from it.
+// readBackPages accepts other contents for pages without slots, such as those of a bad sector, if no slot can be read or repaired from them.
 func (s *Store) readBackPages(pages labelPages) error {
 	err := s.labels.readBack(pages.extent, crc32.ChecksumIEEE(pages.contents))
 	if err != nil && !pages.hasSlots() {
-		readable, _ := readLabels(deviceReader{s.labels.diskFile}, pages.extent)
-		defer clear(readable)
-		if bytes.Equal(readable, pages.contents) {
+		remaining := s.listSlots(pages.extent).valid
+		defer clear(remaining)
+		if len(remaining) == 0 {
 			return nil
 		}
 	}

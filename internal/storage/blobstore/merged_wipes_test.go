@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -106,6 +107,27 @@ func TestWipeFailsIfTheDeviceKeepsTheKeys(t *testing.T) {
 			file.alterWrite = nil
 			testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 			requireEqual(t, "scanned count", len(scanContents(t, directory).Copies), 0)
+		})
+	}
+}
+
+func TestBackupPageThatStoresGarbageFailsAtMostOneWipe(t *testing.T) {
+	for name, wipedCount := range map[string]int{"whole batch": 3, "part of a batch": 1} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store, file := openUnreliableStore(t, directory, labelFileName)
+			labels := storeObjects(t, store, 1, 100, 100, 100, 100)
+			file.alterWrite = func(data []byte, offset int64) error {
+				if offset == fsutil.PageSize {
+					_, _ = rand.NewChaCha8([32]byte{}).Read(data[:fsutil.PageSize])
+				}
+				return nil
+			}
+			refs := getRefs(labels[:1+wipedCount]...)
+			testassert.RequireErrorIs(t, store.Wipe(testGroup, refs[:1]), ErrReadBackFailed)
+			testassert.RequireNoError(t, store.Wipe(testGroup, refs))
+			requireReadable(t, store, labels[1+wipedCount:]...)
+			requireEqual(t, "scanned count", len(scanContents(t, directory).Copies), len(labels)-len(refs))
 		})
 	}
 }
