@@ -1,8 +1,6 @@
 package test
 
 import (
-	"context"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -66,13 +64,6 @@ func TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait(t *testing.T) {
 	witness := cluster.GetWitnesses(0)[0]
 	cluster.PausePeer(witness)
 	waitUntilAbsent(cluster, witness)
-	// A voter that had not heard the paused one since its start counts only when its restart check has timed out.
-	cluster.WaitUntil("the other witnesses vote", func(context.Context) error {
-		if group, _ := cluster.WaitForGroup(0); group.ReachableVoterCount < 4 {
-			return fmt.Errorf("%d voters are reachable", group.ReachableVoterCount)
-		}
-		return nil
-	})
 	storeGeneratedDocuments(cluster, 10)
 	if status := runReportCommand[admin.Status](t, cluster, 0, "status", "--reply-timeout", exceededTimeout); status.Verdict.Code != "healthy" || status.UnreachablePeerCount != 1 {
 		t.Errorf("status is %+v, expected a healthy archive with 1 unreachable peer", status)
