@@ -12661,8 +12661,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -12702,6 +12702,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasFailedCheck)
 	return
 }
 
@@ -12913,6 +12914,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasFailedCheck, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFailedCheck")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12935,6 +12944,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -140,6 +140,8 @@ type ReplicaState struct {
 	CommitTerm  uint64
 	// MemberWatermarks are those of a monitor's Watermarks that a member of its route has reported.
 	MemberWatermarks []Watermark
+	// HasFailedCheck means that a watermark disqualified the replica during its restart check, in which it gave the same answer.
+	HasFailedCheck bool
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

@@ -240,10 +240,8 @@ func TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy(t *testing.T) {
 		c.startPeersExcept(leader)
 		c.RunFor(time.Minute)
 		c.assertResult(c.readFirstObject(), resultRefused)
-		// The leader has rebooted beside a disqualified voter, so it cannot resume by itself.
 		leader.startPeer()
 		c.RunFor(10 * time.Second)
-		c.resumeRecovery(stopped)
 		c.assertFirstObjectIs(2)
 	})
 }
@@ -312,5 +310,39 @@ func TestMonitorsDisqualifyATrustedCopyOfAMovedWitness(t *testing.T) {
 		c.startPeersExcept(leader)
 		c.RunFor(time.Minute)
 		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestRecoveryRebuildsAGroupWhoseVotersWaitForADisqualifiedOne(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		witnesses := c.listWitnesses()
+		for _, h := range witnesses {
+			h.cutPower()
+		}
+		witnesses[0].disk.damageRecordAt(len(witnesses[0].disk.records) - 2)
+		c.startPeersExcept()
+		c.RunFor(time.Minute)
+		c.assertWaitsFor(witnesses[1], witnesses[0])
+		c.resumeRecovery(witnesses[1])
+		c.assertFirstObjectIs(1)
+	})
+}
+
+func TestRecoverySkipsNoVoterThatTheWaitingOnesCannotReach(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		leader, followers := c.storeWithoutLastFollowers()
+		removeCut := c.addCut(func(from, to protocol.PeerID) bool {
+			return from == leader.record.ID && slices.Contains(followers, c.hostsByID[to])
+		})
+		c.startPeersExcept()
+		c.RunFor(10 * time.Second)
+		run := c.startRecoveryOn(c.startClient(protocol.RoleAdministrator), leader, recovery.Options{AcceptsLostWrites: true})
+		run.runThrough(recovery.StepReport)
+		c.assertTrue(protocol.GetCode(run.getResult().Err) == protocol.CodeUnreachable, "the result is %+v", run.getResult())
+		removeCut()
+		c.RunFor(15 * time.Second)
+		c.assertFirstObjectIs(2)
 	})
 }

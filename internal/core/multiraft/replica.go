@@ -62,7 +62,8 @@ type Replica struct {
 	snapshot       incomingSnapshot
 	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
 
-	isTrusted bool
+	isTrusted      bool
+	hasFailedCheck bool // As in protocol.ReplicaState.
 	// Until it is trusted, a replica keeps what its polls have found. While its log is behind floor, it may have been rolled back.
 	floor             logTail
 	lastAnswers       pollAnswers

@@ -136,6 +136,9 @@ func (r *Replica) askPeer(round *poll, peer protocol.PeerID) {
 		} else if answer.Route.Group == r.group {
 			if !answer.IsRetired {
 				round.answers[answer.Replica] = answer
+			} else if answer.HasFailedCheck && !r.isTrusted {
+				// Whether a restored voter counts as having answered must not depend on which of two polls came first.
+				r.lastAnswers[answer.Replica] = answer
 			}
 			if answer.Route.Position.GetGeneration() == r.getRoute().Position.GetGeneration() {
 				round.highestTerm = max(round.highestTerm, answer.Term)
@@ -295,7 +298,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
 		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
-		CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
+		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
 	}
 }
 

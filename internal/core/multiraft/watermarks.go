@@ -73,6 +73,7 @@ func (r *Replica) appendWatermarks(marks []protocol.Watermark) []protocol.Waterm
 func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
+			r.hasFailedCheck = r.hasFailedCheck || r.isCheckingRestart()
 			r.disqualifyReplica("another peer remembers a write that the local log lacks")
 		}
 		if mark.Replica != r.id && mark.BootSequence > 0 && mark.Sequence > mark.BootSequence && !slices.ContainsFunc(r.watermarks, func(known protocol.Watermark) bool {
