@@ -24,7 +24,7 @@ type Options struct {
 	Timeout time.Duration
 	// SpoolDirectory holds the encrypted temporary files of large stores. The default is os.TempDir().
 	SpoolDirectory string
-	// ReportWarning, if not nil, is told of what fails no call, such as nameless documents that a listing may lack. It may run concurrently.
+	// ReportWarning, if not nil, is told of what fails no call, such as a record that a listing omits because its name is forged. It may run concurrently.
 	ReportWarning func(message string)
 }
 

@@ -41,8 +41,6 @@ type scan struct {
 	directories sync.Map     // The sealed names, as strings, of the directories that were yielded.
 	checker     *CopyChecker // Nil if no holder is asked.
 
-	namelessCount atomic.Int64
-
 	mutex        sync.Mutex
 	failure      error // The first failure.
 	failureCount int
@@ -75,9 +73,6 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 					return
 				}
 			}
-		}
-		if count, report := s.namelessCount.Load(), s.client.options.ReportWarning; count > 0 && report != nil {
-			report(fmt.Sprintf("the listing of %q may lack up to %d documents whose names a recovery could not read: 'custody ls' without a prefix reports them", s.options.Prefix, count))
 		}
 		switch {
 		case s.failureCount > 0 && s.options.ContinueOnError:
@@ -136,12 +131,9 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 		if err != nil {
 			return err
 		}
-		switch {
-		case page.Incomplete:
+		if page.Incomplete {
 			incomplete = newRecoveringError(group)
-		case len(query.Prefix) > 0 || query.Shallow:
-			s.countNamelessRecords(page.Records)
-		case incomplete == nil:
+		} else if incomplete == nil {
 			incomplete = checkNames(group, page.Records)
 		}
 		if !page.HasMore {
@@ -209,15 +201,7 @@ func newInterruptedError(group GroupID, cause error) error {
 	return classifyError(CodeUnreachable, cause, "group %d was not listed", group)
 }
 
-// checkNames reports the first record that has no name. Only a listing of the whole archive has such records.
-func (s *scan) countNamelessRecords(records []protocol.Record) {
-	for index := range records {
-		if len(records[index].Name) == 0 {
-			s.namelessCount.Add(1)
-		}
-	}
-}
-
+// checkNames reports the first record that has no name. It may belong to a listing with any prefix.
 func checkNames(group GroupID, records []protocol.Record) error {
 	for index := range records {
 		if id := records[index].Label.Object; len(records[index].Name) == 0 {

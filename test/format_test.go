@@ -164,7 +164,7 @@ func startArchiveFixture(t *testing.T, path string) (layout admin.Layout, runCom
 // scripts/write-recovery-fixture.sh wrote each fixture with the executable of its commit.
 func TestArchivesOpenInTheMiddleOfARecovery(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"ebe09b5", "84893f1"} {
+	for _, commit := range []string{"ebe09b5", "84893f1", "71a83a0"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			layout, runCommand := startArchiveFixture(t, "testdata/recovering_"+commit+".zip")

@@ -180,7 +180,7 @@ func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
 	}
 }
 
-func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
+func TestListingsAreIncompleteWhileARecordHasNoName(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startPausedGroup(t, 3)
 	cluster.PutDocuments(testcluster.GenerateDocuments("other", 2, 100))
@@ -191,15 +191,14 @@ func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
 			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
 		}
 	}
-	for _, arguments := range [][]string{{"ls", "papers/"}, {"export", "papers", t.TempDir()}} {
-		expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(0).Stderr, "may lack up to 1 documents")
+	object, gateway := cluster.Client.GetObjectID("papers/0").String(), startGateway(t, cluster.GetClientProfilePath())
+	for _, arguments := range [][]string{{"ls", "papers/"}, {"ls", "other/"}, {"export", "papers", t.TempDir()}, {"verify", "papers"}} {
+		expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(4).Stderr, "rm --object-id "+object)
 	}
-	cluster.RunCommand("ls", "other/").ExpectExitCode(0)
-	cluster.RunCommand("export", "other", t.TempDir()).ExpectExitCode(0)
-	if response := startGateway(t, cluster.GetClientProfilePath()).sendRequest("GET", "/other?list-type=2", ""); response.status != 200 {
-		t.Fatalf("ListObjects has status %d: %s", response.status, response.body)
+	if response := gateway.sendRequest("GET", "/papers?list-type=2", ""); response.status != 503 {
+		t.Fatalf("ListObjects has status %d, expected 503: %s", response.status, response.body)
 	}
-	object := cluster.Client.GetObjectID("papers/0").String()
+	cluster.RunCommand("get", "papers/1", "-").ExpectExitCode(0)
 	if output := cluster.RunCommand("ls").ExpectExitCode(4); !strings.Contains(output.Stderr, "rm --object-id "+object) || !strings.Contains(output.Stdout, "papers/2") {
 		t.Fatalf("ls printed %q and %q, expected the other names and object %s", output.Stdout, output.Stderr, object)
 	}
@@ -208,6 +207,7 @@ func TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking(t *testing.T) {
 	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(0)
 	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(3)
 	cluster.RunCommand("ls").ExpectExitCode(0)
+	cluster.RunCommand("export", "papers", t.TempDir()).ExpectExitCode(0)
 }
 
 func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {

@@ -290,3 +290,24 @@ func TestClientNeitherListsNorStoresThePeers(t *testing.T) {
 		t.Errorf("the upgraded cache has %d addresses, expected at most %d", count, routing.MaxContactCount)
 	}
 }
+
+func TestSalvageFailsWhileRecordsNameThePeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 3})
+	cluster.PauseRotation()
+	documents := storeGeneratedDocuments(cluster, 10)
+	revoked, held := findLargestHolder(cluster, documents)
+	killAndRevokePeers(cluster, revoked)
+	labelPath := filepath.Join(revoked.DataDirectory, "copies", "labels.v1")
+	labels := testassert.RequireValue(os.ReadFile(labelPath))
+	testassert.RequireNoError(t, os.WriteFile(labelPath, make([]byte, len(labels)), 0o600))
+	cluster.StartPeer(revoked)
+	if result := runReportCommand[admin.SalvageResult](t, cluster, 1, "salvage", revoked.ID.String()); result.RecordedCount != int64(len(held)) {
+		t.Errorf("result is %+v, expected %d records that name the peer", result, len(held))
+	}
+	revoked.Kill()
+	testassert.RequireNoError(t, os.WriteFile(labelPath, labels, 0o600))
+	cluster.StartPeer(revoked)
+	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}

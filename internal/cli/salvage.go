@@ -19,7 +19,7 @@ func newSalvageCommand(app *application) *cobra.Command {
 
 Run it only once you know that the peer is in safe hands, because it learns the receiver's address. The peer must be running.
 Digests are checked, and no later write is replaced. The peer never votes, serves or receives again.
-The exit code is 1 if it keeps copies that are damaged.
+The exit code is 1 if it keeps copies that are damaged, or if a record still names it.
 After a finished recovery, a copy without a record is kept and not served: see 'custody recover-group'.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -45,8 +45,12 @@ func runSalvage(ctx context.Context, app *application, archive *admin.Admin, sou
 	if result.AdoptedCount > 0 {
 		app.printNotice("%d documents had no record. Run 'custody recover-group --all' to restore their names.", result.AdoptedCount)
 	}
-	if err := app.printResult(result, "Peer %s has handed %d documents to %s.", result.ID, result.SalvagedCount, result.Receiver); err != nil || result.KeptCount == 0 {
+	if err := app.printResult(result, "Peer %s has handed %d documents to %s.", result.ID, result.SalvagedCount, result.Receiver); err != nil || result.KeptCount == 0 && result.RecordedCount == 0 {
 		return err
+	}
+	if result.KeptCount == 0 {
+		return newExitError(exitFailure, errorCopiesKept,
+			"%d records still name peer %s, which did not find their copies: keep its disk, and see 'custody ls --holder %[2]s'", result.RecordedCount, result.ID)
 	}
 	return newExitError(exitFailure, errorCopiesKept,
 		"peer %s keeps %d copies that are damaged or that their groups cannot judge: 'custody danger --wait' on its machine lists them", result.ID, result.KeptCount)

@@ -3576,11 +3576,20 @@ func (z GetPeerStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GetPlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GetPlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.ReceivedTransfer))
+	o = msgp.AppendUint64(o, uint64(z.StoreSender))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StoreLabels)))
+	for za0001 := range z.StoreLabels {
+		o, err = z.StoreLabels[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreLabels", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -3605,6 +3614,39 @@ func (z *GetPlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreSender")
+				return
+			}
+			z.StoreSender = PeerID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreLabels")
+			return
+		}
+		if cap(z.StoreLabels) >= int(zb0004) {
+			z.StoreLabels = (z.StoreLabels)[:zb0004]
+		} else {
+			z.StoreLabels = make([]Label, zb0004)
+		}
+		for za0001 := range z.StoreLabels {
+			bts, err = z.StoreLabels[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreLabels", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3618,8 +3660,11 @@ func (z *GetPlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GetPlacementHints) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *GetPlacementHints) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.StoreLabels {
+		s += z.StoreLabels[za0001].Msgsize()
+	}
 	return
 }
 

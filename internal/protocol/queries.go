@@ -142,6 +142,9 @@ type CopyStatuses struct {
 type GetPlacementHints struct {
 	// ReceivedTransfer, if not zero, is a transfer whose bytes the caller is receiving. If it has ended, the reply is CodeSuperseded.
 	ReceivedTransfer TransferID
+	// StoreSender and StoreLabels, unless empty, describe the stream of that store. The reply is CodeDenied unless its PrepareStore matches them.
+	StoreSender PeerID
+	StoreLabels []Label
 }
 
 // PlacementHints holds values that keep batches large and load even.

@@ -74,6 +74,10 @@ var mutations = []mutation{
 		original: "!isMerge ||", replacement: "true || !isMerge ||",
 	},
 	{
+		name: "receiver believes the labels of a store", file: "core/holder/receive.go", tests: "DiffersFromItsPrepareStore",
+		original: "incoming.groupCheck.storeLabels = header.Labels", replacement: "",
+	},
+	{
 		name: "unconfirmed delete wipes", file: "core/ledger/recovery.go", tests: "TruncatedDelete",
 		original: "raiseTombstone(id, 0, ", replacement: "raiseTombstone(id, minVersion, ",
 	},

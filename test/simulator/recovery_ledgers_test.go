@@ -233,3 +233,38 @@ func (s *recoveryScenario) checkRequestsAreRemembered(known *ledger.Ledger, requ
 		s.assertTrue(!wasRecorded || isRecorded, "request %x would apply again, although a witness recorded its outcome", request)
 	}
 }
+
+// A modified client can open a stream with any labels. A copy of it would block an evacuation, and a recovery would adopt it.
+func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount = 2
+	runPausedScript(t, size, func(c *cluster) {
+		victim, depositor := c.oracle.objects[c.objects[0]].record.Label, c.startClient(protocol.RoleDepositor)
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.deleteObject(c.objects[1], false, done) })
+		newItem := func(object protocol.ObjectID) protocol.StoreItem {
+			return protocol.StoreItem{Object: object, Name: protocol.SealedName{}.AppendSegment(object[:]), Size: smallObjectSize, Digest: value(100).getDigest()}
+		}
+		for index, forgeLabel := range []func(*protocol.Label){
+			func(label *protocol.Label) { label.Object, label.Transfer, label.Version = victim.Object, 1<<40-1, victim.Version },
+			func(label *protocol.Label) { label.Transfer, label.Version = label.Transfer+1000, label.Version+1000 },
+			func(label *protocol.Label) { label.Object = victim.Object }, // Its item was denied.
+			func(label *protocol.Label) { label.Version += 1000 },
+			func(label *protocol.Label) { label.Digest = value(101).getDigest() },
+		} {
+			prepared, err := requestGroup[*protocol.Prepared](c, depositor, &protocol.PrepareStore{
+				Token: protocol.WriteToken{Request: protocol.RequestID{byte(index + 1)}}, Items: []protocol.StoreItem{newItem(c.objects[0]), newItem(c.objects[1])},
+			})
+			c.assertNoError(err)
+			label := protocol.Label{Object: c.objects[1], Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: smallObjectSize, Digest: value(100).getDigest()}
+			forgeLabel(&label)
+			header, isEnded := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}, false
+			depositor.table.MergePeer(c.hostsByID[prepared.Receiver].record)
+			depositor.process.Run(func() {
+				c.openStream(depositor.process, prepared.Receiver, header, func(int) bool { return true }, func(protocol.Message, error) { isEnded = true })
+			})
+			c.waitForCondition(time.Minute, "the stream has ended", func() bool { return isEnded })
+			c.assertTrue(c.oracle.durableCopies[getCopyKey(label.GetRef())] == nil, "a peer has written the copy %+v", label)
+		}
+	})
+}

@@ -226,30 +226,37 @@ func (s *revocationScenario) isReplacedAmongRevokedPeers(label protocol.Label) b
 	return err == nil && successor.Version > label.Version && !s.isAbsent(s.hostsByID[kept.Holder]) && s.hostsByID[kept.Holder].disk.checkCopy(kept.Copy) == protocol.CodeOK
 }
 
+// commitAmongRevokedPeers lets cut-off peers commit a store after their revocation. It replaces the version in salvageable, which the rebuilt group records.
+func (c *cluster) commitAmongRevokedPeers() (s *revocationScenario, salvageable []protocol.CopyRef, removeCut func()) {
+	c.setRotationPaused(true)
+	c.loadObjects(smallObjectSize)
+	c.RunFor(5 * time.Second)
+	leader, followers := c.getRoles()
+	holder, acknowledged := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
+	receiver, deliverCommit := c.deliverStore(false)
+	s = &revocationScenario{recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, []*host{leader, followers[0], holder, receiver}, true}
+	removeCut = c.isolateHosts(s.absent...)
+	c.holdMessages(func(from, _ *host, message protocol.Message) bool { return from == leader && hasRaftMessage(message) })
+	deliverCommit()
+	c.RunFor(200 * time.Millisecond)
+	for _, h := range s.absent {
+		h.process.Pause()
+	}
+	c.passMessages()
+	s.recoverGroup(true)
+	salvageable = s.listSalvageableVersions()
+	c.assertTrue(len(salvageable) == 1, "the salvageable copies are %v, expected that of %+v", salvageable, acknowledged)
+	for _, h := range s.absent {
+		h.process.Resume()
+	}
+	return s, salvageable, removeCut
+}
+
 func TestStoreThatCutOffRevokedPeersCommitLateIsSalvagedAndKept(t *testing.T) {
 	t.Parallel()
 	runScript(t, leaseShape, func(c *cluster) {
-		c.setRotationPaused(true)
-		c.loadObjects(smallObjectSize)
-		c.RunFor(5 * time.Second)
-		leader, followers := c.getRoles()
-		holder, acknowledged := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
-		receiver, deliverCommit := c.deliverStore(false)
-		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0]}, []*host{leader, followers[0], holder, receiver}, true}
-		removeCut := c.isolateHosts(s.absent...)
-		c.holdMessages(func(from, _ *host, message protocol.Message) bool { return from == leader && hasRaftMessage(message) })
-		deliverCommit()
-		c.RunFor(200 * time.Millisecond)
-		for _, h := range s.absent {
-			h.process.Pause()
-		}
-		c.passMessages()
-		s.recoverGroup(true)
-		salvageable := s.listSalvageableVersions()
-		c.assertTrue(len(salvageable) == 1, "the salvageable copies are %v, expected that of %+v", salvageable, acknowledged)
-		for _, h := range s.absent {
-			h.process.Resume()
-		}
+		s, salvageable, removeCut := c.commitAmongRevokedPeers()
+		acknowledged := protocol.Label{Object: salvageable[0].Object, Version: salvageable[0].Version}
 		c.waitForCondition(time.Minute, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(acknowledged)) == 0 })
 		removeCut()
 		s.salvageHosts(salvageable)

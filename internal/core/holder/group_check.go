@@ -10,7 +10,8 @@ import (
 
 // A sender may reach both sides of a split. A receiver that cannot reach the group could neither commit its copy
 // nor learn that it is obsolete, so it writes no key unless it has just heard from the group's leader.
-// It repeats that check while the bytes arrive, which also keeps a leader that cannot dial it from aborting the transfer.
+// The leader also compares a client's labels with its PrepareStore, because a recovery would adopt any copy that it finds.
+// The receiver repeats that check while the bytes arrive, which also keeps a leader that cannot dial it from aborting the transfer.
 
 const (
 	// repeatedCheckTimeout lets a long stream outlast an election.
@@ -21,14 +22,14 @@ const (
 
 // groupCheck is the state of that check for one incoming transfer.
 type groupCheck struct {
-	isRunning bool
-	err       error
-	onResult  func(error) // Set if the bytes arrive during a check.
+	storeLabels []protocol.Label // Only the first check of a store sends them.
+	isRunning   bool
+	err         error
+	onResult    func(error) // Set if the bytes arrive during a check.
 }
 
-// askGroupLeader passes nil to done if the leader of a group answers within timeout, and transfer, which may be zero, has not ended.
-func (h *Holder) askGroupLeader(id protocol.GroupID, transfer protocol.TransferID, timeout time.Duration, done func(error)) {
-	query := &protocol.GetPlacementHints{ReceivedTransfer: transfer}
+// askGroupLeader passes nil to done if the leader of a group answers within timeout, and does not refuse the transfer in query.
+func (h *Holder) askGroupLeader(id protocol.GroupID, query *protocol.GetPlacementHints, timeout time.Duration, done func(error)) {
 	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, timeout), func(_ *protocol.PlacementHints, err error) { done(err) })
 }
 
@@ -36,7 +37,9 @@ func (h *Holder) askGroupLeader(id protocol.GroupID, transfer protocol.TransferI
 func (h *Holder) runGroupChecks(incoming *incomingTransfer, timeout time.Duration) {
 	check := &incoming.groupCheck
 	check.isRunning = true
-	h.askGroupLeader(incoming.group, incoming.transfer, timeout, func(err error) {
+	query := &protocol.GetPlacementHints{ReceivedTransfer: incoming.transfer, StoreSender: incoming.sender, StoreLabels: check.storeLabels}
+	check.storeLabels = nil
+	h.askGroupLeader(incoming.group, query, timeout, func(err error) {
 		switch check.isRunning, check.err = false, err; {
 		case check.onResult != nil:
 			check.onResult(err)
@@ -57,7 +60,7 @@ func (h *Holder) scheduleGroupCheck(incoming *incomingTransfer) {
 	})
 }
 
-// awaitResult passes the result of the last check to done. A short store may have none.
+// awaitResult passes the result of the last check to done.
 func (c *groupCheck) awaitResult(done func(error)) {
 	if c.isRunning {
 		c.onResult = done

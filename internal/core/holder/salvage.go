@@ -62,7 +62,7 @@ func (h *Holder) offerAsSalvage(outgoing *handoff, receiver protocol.PeerID, don
 }
 
 func (h *Holder) createSalvageReport() *protocol.SalvageReport {
-	report := &protocol.SalvageReport{Serial: h.salvage.serial, SentCount: h.counters.SentCount - h.salvage.previousSentCount}
+	report := &protocol.SalvageReport{Serial: h.salvage.serial, SentCount: h.counters.SentCount - h.salvage.previousSentCount, KeptCount: h.damage.labelCount}
 	for _, b := range h.inventory.batches {
 		for _, held := range b.copies {
 			if held.state != stateDamaged && !held.isUnknown {

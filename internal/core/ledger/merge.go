@@ -261,7 +261,20 @@ func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged *evidence) {
 		own, added := l.getSource(id, l.findObject(id)), source{*merged, versions[id]}
 		l.recovery.limitSilence(own, added)
 		merged.limitSilence(added, own)
-		l.addSource(id, added)
+		if l.addSource(id, added); l.recovery.isExtended && page.End != (protocol.ObjectID{}) {
+			l.listEndedVersions(id, own.versions)
+		}
+	}
+}
+
+// listEndedVersions lists those of previous that a page has removed as obsolete. The evidence for that arrives
+// only with the last page, and until then a late Adopt could record a copy of them that a handoff has replaced.
+func (l *Ledger) listEndedVersions(id protocol.ObjectID, previous []protocol.KnownVersion) {
+	remaining := l.getSource(id, l.findObject(id)).versions
+	for _, known := range previous {
+		if known.Verdict = protocol.VerdictObsolete; findVersion(remaining, known.Record.Label.Version) == nil {
+			l.addSource(id, source{versions: []protocol.KnownVersion{known}})
+		}
 	}
 }
 

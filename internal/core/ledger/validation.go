@@ -126,3 +126,29 @@ func checkCount(count, limit int) *protocol.Error {
 func newInvalidError(format string, arguments ...any) *protocol.Error {
 	return protocol.NewError(protocol.CodeInvalid, format, arguments...)
 }
+
+// CheckStream returns an error unless the stream that receiver describes in query is that of a prepared transfer.
+// A leader that has not applied the transfer answers CodeNoMajority, so that the receiver repeats the query until its timeout.
+func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.GetPlacementHints) *protocol.Error {
+	id := query.ReceivedTransfer
+	if protocol.Position(id) > l.applied {
+		return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least that of transfer %d", l.route.Group, l.applied, id)
+	}
+	if len(query.StoreLabels) == 0 {
+		return nil
+	}
+	prepared := map[protocol.Label]bool{}
+	if pending := l.findTransfer(id); pending != nil && pending.Sender == query.StoreSender && pending.Receiver == receiver {
+		for index, item := range pending.Items {
+			// An item that was cancelled since must not fail the others.
+			label := protocol.Label{Object: item.Object, Transfer: id, Version: protocol.Version(id), Size: item.Size, Digest: item.Digest}
+			prepared[label] = pending.Codes[index] == protocol.CodeOK || pending.Codes[index] == protocol.CodeSuperseded
+		}
+	}
+	for _, label := range query.StoreLabels {
+		if !prepared[label] {
+			return protocol.NewError(protocol.CodeDenied, "client %s has not prepared the label of object %s in transfer %d", query.StoreSender, label.Object, id)
+		}
+	}
+	return nil
+}

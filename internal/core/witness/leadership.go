@@ -109,7 +109,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.CheckCopies:
 		l.checker.checkCopies(request, reply)
 	case *protocol.GetPlacementHints:
-		reply(selectReply(l.placer.getHints(), l.supervisor.recordTransferReport(request.ReceivedTransfer)))
+		reply(selectReply(l.placer.getHints(), cmp.Or(l.supervisor.recordTransferReport(request.ReceivedTransfer), l.leader.GetLedger().CheckStream(caller.ID, request))))
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:

@@ -18,6 +18,8 @@ type SalvageResult struct {
 	AdoptedCount int `json:"adopted_count"`
 	// KeptCount copies stay on the revoked peer, because they are damaged or their groups cannot judge them.
 	KeptCount int `json:"kept_count"`
+	// RecordedCount records and kept versions still name the revoked peer, for example because it cannot read their labels.
+	RecordedCount int64 `json:"recorded_count"`
 }
 
 // SalvagePeer lets a revoked peer hand its current copies to receiver, or to any suitable peer if that is zero, and waits for it.
@@ -39,7 +41,24 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	if err := a.awaitSalvage(ctx, &result); err != nil {
 		return result, err
 	}
-	return result, a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}})
+	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}}); err != nil {
+		return result, err
+	}
+	return result, a.countRemainingRecords(ctx, &result)
+}
+
+// countRemainingRecords asks every group, because the peer's own report omits each copy whose label it cannot read.
+func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult) error {
+	sweep, err := a.sweepPeerUse(ctx)
+	if err != nil {
+		return err
+	}
+	result.RecordedCount = sweep.loads[result.ID].getCopyCount()
+	if count := sweep.totals.GroupsWithoutMajority; count > 0 && result.KeptCount == 0 && result.RecordedCount == 0 {
+		return protocol.NewError(protocol.CodeNoMajority,
+			"peer %s has handed off %d copies, but %d groups have no majority and may record others on it: keep its disk, and repeat the command", result.ID, result.SalvagedCount, count)
+	}
+	return nil
 }
 
 // chooseSalvageReceiver returns a dialable peer that accepts transfers. Unless requested is zero, only that peer qualifies.
