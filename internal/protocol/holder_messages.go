@@ -55,6 +55,8 @@ type LoadReport struct {
 type Recheck struct {
 	Group  GroupID
 	Copies []CopyRef
+	// ChecksAll makes the holder ask about all its copies of the group, because the leader no longer lists some obsolete ones.
+	ChecksAll bool
 }
 
 // CopyNotification lists copies that the group records on a holder, which reports those that it lacks.

@@ -78,6 +78,10 @@ var mutations = []mutation{
 		original: "incoming.groupCheck.storeLabels = header.Labels", replacement: "",
 	},
 	{
+		name: "displaced wipe notice is not repeated", file: "core/witness/supervision.go", tests: "BulkWriteDisplaced",
+		original: "ChecksAll: true", replacement: "ChecksAll: false",
+	},
+	{
 		name: "unconfirmed delete wipes", file: "core/ledger/recovery.go", tests: "TruncatedDelete",
 		original: "raiseTombstone(id, 0, ", replacement: "raiseTombstone(id, minVersion, ",
 	},

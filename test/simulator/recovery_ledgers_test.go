@@ -9,6 +9,7 @@ import (
 	"custody/internal/core/ledger"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func TestRecoveryRefusesAStoreWhosePreconditionHasFailed(t *testing.T) {
@@ -267,4 +268,80 @@ func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
 			c.assertTrue(c.oracle.durableCopies[getCopyKey(label.GetRef())] == nil, "a peer has written the copy %+v", label)
 		}
 	})
+}
+
+func TestKeptCopyRotates(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		overwritten := c.oracle.objects[c.objects[0]].record.Label
+		c.getHolder(c.objects[0]).crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		c.setRotationPaused(false)
+		getKeptCopy := func() protocol.CopyRef { return c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef() }
+		for range 3 {
+			previous := getKeptCopy()
+			c.waitForCondition(c.epoch+protocol.GracePeriod, "the kept copy has moved", func() bool {
+				return getKeptCopy() != previous && slices.Equal(c.listIntactCopies(overwritten), []protocol.CopyRef{getKeptCopy()})
+			})
+		}
+	})
+}
+
+func TestSecondTotalLossDropsNoAwaitedLedger(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		holder, awaited := c.deleteBesideStoppedHolder(), c.listWitnesses()[0]
+		awaited.crashPeer(false)
+		c.destroyWitnesses(awaited)
+		c.startGenerationWithout(awaited)
+		c.destroyWitnesses()
+		holder.startPeer()
+		c.requirePlan().requireThrough(recovery.StepFinish)
+		awaited.startPeer()
+		c.waitUntilOpen()
+		c.resumeRecovery(awaited)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestRunThatResumesBesideAHealedGroupKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		witnesses := c.listWitnesses()
+		removeCut := c.isolateHosts(witnesses...)
+		c.oracle.acceptsStale = true
+		run := c.startRecovery(c.findRunningHost(witnesses...), recovery.Options{AcceptsStale: true}).requireThrough(recovery.StepClaim)
+		removeCut()
+		c.RunFor(30 * time.Second)
+		holder := c.deleteBesideStoppedHolder()
+		c.holdMessages(isGroupRequest[*protocol.CheckCopies])
+		holder.startPeer()
+		c.RunFor(5 * time.Second)
+		run.requireThrough(recovery.StepFinish)
+		c.passMessages()
+		c.assertTrue(c.readFirstObject().result != resultOK, "the deleted object is served")
+		c.resumeRecovery(holder)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestKnownIssueRebuiltGroupStaysClosedBesideAnAbsentPeer(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		absent := c.findRunningHost(append(c.listWitnesses(), c.getHolder(c.objects[0]))...)
+		absent.crashPeer(false)
+		c.destroyWitnesses(c.listWitnesses()[0])
+		c.requirePlan().requireThrough(recovery.StepFinish)
+		c.RunFor(5 * time.Minute)
+		if c.readFirstObject().result == resultRefused {
+			violation = errors.New("the group refuses a read, although the absent peer has neither a copy nor a ledger")
+		}
+		absent.startPeer()
+		c.resumeRecovery(absent)
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }

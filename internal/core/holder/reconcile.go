@@ -149,7 +149,7 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			case held.isAbsent:
 				unrecoverable = append(unrecoverable, held)
 			case held.state == stateSending:
-			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned && !h.isEvacuating():
+			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned && !h.isHandoffDue(held.batch):
 				h.retainCopy(held)
 				retained = append(retained, held)
 			case copyStatus == protocol.CopyStatusSpare || h.isHandoffDue(held.batch):
@@ -240,6 +240,11 @@ func (h *Holder) IsWritingFencedCopies(fence protocol.Route) bool {
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
+	if g := h.inventory.groups[notice.Group]; g != nil && notice.ChecksAll && h.table.GetRoute(notice.Group).HasPeer(request.Caller.ID) {
+		for _, b := range g.batches {
+			h.requestCheck(b, 0)
+		}
+	}
 	heldCount := 0
 	for _, ref := range notice.Copies {
 		if held := h.inventory.findCopy(notice.Group, ref); held != nil {

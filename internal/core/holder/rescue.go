@@ -10,7 +10,7 @@ import (
 // retainedCheckInterval is the pause between checks of a copy that can be neither sent nor wiped.
 const retainedCheckInterval = 10 * time.Second
 
-// retainCopy stops the rotation of an orphaned copy, or lists a damaged one that the group does not recognize but still needs.
+// retainCopy leaves an orphaned copy to a rescue when it is due, or lists a damaged one that the group does not recognize but still needs.
 func (h *Holder) retainCopy(held *heldCopy) {
 	if held.isRetained = true; held.state == stateDamaged {
 		held.isReported = true

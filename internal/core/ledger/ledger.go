@@ -51,6 +51,14 @@ type Ledger struct {
 	encoders       []*SnapshotEncoder
 	searchedID     protocol.ObjectID
 	lastOutcome    protocol.Position
+	entryTime      protocol.Timestamp
+	droppedWipes   map[protocol.PeerID]DroppedWipe
+}
+
+// DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.
+type DroppedWipe struct {
+	Position protocol.Position
+	Time     protocol.Timestamp
 }
 
 // New returns an empty ledger whose applied position is that of route.
@@ -63,7 +71,7 @@ func New(route protocol.Route) *Ledger {
 // Apply executes the committed entry at a Raft index and returns the command's reply.
 func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
 	l.Skip(index)
-	l.histories.recent = nil
+	l.histories.recent, l.entryTime = nil, entry.Time
 	if !l.KeepsVersions() {
 		if reply := l.replayLegacyEntry(entry); reply != nil {
 			return reply
@@ -119,7 +127,10 @@ func (l *Ledger) ObserveCommits(observer func(protocol.Event)) { l.commitObserve
 func (l *Ledger) releaseCopy(target *object) {
 	l.cancelHandoff(target)
 	if len(l.wipes) == maxUnconfirmedWipeCount {
-		// The holder's periodic check still finds a copy that drops off this list.
+		if l.droppedWipes == nil {
+			l.droppedWipes = map[protocol.PeerID]DroppedWipe{}
+		}
+		l.droppedWipes[l.wipes[0].Holder] = DroppedWipe{l.applied, l.entryTime}
 		l.wipes = l.wipes[1:]
 	}
 	l.wipes = append(l.wipes, protocol.UnconfirmedWipe{Holder: l.getHolder(target), Copy: target.Label.GetRef()})

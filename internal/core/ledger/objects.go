@@ -133,15 +133,27 @@ func (l *Ledger) removeObject(removed *object) {
 // beginEpoch makes the labelled copy on holder the current one.
 func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protocol.PeerID, now protocol.Timestamp) {
 	l.preserveObject(label.Object, target) // A pending handoff may have found the target before an encoder began.
+	previousLabel := target.Label
 	previous, next := target.history, l.getHistory(target).addEpoch(holder, now)
 	l.addToTotals(target, -1)
 	target.history, target.Label, target.Damage = l.histories.internHistory(&next), label, protocol.CodeOK
-	target.Epoch++
+	target.Epoch = l.getNextEpoch(target.Epoch, protocol.Position(previousLabel.Transfer))
 	l.addToTotals(target, 1)
 	l.histories.freeIfUnused(previous)
 	if l.commitObserver != nil {
 		l.commitObserver(protocol.Event{Object: label.Object, Epoch: target.Epoch, EpochRecord: next.epochs[0]})
 	}
+}
+
+// epochsPerGeneration separates the epochs of two generations, because a recovery does not know the last epoch of the lost one.
+const epochsPerGeneration = 1_000_000_000
+
+// getNextEpoch returns the successor of an object's epoch, whose copy has the transfer at position.
+func (l *Ledger) getNextEpoch(epoch uint64, position protocol.Position) uint64 {
+	if l.recovery.isExtended && l.isInherited(position) {
+		epoch = max(epoch, uint64(l.applied.GetGeneration())*epochsPerGeneration)
+	}
+	return epoch + 1
 }
 
 func (l *Ledger) setDamage(target *object, damage protocol.Code) {

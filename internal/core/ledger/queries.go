@@ -33,6 +33,9 @@ func (l *Ledger) GetMeanObjectSize() int64 { return max(1, l.byteCount/int64(max
 // GetUnconfirmedWipes returns a slice that is valid until the next Apply.
 func (l *Ledger) GetUnconfirmedWipes() []protocol.UnconfirmedWipe { return l.wipes }
 
+// GetDroppedWipes has the holders of the wipes that this replica has seen drop off that list. The leader may delete elements.
+func (l *Ledger) GetDroppedWipes() map[protocol.PeerID]DroppedWipe { return l.droppedWipes }
+
 // IterateRecords yields the records in object ID order. The caller must not modify or retain them.
 func (l *Ledger) IterateRecords() iter.Seq[*protocol.Record] {
 	return func(yield func(*protocol.Record) bool) {

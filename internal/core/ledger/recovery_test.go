@@ -126,3 +126,18 @@ func TestUnreadableCopyOutranksOnlyOlderVersions(t *testing.T) {
 	f.expectCopyStatus("overwritten", lost+2, lost, current)
 	f.expectCopyStatus("unchanged", first, first, current)
 }
+
+func TestEpochsOfARebuiltGroupExceedThoseOfTheLostOne(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "recorded", "overwritten")
+	f.beginGeneration()
+	f.adoptLabel(peerB, newLabel("recorded", first+10, first))
+	f.adoptLabel(peerB, newLabel("unrecorded", first+20, first+20))
+	f.openGroup()
+	f.storeObjects(peerC, "overwritten", "created")
+	for name, expected := range map[string]uint64{"recorded": epochsPerGeneration + 1, "unrecorded": epochsPerGeneration + 1, "overwritten": epochsPerGeneration + 1, "created": 1} {
+		if actual := f.expectLookup(name, protocol.CodeOK).Epoch; actual != expected {
+			t.Errorf("%s is in epoch %d, expected %d", name, actual, expected)
+		}
+	}
+}

@@ -57,7 +57,7 @@ func (l *Ledger) addCopy(label protocol.Label, holder protocol.PeerID, damage pr
 	}
 	wasListed := findVersion(l.getSource(id, l.findObject(id)).versions, label.Version) != nil
 	custody := (&history{previous.History, previous.HeldSince}).addEpoch(holder, now)
-	added := protocol.Record{Label: label, Epoch: previous.Epoch + 1, History: custody.epochs, HeldSince: custody.heldSince, Damage: damage}
+	added := protocol.Record{Label: label, Epoch: l.getNextEpoch(previous.Epoch, protocol.Position(previous.Label.Transfer)), History: custody.epochs, HeldSince: custody.heldSince, Damage: damage}
 	l.addSource(id, source{versions: []protocol.KnownVersion{{Record: added}}})
 	current := l.findObject(id)
 	if listed := findVersion(l.getSource(id, current).versions, label.Version); listed == nil || listed.Record.Label != label {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -14,6 +15,11 @@ import (
 
 const (
 	wipeNoticeInterval = 2 * time.Second
+	// A holder whose wipes are no longer listed is asked every droppedWipeInterval, at most maxDroppedWipeNoticeCount at a time.
+	// After droppedWipeLifetime its own sweep has found them.
+	droppedWipeInterval       = 5 * time.Second
+	droppedWipeLifetime       = 15 * time.Minute
+	maxDroppedWipeNoticeCount = 16
 	// transferProbeInterval is how long a transfer is pending before, and between, probes of its receiver.
 	transferProbeInterval = 8 * time.Second
 	transferProbeTimeout  = 5 * time.Second
@@ -26,6 +32,8 @@ type supervisor struct {
 	newestWipe      protocol.CopyRef
 	confirmedWipes  []protocol.CopyRef
 	lastProbeTimes  map[protocol.TransferID]reactor.Instant
+
+	nextDroppedWipeTime reactor.Instant
 }
 
 func (s *supervisor) superviseHolders() {
@@ -34,7 +42,30 @@ func (s *supervisor) superviseHolders() {
 		s.proposeOwnCommand(&protocol.ConfirmWipes{Copies: confirmed})
 	}
 	s.sendWipeNotices()
+	s.sendDroppedWipeNotices()
 	s.probeTransfers()
+}
+
+// sendDroppedWipeNotices covers the holders that missed a notice before a bulk delete displaced it.
+func (s *supervisor) sendDroppedWipeNotices() {
+	dropped, now := s.leader.GetLedger().GetDroppedWipes(), s.reactor.GetNow()
+	if len(dropped) == 0 || now < s.nextDroppedWipeTime {
+		return
+	}
+	s.nextDroppedWipeTime = now + droppedWipeInterval
+	maps.DeleteFunc(dropped, func(holder protocol.PeerID, wipe ledger.DroppedWipe) bool {
+		return s.table.IsRetired(holder) || s.reactor.Clock.GetWallTime().Sub(wipe.Time) > droppedWipeLifetime
+	})
+	holders := slices.Sorted(maps.Keys(dropped))
+	s.reactor.Random.Shuffle(len(holders), func(left, right int) { holders[left], holders[right] = holders[right], holders[left] })
+	for _, holder := range holders[:min(len(holders), maxDroppedWipeNoticeCount)] {
+		notified := dropped[holder]
+		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, ChecksAll: true}, droppedWipeInterval, func(_ *protocol.Done, err error) {
+			if err == nil && dropped[holder] == notified {
+				delete(dropped, holder)
+			}
+		})
+	}
 }
 
 // proposeOwnCommand proposes a command on the leader's own behalf. The leader repeats it later if it is lost.

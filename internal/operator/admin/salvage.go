@@ -80,13 +80,17 @@ func (a *Admin) chooseSalvageReceiver(ctx context.Context, requested protocol.Pe
 func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult) error {
 	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
 	obstacle, isAdopted := "has not reported to the receiver, so check that it runs", map[protocol.CopyRef]bool{}
+	var lastSentCount uint64
 	err := pollUntil(ctx, func() (isDone bool, _ error) {
 		report, _ := callPeer[*protocol.SalvageReport](ctx, a, result.Receiver, &protocol.GetSalvageReport{Source: result.ID})
 		if report == nil || report.Serial < serial {
 			return false, nil
 		}
-		result.SalvagedCount, result.KeptCount = report.SentCount, report.KeptCount
-		obstacle = fmt.Sprintf("has handed off %d copies and still has %d", report.SentCount, report.PendingCount+report.KeptCount)
+		if report.SentCount < lastSentCount { // The peer has restarted.
+			lastSentCount = 0
+		}
+		result.SalvagedCount, result.KeptCount, lastSentCount = result.SalvagedCount+report.SentCount-lastSentCount, report.KeptCount, report.SentCount
+		obstacle = fmt.Sprintf("has handed off %d copies and still has %d", result.SalvagedCount, report.PendingCount+report.KeptCount)
 		result.AdoptedCount += a.offerUnrecordedCopies(ctx, result.ID, report.Unrecorded, isAdopted)
 		for _, label := range report.Unrecorded {
 			if wasAdopted, wasOffered := isAdopted[label.GetRef()]; wasAdopted || !wasOffered {

@@ -1,6 +1,8 @@
 package blobstore
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,4 +41,25 @@ func TestWipesNeedNoSpaceWithACopyOnWriteLabelFile(t *testing.T) {
 	disk.FillSpace()
 	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 	requireEqual(t, "scan", scanContents(t, directory), ScanResult{})
+}
+
+// journal/bug-key-stays-on-full-copy-on-write.md shows why this case remains.
+func TestKnownIssueWipedKeyStaysOnAFullCopyOnWriteFileSystem(t *testing.T) {
+	t.Parallel()
+	source := t.TempDir()
+	store, _ := openTestStore(t, source, Options{})
+	labels := storeObjects(t, store, 1, 100, 100, 100)
+	disk := testdisk.MountBtrfs(t, 128<<20)
+	directory := filepath.Join(disk.Path, "copies")
+	testassert.RequireNoError(t, os.CopyFS(directory, os.DirFS(source)))
+	disk.FillSpace()
+	store, _ = openTestStore(t, directory, Options{})
+	labelPath := filepath.Join(directory, "labels.v1")
+	previous := testassert.RequireValue(os.ReadFile(labelPath))
+	wipeErr := store.Wipe(testGroup, getRefs(labels[1]))
+	var violation error
+	if bytes.Equal(testassert.RequireValue(os.ReadFile(labelPath)), previous) {
+		violation = fmt.Errorf("the label file is unchanged after a wipe, which returned: %w", wipeErr)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

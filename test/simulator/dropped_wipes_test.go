@@ -1,0 +1,44 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// The list of unconfirmed wipes has 4,096 entries. The first holder misses its notice, and later overwrites displace it.
+func TestHolderWipesWhatABulkWriteDisplacedFromTheList(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount, size.epoch = protocol.MaxBatchCount+1, time.Hour
+	for seed := range uint64(2) {
+		result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+			storeObjects := func(objects []protocol.ObjectID) {
+				c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, 100, false, done) })
+			}
+			c.setRotationPaused(true)
+			storeObjects(c.objects[:1])
+			holder, overwritten := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
+			removeCut := c.isolateHosts(holder)
+			c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+				notice, isNotice := message.(*protocol.Recheck)
+				return isNotice && len(notice.Copies) > 0
+			})
+			storeObjects(c.objects[:1])
+			for range 5 {
+				storeObjects(c.objects[1:])
+			}
+			if leader, _ := c.getRoles(); seed == 1 {
+				leader.crashPeer(true)
+			}
+			c.passMessages()
+			removeCut()
+			c.waitForCondition(20*time.Second, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(overwritten)) == 0 })
+		})
+		if result.Err != nil {
+			t.Fatalf("seed %d: %v", seed, result.Err)
+		}
+	}
+}
