@@ -16,4 +16,4 @@ A recovery that has begun resumes without the flag, and the flag implies neither
 
 **Cost.** Scripts that start a recovery need the flag.
 
-**Test.** `TestRecoveryStartsOnlyIfLostWritesAreAccepted`.
+**Test.** `TestRecoveryStartsOnlyIfLostWritesAreAccepted`. `TestKnownIssueAcceptedRecoveryUndoesADelete` shows what remains with the flag.

@@ -67,3 +67,20 @@ The last two first needed 1,541 and over 2,000 seeds. The scenario now also lose
 Two domains then stayed alerted, and repair rightly kept the last two eligible peers outside the group.
 On `6b5fd44` with a random renewal age and the earlier `alertDomain`, seed 599 of `TestSleepingWitnessSeeds` stays at four voters after two alerts, and seed 620 at three.
 Both pass with the `alertDomain` of `4829cfb`, which was written at the same time. The original seed was not recorded.
+
+## Checks of preconditions, requests, digests and diverged logs
+
+Those were missing from the checks above, and a later test of real processes found a bug in each. `TestEveryPairOfSurvivingLogsIsRecovered` enumerates logs with conditional, keyed and depositors' stores, and every pair of survivors
+by the entries that each has and has applied. The second is awaited, unknown, or left by an interrupted run. With logs of up to 4 entries that is 110,658 recoveries. `TestEveryPairOfDivergedLogsKeepsTheVersionsOfBoth` has 22,134.
+`TestInterruptedRecoverySeeds` stops runs at any step together with a peer.
+
+| Fix removed | Exhaustive check | First seed of `TestInterruptedRecoverySeeds` that failed |
+|---|---|---|
+| Preconditions | Fails | 50 |
+| Outcomes or keys are inherited | Fails | 1 |
+| A ledger under another replica ID, or one that is not awaited, is merged | Fails | 7 |
+| Unconfirmed entries | Fails | Not run |
+| Digests | Fails | The seeds have no modified client. |
+| Either rule for diverged histories | Fails | The seeds have no undetected rollback. |
+
+Two suspected cases were tried and pass: `TestSecondTotalLossDropsNoAwaitedLedger` and `TestRunThatResumesBesideAHealedGroupKeepsItsWrites`.

@@ -54,7 +54,7 @@ var mutations = []mutation{
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
 	},
 	{
-		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "PreconditionHasFailed",
+		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "InterruptedRecoverySeeds",
 		original: "return code == protocol.CodePreconditionFailed || code == protocol.CodeDenied", replacement: "return code == protocol.CodeInternal",
 	},
 	{

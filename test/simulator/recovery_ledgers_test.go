@@ -247,7 +247,9 @@ func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
 			return protocol.StoreItem{Object: object, Name: protocol.SealedName{}.AppendSegment(object[:]), Size: smallObjectSize, Digest: value(100).getDigest()}
 		}
 		for index, forgeLabel := range []func(*protocol.Label){
-			func(label *protocol.Label) { label.Object, label.Transfer, label.Version = victim.Object, 1<<40-1, victim.Version },
+			func(label *protocol.Label) {
+				label.Object, label.Transfer, label.Version = victim.Object, 1<<40-1, victim.Version
+			},
 			func(label *protocol.Label) { label.Transfer, label.Version = label.Transfer+1000, label.Version+1000 },
 			func(label *protocol.Label) { label.Object = victim.Object }, // Its item was denied.
 			func(label *protocol.Label) { label.Version += 1000 },
