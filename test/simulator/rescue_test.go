@@ -160,7 +160,9 @@ func TestOrphanedCopyDoesNotStopTheRotationOfItsBatch(t *testing.T) {
 		holder.disk.copies[key] = hidden
 		holder.restartPeer()
 		c.setRotationPaused(false)
-		c.waitForCondition(time.Minute, "the current copy has left", func() bool { return len(holder.disk.copies) == 1 && c.getHolder(c.objects[1]) != holder })
+		c.waitForCondition(time.Minute, "the current and the orphaned copy have left", func() bool {
+			return holder.disk.checkCopy(hidden.label.GetRef()) != protocol.CodeOK && len(c.listIntactCopies(hidden.label)) == 1 && c.getHolder(c.objects[1]) != holder
+		})
 		c.assertResult(c.storeFirstObject(), resultOK)
 		holder.setState(protocol.PeerDanger)
 		c.waitUntilEmpty(holder)
