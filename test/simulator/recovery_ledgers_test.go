@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/core/ledger"
+	clientcore "custody/internal/core/operation"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -346,4 +347,37 @@ func TestKnownIssueRebuiltGroupStaysClosedBesideAnAbsentPeer(t *testing.T) {
 		c.resumeRecovery(absent)
 	})
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestDeleteThatAClosedGroupRefusedDoesNotApplyTwice(t *testing.T) {
+	t.Parallel()
+	runScript(t, mergeShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		runDeletion := func(deletion *clientcore.Deletion) (result error) {
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				cl.operations.StartDeletion(deletion, operationTimeout, func(err error) {
+					result = err
+					done()
+				})
+			})
+			return result
+		}
+		first := clientcore.Deletion{Object: c.objects[0], Key: protocol.RequestID{1}}
+		retry, awaited := first, c.listWitnesses()[0]
+		c.oracle.recordDiscard(c.oracle.objects[c.objects[0]].record.Label) // The history does not have this delete.
+		c.assertNoError(runDeletion(&first))
+		stored := c.assertResult(c.storeFirstObject(), resultOK)
+		c.RunFor(time.Second)
+		awaited.crashPeer(false)
+		c.destroyWitnesses(awaited)
+		c.startGenerationWithout(awaited)
+		for range 2 {
+			c.assertTrue(runDeletion(&retry) != nil, "the closed group has accepted a delete")
+		}
+		awaited.startPeer()
+		c.waitUntilOpen()
+		c.assertNoError(runDeletion(&retry))
+		c.assertFirstObjectIs(stored.value)
+	})
 }

@@ -14,7 +14,19 @@ func isUndecidedOutcome(outcome *protocol.Outcome) bool {
 	return outcome.Transfer == 0 && slices.Equal(outcome.Codes, []protocol.Code{protocol.CodeOutcomeUnknown})
 }
 
-// addOutcomes keeps the window in position order. A known outcome replaces an undecided one.
+// rankOutcome orders the outcomes of one request. A closed group refuses it without knowing what an awaited witness has recorded.
+func rankOutcome(outcome *protocol.Outcome) int {
+	switch {
+	case outcome.Transfer == 0 && slices.Equal(outcome.Codes, []protocol.Code{protocol.CodeUnrecovered}):
+		return 0
+	case isUndecidedOutcome(outcome):
+		return 1
+	default:
+		return 2
+	}
+}
+
+// addOutcomes keeps the window in position order, and the outcome with the highest rank of each request.
 func (w *outcomeWindow) addOutcomes(added []protocol.RequestOutcome) {
 	if len(added) == 0 {
 		return
@@ -23,7 +35,7 @@ func (w *outcomeWindow) addOutcomes(added []protocol.RequestOutcome) {
 	for _, recorded := range slices.Concat(w.listOutcomes(), added) {
 		if index, isListed := indexes[recorded.Request]; !isListed {
 			indexes[recorded.Request], outcomes = len(outcomes), append(outcomes, recorded)
-		} else if isUndecidedOutcome(&outcomes[index].Outcome) {
+		} else if rankOutcome(&recorded.Outcome) > rankOutcome(&outcomes[index].Outcome) {
 			outcomes[index] = recorded
 		}
 	}

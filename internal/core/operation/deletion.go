@@ -23,6 +23,9 @@ type Deletion struct {
 
 	command   *protocol.Delete // Nil until it is sent, and again once it has failed.
 	isApplied bool
+	// unrecoveredKey is the first request ID of the last run that a rebuilt group refused, or zero.
+	// The ledger of an awaited witness may yet show that it was applied, so the next run starts from it again.
+	unrecoveredKey protocol.RequestID
 }
 
 // IsSent reports whether the command may have reached the group.
@@ -71,6 +74,7 @@ func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(err
 	case d.command != nil:
 		r.sendCommand()
 	default:
+		d.Key, d.unrecoveredKey = cmp.Or(d.unrecoveredKey, d.Key), protocol.RequestID{}
 		r.readRecord()
 	}
 	return func() {
@@ -128,6 +132,9 @@ func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
 	if r.isApplied = code == protocol.CodeOK || code == protocol.CodeNotFound && r.IgnoresAbsence; r.isApplied {
 		r.endRun(nil)
 		return
+	}
+	if code == protocol.CodeUnrecovered {
+		r.unrecoveredKey = cmp.Or(r.unrecoveredKey, r.Key)
 	}
 	if r.discardCommand(); !r.ownsCommand || outcome.IsRepeated && r.isKeyed() {
 		r.readRecord()
