@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"custody/client"
 	"custody/internal/core/directory"
@@ -310,4 +312,28 @@ func TestSalvageFailsWhileRecordsNameThePeer(t *testing.T) {
 	cluster.StartPeer(revoked)
 	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
 	cluster.ExpectDocuments(documents)
+}
+
+// No group notifies a revoked peer, and the space of one misread label looks like the gap of a wiped copy.
+func TestKnownIssueLabelThatReadsAsZerosLosesItsBytesOnARevokedPeer(t *testing.T) {
+	t.Parallel()
+	const labelSize = 128
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 3})
+	cluster.PauseRotation()
+	revoked, _ := findLargestHolder(cluster, storeGeneratedDocuments(cluster, 10))
+	killAndRevokePeers(cluster, revoked)
+	labelPath, objectPath := filepath.Join(revoked.DataDirectory, "copies", "labels.v1"), filepath.Join(revoked.DataDirectory, "copies", "objects.v1")
+	labels := testassert.RequireValue(os.ReadFile(labelPath))
+	offset := slices.IndexFunc(labels, func(value byte) bool { return value != 0 }) / labelSize * labelSize
+	clear(labels[offset : offset+labelSize])
+	testassert.RequireNoError(t, os.WriteFile(labelPath, labels, 0o600))
+	cluster.StartPeer(revoked)
+	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(1)
+	var violation error
+	for deadline := time.Now().Add(testcluster.Timeout); violation == nil && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if testassert.RequireValue(os.Stat(objectPath)).Size() == 0 {
+			violation = errors.New("the peer has erased the bytes of a copy that a record names")
+		}
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
