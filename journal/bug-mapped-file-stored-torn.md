@@ -7,3 +7,4 @@
 - **Rejected:** An fsync before the read, which makes the next store update the time. It does so neither on tmpfs nor on every platform.
 - **Cost:** A second read, usually from the page cache.
 - **Test:** `TestFileThatChangesThroughAMappingIsNotStored`, `TestPutStoresTheRestOfAFileOnStdin`.
+- **Found in the first fix** by an independent tester: The new reader did not tell its size, so `import` reserved 64 MiB for each file above 1 MiB, and took 1.6 to 1.9 times as long. `TestBulkWriterKnowsTheSizeOfAnImportedFile`.

@@ -70,6 +70,9 @@ func (r *SnapshotReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// Size returns the expected length of all reads of a regular file. A client.BulkWriter reserves 64 MiB for a body without this method.
+func (r *SnapshotReader) Size() int64 { return r.status.Size() - r.offset }
+
 // CheckSnapshot is CheckUnmodified after the last Read. It also reads a regular file again,
 // because a write through a memory mapping, or within the resolution of the clock, changes no time.
 func (r *SnapshotReader) CheckSnapshot() error {
