@@ -20,7 +20,7 @@ That removed `isAdoptable`, `isOrphaned`, `mayBeRestored`, `isVersionGone` and `
 changes, and that no peer counts as asked. Without the second, a leader can open its group by asking only the peer that has returned.
 
 The decision has 124 lines, but the packages grew: `ledger` from 2,463 to 2,890 lines, and `recovery` from 1,311 to 1,576. Replaying old entries takes 104 of those.
-Most of the rest lists, moves and discards kept versions, and resumes a recovery on the leader. Kept copies do not rotate, because a holder of the earlier release could not evacuate one.
+Most of the rest lists, moves and discards kept versions, and resumes a recovery on the leader. Kept copies did not rotate at first, because a holder of the earlier release could not evacuate one.
 
 The cost for an operator is that a stale copy whose overwrite no survivor knows now stays until it is discarded. In 2,000 seeds each, the three recovery scenarios
 ended with 474 to 1,902 kept versions.
