@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,29 +19,33 @@ import (
 // it is complete. If that takes too long or too much memory, its continuation is refused instead.
 
 const (
-	holdChunkSize          = 256 << 10
-	brokenDownloadTimeout  = 2 * time.Minute
-	maxBrokenDownloadCount = 4096
+	holdChunkSize         = 256 << 10
+	brokenDownloadTimeout = 2 * time.Minute
+	// unnoticedBreakTimeout covers a client whose consumer is paused, and which meets the break only when it reads again.
+	unnoticedBreakTimeout  = 24 * time.Hour
+	maxBrokenDownloadCount = 1024
 )
 
 // download is the body of one GetObject response.
 type download struct {
-	backend  *backend
-	caller   callerID
-	reader   *client.Reader
-	source   io.Reader // The held bytes, and then the rest of reader.
-	heldSize int64     // Acquired from backend.heldBytes.
-	sentSize int64
+	backend   *backend
+	caller    callerID
+	reader    *client.Reader
+	source    io.Reader // The held bytes, and then the rest of reader.
+	heldSize  int64     // Acquired from backend.heldBytes.
+	sentSize  int64
+	hasFailed bool // source has ended early.
+	response  *responseWriter
 }
 
 // startDownload holds the contents of reader until they end or deadline passes. It closes reader if it fails.
 func (b *backend) startDownload(current *call, reader *client.Reader, deadline time.Time) (*download, error) {
-	d := &download{backend: b, caller: current.caller, reader: reader}
+	d := &download{backend: b, caller: current.caller, reader: reader, response: current.response}
 	b.downloads.addDownload(reader.Name)
 	described := description{current.caller, reader.Name, reader.GetETag()}
 	var err error
 	switch isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; {
-	case !isConditional && b.downloads.isContinuation(current.caller, reader):
+	case !isConditional && b.downloads.refuseContinuation(current.caller, reader):
 		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed,
 			"the object was replaced during a download by this client, which this request may continue: send If-Match, or wait for %s", brokenDownloadTimeout)
 	case !isConditional && reader.Offset > 0 && b.descriptions.isUnexpected(described, reader.ModifiedAt):
@@ -78,16 +82,29 @@ func (d *download) holdContents(deadline time.Time) error {
 
 func (d *download) Read(buffer []byte) (int, error) {
 	count, err := d.source.Read(buffer)
-	if d.sentSize += int64(count); err != nil && !errors.Is(err, io.EOF) {
-		d.backend.downloads.recordBreak(d.caller, d.reader)
-	}
+	d.sentSize += int64(count)
+	// The request is cancelled if the client has closed the connection.
+	d.hasFailed = err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled)
 	return count, err
 }
 
+// getBreakTimeout returns for how long the caller may continue a download that is being closed, or zero.
+func (d *download) getBreakTimeout() time.Duration {
+	isIncomplete := d.sentSize > 0 && d.sentSize < d.reader.Length
+	switch {
+	case d.caller.isRclone() && (d.response.hasStalled || d.hasFailed):
+		return unnoticedBreakTimeout
+	case d.response.hasStalled:
+		return recentVersionAge // Every read by the caller is affected, not only that of the rest.
+	case d.hasFailed, d.caller.isRclone() && isIncomplete:
+		return brokenDownloadTimeout
+	}
+	return 0 // Other clients close a response early on purpose, and read the next version without a condition.
+}
+
 func (d *download) Close() error {
-	// Other clients close a response early on purpose, and read the next version without a condition.
-	if d.caller.isRclone() && d.sentSize > 0 && d.sentSize < d.reader.Length {
-		d.backend.downloads.recordBreak(d.caller, d.reader)
+	if timeout := d.getBreakTimeout(); timeout > 0 {
+		d.backend.downloads.recordBreak(d.caller, d.reader, d.sentSize, timeout)
 	}
 	d.backend.heldBytes.Release(d.heldSize)
 	d.backend.downloads.removeDownload(d.reader.Name)
@@ -98,7 +115,7 @@ func (d *download) Close() error {
 type downloadTable struct {
 	mutex   sync.Mutex
 	running map[string]*runningDownloads // By name.
-	broken  map[brokenDownloadKey]brokenDownload
+	broken  []brokenDownload
 }
 
 type runningDownloads struct {
@@ -106,14 +123,12 @@ type runningDownloads struct {
 	ended chan struct{} // Closed and replaced when one of them ends.
 }
 
-type brokenDownloadKey struct {
-	caller callerID
-	object client.ObjectID
-}
-
 type brokenDownload struct {
-	version client.Version
-	endedAt time.Time
+	caller              callerID
+	object              client.ObjectID
+	version             client.Version
+	start, sentEnd, end int64 // Offsets in the object.
+	expiresAt           time.Time
 }
 
 func (t *downloadTable) addDownload(name string) {
@@ -158,24 +173,43 @@ func (t *downloadTable) awaitOtherDownload(ctx context.Context, name string) boo
 	}
 }
 
-func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader) {
+// recordBreak drops the breaks that expire first if the table is full.
+func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader, sentSize int64, timeout time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.broken == nil {
-		t.broken = map[brokenDownloadKey]brokenDownload{}
+	t.removeExpiredBreaks()
+	if len(t.broken) >= maxBrokenDownloadCount {
+		slices.SortFunc(t.broken, func(a, b brokenDownload) int { return b.expiresAt.Compare(a.expiresAt) })
+		t.broken = t.broken[:maxBrokenDownloadCount/2]
 	}
-	maps.DeleteFunc(t.broken, func(_ brokenDownloadKey, broken brokenDownload) bool {
-		return time.Since(broken.endedAt) > brokenDownloadTimeout || len(t.broken) >= maxBrokenDownloadCount
+	t.broken = append(t.broken, brokenDownload{
+		caller: caller, object: reader.ObjectID, version: reader.Version, expiresAt: time.Now().Add(timeout),
+		start: reader.Offset, sentEnd: reader.Offset + sentSize, end: reader.Offset + reader.Length,
 	})
-	t.broken[brokenDownloadKey{caller, reader.ObjectID}] = brokenDownload{version: reader.Version, endedAt: time.Now()}
 }
 
-// isContinuation reports whether the bytes of reader could be joined with those of another version. rclone requests
-// the rest. boto3 requests the whole object, and writes it over its partial file without truncating that, or appends it to a pipe.
-func (t *downloadTable) isContinuation(caller callerID, reader *client.Reader) bool {
+func (t *downloadTable) removeExpiredBreaks() {
+	now := time.Now()
+	t.broken = slices.DeleteFunc(t.broken, func(broken brokenDownload) bool { return now.After(broken.expiresAt) })
+}
+
+// refuseContinuation reports whether the bytes of reader could be joined with those of another version.
+// The client has then noticed the break, which therefore expires soon.
+func (t *downloadTable) refuseContinuation(caller callerID, reader *client.Reader) (isRefused bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	broken, found := t.broken[brokenDownloadKey{caller, reader.ObjectID}]
-	return found && time.Since(broken.endedAt) <= brokenDownloadTimeout && broken.version != reader.Version &&
-		(reader.Offset > 0 || !caller.isRclone())
+	now := time.Now()
+	for index := range t.broken {
+		broken := &t.broken[index]
+		if broken.object != reader.ObjectID || broken.caller != caller || broken.version == reader.Version || now.After(broken.expiresAt) {
+			continue
+		}
+		// rclone requests exactly the rest. boto3 requests the whole object, and writes it
+		// over its partial file without truncating that, or appends it to a pipe.
+		isRest := max(broken.start, 1) <= reader.Offset && reader.Offset <= broken.sentEnd && reader.Offset+reader.Length >= min(broken.end, reader.Size)
+		if isRest || !caller.isRclone() {
+			broken.expiresAt, isRefused = now.Add(min(broken.expiresAt.Sub(now), brokenDownloadTimeout)), true
+		}
+	}
+	return isRefused
 }

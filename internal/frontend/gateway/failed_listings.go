@@ -42,8 +42,8 @@ type failedLookup struct {
 }
 
 // failedListingTable has the prefixes that a caller has failed to list. rclone takes such a prefix for empty, and would
-// overwrite every document in it, even with --ignore-existing. s3fs likewise takes a failed HeadObject for an absent
-// file, and would replace the document by what is appended. The zero value is ready for use.
+// overwrite every document in it, even with --ignore-existing. It and s3fs likewise take a failed HeadObject for an
+// absent file. The zero value is ready for use.
 type failedListingTable struct {
 	mutex       sync.Mutex
 	failures    map[lookup]failedLookup
@@ -62,7 +62,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 	case current.caller.isBotocore(): // It reports every failure to its user.
 	case current.operation == listObjects && !isAnswered:
 		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, false)
-	case current.operation == headObject && !isAnswered && current.caller.isS3fs():
+	case current.operation == headObject && !isAnswered && (current.caller.isS3fs() || current.caller.isRclone()):
 		t.recordFailure(object, false)
 	case current.operation == headObject && status == http.StatusOK:
 		t.recordSuccess(object)

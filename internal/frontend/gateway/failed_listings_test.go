@@ -36,6 +36,10 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 		recordCall(rclone, listObjects, "", http.StatusServiceUnavailable)
 		expectBlind(rclone, map[string]bool{"b/flat/key": true, "b/one": true})
 
+		table.recordSuccess(lookup{rclone, "b/deep/", allNames})
+		recordCall(rclone, headObject, "deep/key", http.StatusServiceUnavailable)
+		expectBlind(rclone, map[string]bool{"b/deep/key": true, "b/deep/other": false})
+
 		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
 		expectBlind(s3fs, map[string]bool{"b/log": true, "b/log2": false})
 		recordCall(s3fs, headObject, "log", http.StatusOK)

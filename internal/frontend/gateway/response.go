@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -27,11 +29,12 @@ var correctedOperations = []operation{listObjects, copyObject, createMultipartUp
 // Write errors are not reported: they mean that the S3 client has disconnected.
 type responseWriter struct {
 	http.ResponseWriter
-	call     *call
-	status   int          // Zero until the header is written.
-	pending  bytes.Buffer // The body of one of correctedOperations.
-	sentSize int64
-	interim  *interimSender // Nil unless it is running.
+	call       *call
+	status     int          // Zero until the header is written.
+	pending    bytes.Buffer // The body of one of correctedOperations.
+	sentSize   int64
+	hasStalled bool           // A write has taken longer than stallTimeout.
+	interim    *interimSender // Nil unless it is running.
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -84,7 +87,9 @@ func (w *responseWriter) sendBytes(data []byte) (int, error) {
 		return 0, err
 	}
 	w.sentSize += int64(len(data))
-	return w.ResponseWriter.Write(data)
+	count, err := w.ResponseWriter.Write(data)
+	w.hasStalled = w.hasStalled || errors.Is(err, os.ErrDeadlineExceeded)
+	return count, err
 }
 
 // finishResponse sends what is still pending after the call has been served.
