@@ -6,3 +6,4 @@
 - **Fix:** `GetAvailableBytes` subtracts it while it is retained, so the offer is refused.
 - **Cost:** That space stays unusable until the missing document is deleted or stored again.
 - **Test:** `TestRetainedSpaceIsNotAvailable`.
+- **Open:** An evacuation whose only receiver is such a peer still waits. A misread label hides where its bytes are, so releasing any part of that space could erase them. `TestKnownIssueMissingCopyRetainsAllUnlabelledSpace` shows it.

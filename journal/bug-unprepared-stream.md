@@ -15,7 +15,7 @@ Wiping the copy after a refused Commit was rejected: a client could still write 
 
 **Open for writers.** A receiver skips the check for any other client during 10 s after the leader has offered it a store. Checking every store was built, and closes the case: delete that condition in `AcceptStream`.
 Its messages shift the simulator's schedule. `TestPeerCostDoesNotGrowWithThePopulation` then measures 1.31 against its limit of 1.3 (1.29 before; 1.21 and 1.09 with seeds 2 and 3), although the measured phase has no store,
-and `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod` misses its case. Neither test was changed. Bounding the transfer ID by a position in the offer would not suffice, because a client can stream one store to two receivers.
+one seed of `TestSharesFollowUplinks` takes 71.8 s against 70, and `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod` misses its case. No test was changed. Bounding the transfer ID by a position in the offer would not suffice, because a client can stream one store to two receivers.
 `TestKnownIssueModifiedWriterLeavesACopyThatBlocksAnEvacuation` shows it.
 
 **Test.** `TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy`, and the forged label in `TestEveryPairOfSurvivingLogsIsRecovered`.

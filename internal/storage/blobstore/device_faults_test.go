@@ -3,6 +3,7 @@ package blobstore
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -217,4 +218,16 @@ func TestWipeFreesTheBytesOfCopiesThatHaveABackup(t *testing.T) {
 	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
 	testassert.RequireNoError(t, store.Close())
 	requireEqual(t, "HasUnlabelledBytes", scanContents(t, directory).HasUnlabelledBytes, false)
+}
+
+// A holder retains the space for as long as a group names a copy that it lacks.
+func TestKnownIssueMissingCopyRetainsAllUnlabelledSpace(t *testing.T) {
+	const quotaBytes = 4 << 20
+	store, _ := openTestStore(t, createDirectory(t, nil, make([]byte, quotaBytes/2)), Options{QuotaBytes: quotaBytes})
+	store.RetainUnlabelledSpace(true)
+	var violation error
+	if availableBytes := store.GetAvailableBytes(); availableBytes < quotaBytes/2 {
+		violation = fmt.Errorf("a store without a copy has %d of %d bytes available", availableBytes, quotaBytes)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
