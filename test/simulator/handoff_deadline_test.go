@@ -111,6 +111,27 @@ func TestPaceLeavesTimeForASecondAttempt(t *testing.T) {
 	})
 }
 
+func TestLargeDocumentLeavesThreeSlowReceiversInARow(t *testing.T) {
+	t.Parallel()
+	const documentSize, slowCount = 32 << 20, 3
+	runScript(t, createEpochShape(time.Minute), func(c *cluster) {
+		c.loadLargeObjects(documentSize)
+		c.waitForRotation()
+		c.waitForRotation()
+		sender, heldSince := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].heldSince
+		slowLinks := map[*direction]bool{}
+		hasMoved := c.RunUntil(heldSince+c.epoch+protocol.GracePeriod-c.GetNow(), func() bool {
+			for _, f := range c.links.flows {
+				if f.pacer == sender && f.remainingBytes == documentSize && len(slowLinks) < slowCount {
+					f.downlink.rate, slowLinks[f.downlink] = 200_000, true
+				}
+			}
+			return c.getHolder(c.objects[0]) != sender
+		})
+		c.assertTrue(hasMoved && len(slowLinks) == slowCount, "the document has moved: %t, after %d slow receivers", hasMoved, len(slowLinks))
+	})
+}
+
 func TestShorterEpochSpeedsUpARunningHandoff(t *testing.T) {
 	t.Parallel()
 	runScript(t, createEpochShape(10*time.Minute), func(c *cluster) {
