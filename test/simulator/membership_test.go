@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 // countWorkRequests counts the offers and the probes for a replica that are sent from now on to the peers that isCounted selects.
@@ -151,4 +153,23 @@ func TestMostPeersAreOutboundOnlyAndLoseARelay(t *testing.T) {
 		})
 		c.checkConvergence()
 	})
+}
+
+func TestKnownIssueMajorityStaysInOneFailureDomain(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.witnessCount = 3
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		const sharedDomain = "shared"
+		_, followers := c.getRoles()
+		for _, h := range followers {
+			h.process.Run(func() { h.node.Gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Domain = sharedDomain }) })
+		}
+		c.RunFor(5 * time.Minute)
+		if c.isWitness(followers[0], 0) && c.isWitness(followers[1], 0) {
+			violation = errors.New("2 of 3 witnesses share a failure domain after 5 minutes, although other domains have spare peers")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
