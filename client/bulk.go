@@ -203,7 +203,13 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 	}
 	b.transfers.Go(func() {
 		start, ended := time.Now(), make(chan struct{})
-		b.client.session.RunEvent(func() { b.client.operations.StoreBatch(&ready.Batch, func() { close(ended) }) })
+		core, _, _ := b.client.session.GetCore()
+		b.client.session.RunEvent(func() {
+			for _, w := range ready.writes {
+				w.state.SetAge(core.GetNow(), start.Sub(w.info.ModifiedAt))
+			}
+			b.client.operations.StoreBatch(&ready.Batch, func() { close(ended) })
+		})
 		_, _ = awaitValue(b.ctx, b.client, ended) // Each write reports an interruption.
 		b.window.releaseSlot(start, time.Now())
 		b.reportResults(ready)

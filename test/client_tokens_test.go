@@ -79,6 +79,15 @@ func TestDelayedPutIsNotDatedBeforeTheVersionThatItReplaces(t *testing.T) {
 		t.Errorf("time is %s and was reported as %s, expected one time from %s on", stored.ModifiedAt, info.ModifiedAt, replaced.ModifiedAt)
 	}
 
+	writer, bulkErr := cluster.Client.NewBulkWriter(t.Context()), error(nil)
+	writer.Put("bucket/key", strings.NewReader("batched"), client.PutOptions{}, func(_ client.Info, err error) { bulkErr = err })
+	time.Sleep(2 * time.Second)
+	replaced = testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "replaced", client.PutOptions{}))
+	writer.Flush()
+	if modifiedAt := cluster.StatDocument("bucket/key").ModifiedAt; bulkErr != nil || modifiedAt.Before(replaced.ModifiedAt) {
+		t.Errorf("time of the batched put is %s with error %v, expected at least %s", modifiedAt, bulkErr, replaced.ModifiedAt)
+	}
+
 	// Another client could store a version while this one waits for the group.
 	cluster.PausePeers(cluster.GetPeers()...)
 	sealed, results := make(chan struct{}), make(chan error, 1)

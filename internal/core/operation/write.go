@@ -2,6 +2,7 @@ package operation
 
 import (
 	"io"
+	"time"
 
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -39,6 +40,14 @@ func NewWrite(item protocol.StoreItem, body io.WriterTo, onEnd func()) *Write {
 
 // SetRenewer makes renewer run before each further stream of the object. It must precede the start of the write.
 func (w *Write) SetRenewer(renewer Renewer) { w.renewer = renewer }
+
+// SetAge states how long ago the object was built, if it is part of a Batch. It must precede the start of the write.
+// With a precondition it needs no renewal, because it cannot replace a version that was stored meanwhile.
+func (w *Write) SetAge(now reactor.Instant, age time.Duration) {
+	if w.item.Precondition.Condition == protocol.ConditionNone {
+		w.outdatedAt, w.needsRenewal = now+maxPreparationDelay, age > maxPreparationDelay
+	}
+}
 
 // GetSince returns a position that the group had applied before the write could take effect, or nil if it was never sent.
 func (w *Write) GetSince() *protocol.Position { return w.since }
