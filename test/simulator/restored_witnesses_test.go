@@ -113,6 +113,37 @@ func TestWitnessThatANewerRouteOmitsAnswersNoRequest(t *testing.T) {
 	})
 }
 
+func TestRestoredWitnessesThatANewerRouteListsAnswerNothing(t *testing.T) {
+	t.Parallel()
+	for name, entryCount := range map[string]int{"before the route's position": 0, "beyond it": 10} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, restoreShape, func(c *cluster) {
+				c.setRotationPaused(true)
+				c.assertResult(c.readFirstObject(), resultNotFound)
+				backups := c.backUpWitnesses()
+				backups[0].host.setState(protocol.PeerDanger)
+				c.waitForCondition(time.Minute, "the former witness is empty", backups[0].host.node.IsEmpty)
+				c.assertResult(c.storeFirstObject(), resultOK)
+				c.RunFor(5 * time.Second)
+				witnesses := c.listWitnesses()
+				restored := c.restoreWitnesses(backups)
+				replacement := slices.DeleteFunc(witnesses, func(h *host) bool { return slices.Contains(restored, h) })[0]
+				replacement.crashPeer(false)
+				c.cutOffFromPeers(restored)
+				c.RunFor(10 * time.Second)
+				for range entryCount {
+					c.proposeEntry(c.listHosts(isLeader)[0])
+				}
+				c.cuts = nil
+				c.RunFor(40 * time.Second)
+				c.assertResult(c.readFirstObject(), resultRefused)
+				c.clients[0] = c.startClient(protocol.RoleWriter)
+				c.assertResult(c.readFirstObject(), resultRefused)
+			})
+		})
+	}
+}
+
 func TestRecreatedReplicasOfAGroupThatHasRunDoNotVote(t *testing.T) {
 	t.Parallel()
 	runScript(t, threeVoterShape, func(c *cluster) {

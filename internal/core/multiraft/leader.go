@@ -191,6 +191,9 @@ func (l *Leader) ProposeRemoval(member protocol.Member) {
 
 // proposeChange proposes one change. Its entry carries the resulting members, which map replicas to peers.
 func (l *Leader) proposeChange(changeType raftpb.ConfChangeType, changed protocol.Member) {
+	if l.replica.isOutdatedLeader() {
+		return // Its route could outrank the right one.
+	}
 	members := slices.DeleteFunc(slices.Clone(l.GetRoute().Members), func(member protocol.Member) bool { return member.Replica == changed.Replica })
 	if changeType != raftpb.ConfChangeRemoveNode {
 		members = append(members, changed)

@@ -122,7 +122,7 @@ func (r *Replica) stopRaft() {
 // IsActive reports whether the replica may exchange Raft messages and answer requests.
 func (r *Replica) IsActive() bool {
 	generation := r.host.table.GetRoute(r.group).Position.GetGeneration()
-	return r.node != nil && !r.host.writer.isStalled() &&
+	return r.node != nil && !r.host.writer.isStalled() && !r.isForked() &&
 		(r.ledger == nil || generation <= r.ledger.GetApplied().GetGeneration())
 }
 
@@ -139,7 +139,8 @@ func (r *Replica) tickReplica() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
 	r.silentTickCount++
-	if r.IsActive() {
+	// An outdated leader sends no heartbeat and changes no configuration. It polls instead, as its followers soon do.
+	if r.IsActive() && !r.isOutdatedLeader() {
 		if r.leadership != nil {
 			r.leadership.excuseSlowFollowers()
 			r.node.Tick()
@@ -170,10 +171,28 @@ func (r *Replica) isListed() bool {
 	return isMember
 }
 
-// IsRemoved reports whether a route that is newer than the replica's own omits it.
-// It must then answer no request, but keeps voting until a majority has applied the removal.
-func (r *Replica) IsRemoved() bool {
-	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed()
+// IsOutdated reports whether a route that is newer than the replica's own omits it, or shows that it must not lead.
+// It must then answer no request, but keeps voting until a majority has applied its removal.
+func (r *Replica) IsOutdated() bool {
+	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
+}
+
+// isOutdatedLeader reports whether the replica leads although its log lacks the configuration change of a known route.
+// It has then been deposed, or its whole majority was restored from backups.
+func (r *Replica) isOutdatedLeader() bool {
+	known := r.host.table.GetRoute(r.group).Position
+	if r.leadership == nil || known <= r.getRoute().Position {
+		return false
+	}
+	index := known.GetIndex()
+	return index <= r.getAppliedIndex() || index > r.getTail().index || r.getEntries(index, index)[0].GetType() != raftpb.EntryConfChange
+}
+
+// isForked reports whether the replica has applied another entry at the position of a known route.
+// Its log then contradicts that of other witnesses, so it counts as disqualified.
+func (r *Replica) isForked() bool {
+	known := r.host.table.GetRoute(r.group).Position
+	return r.ledger != nil && known > r.getRoute().Position && known <= r.ledger.GetApplied()
 }
 
 func (r *Replica) processReadies() {

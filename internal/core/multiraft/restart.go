@@ -296,7 +296,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	tail := replica.getTail()
 	return &protocol.ReplicaState{
 		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
-		IsRetired: replica.isDisqualified, Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
+		IsRetired: replica.isDisqualified || replica.isForked(), Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
 		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
 	}

@@ -215,8 +215,9 @@ func (d *readRound) finishRound() {
 	d.hedgeTimer.Stop()
 	for _, read := range reads {
 		index := slices.Index(d.objects, read.object)
+		// Witnesses that were restored together know nothing of a later route, and report no conflict.
 		if d.hasMajority(func(report *protocol.ReplicaReport) bool {
-			return report.Objects[index].LastConflict <= d.newest.Applied
+			return report.Objects[index].LastConflict <= d.newest.Applied && d.router.table.GetRoute(d.group).Position <= d.newest.Applied
 		}) {
 			read.finishRead(d.getAnswer(index))
 		} else if read.fallbackTimer.IsRunning() {
