@@ -6,4 +6,4 @@
 - **Fix:** The command rebuilds such a group like any other without a majority. It refuses while an awaited voter is unrevoked and may have its log. The request that admitted a replica is gone.
 - **Rejected:** Admitting only if no holder knows a later position. A lost commit of a transfer that the log has prepared shows no such position, and a large archive always has absent holders.
 - **Cost:** The way out of a power failure beside a dead witness is a whole recovery. It asks every peer, and needs `--accept-loss` for the revoked one before the group answers "not found" again.
-- **Test:** `TestRecoveryBesideARolledBackMajorityKeepsTheOnlyCopy`, `TestRecoveryRebuildsAWaitingMajorityOnlyWithConsent`, `TestRecoverySkipsNoVoterThatTheWaitingOnesCannotReach`.
+- **Test:** `TestRecoveryBesideARolledBackMajorityKeepsTheOnlyCopy`, `TestRecoveryRebuildsAWaitingMajorityOnlyWithConsent`, `TestRecoverySkipsNoVoterThatTheWaitingOnesCannotReach`, `TestPowerFailureSeeds`.
