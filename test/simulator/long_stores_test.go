@@ -85,7 +85,7 @@ func (cl *client) startSlowUpload(token protocol.WriteToken, item protocol.Store
 		if err != nil {
 			return
 		}
-		labels := []protocol.Label{{Object: item.Object, Transfer: prepared.Transfer, Size: item.Size}}
+		labels := []protocol.Label{{Object: item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: item.Size}}
 		header := protocol.StreamHeader{Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: labels}
 		c.openStream(cl.process, prepared.Receiver, header, func(int) bool { return true }, func(protocol.Message, error) {
 			callGroup(cl, item.Object, &protocol.Abort{Transfer: prepared.Transfer}, c.GetNow()+2*time.Second, func(*protocol.Done, error) {})
