@@ -105,6 +105,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The scheduler on 72 machines](seventy-two-machines.md)
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
+- [Review of the stated limits](stated-limits.md)
 
 ## Measurement
 
@@ -123,97 +124,217 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 ## Bugs
 
 - [`revoke --absent-for 720h` selected a peer that had been off for seconds](bug-absent-for-trusts-local-clock.md)
+- [`--accept-stale` started a recovery without `--accept-lost-writes`](bug-accept-stale-skips-consent.md)
 - [Revoking an administrator undid orders that peers had confirmed](bug-administrator-revocation-voids-orders.md)
+- [`recover-group` resumed a rolled-back majority, which wiped the only copies](bug-admission-wipes-only-copies.md)
 - [An alert on a default failure domain ended when the peer restarted](bug-alert-ends-at-restart.md)
 - [An alert missed a peer whose domain had a typographic apostrophe](bug-alert-misses-domain-spelling.md)
 - [`alert --wait` exited with 0 beside disks with documents](bug-alert-wait-skips-peers.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
+- [A put took the class of its body's error](bug-body-error-has-wrong-class.md)
 - [Bucket markers counted as stranded or lost documents](bug-bucket-markers-count-as-documents.md)
+- [After a bulk write, obsolete copies stayed for up to 10 minutes](bug-bulk-write-displaces-wipes.md)
 - [`BulkWriter` exceeded its bound on memory and temporary files](bug-bulk-writer-unbounded.md)
+- [`founders.bundle` put every founder's key on every machine](bug-bundle-has-every-key.md)
+- [`host --bundle` on a replaced disk recreated empty replicas](bug-bundle-recreates-replicas.md)
+- [`danger --clear` said "back in service" on a drained or revoked peer](bug-clear-claims-return-to-service.md)
+- [Clearing one domain ended another alert on a peer that had moved](bug-clear-ends-alert-of-other-domain.md)
 - [A peer "had left" with documents on its disk](bug-cleared-leave-exits.md)
+- [A retry in a closed group made a delete apply twice](bug-closed-group-displaces-outcome.md)
+- [A comparison of views gave late contacts too little time, and a store ignored isolation](bug-comparison-too-short.md)
+- [Two processes with one identity kept running](bug-copied-data-directory-starts.md)
 - [A deleted copy stayed on a holder that found no receiver](bug-copy-without-receiver-never-checked.md)
 - [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
 - [A witness in danger was never released while another was down](bug-danger-blocked-by-dead-witness.md)
+- [A danger report was lost if its peer died at once](bug-danger-report-dies-with-its-peer.md)
 - [Danger waited for a slow receiver](bug-danger-waits-for-slow-receiver.md)
 - [The dashboard showed a green "disk empty" beside copies](bug-dashboard-false-empty-disk.md)
 - [The dashboard dropped or misnamed three errors](bug-dashboard-misleading-errors.md)
+- [Behind a router, the default domain was the private address until a restart](bug-default-domain-is-private-address.md)
+- [Bulk deletes kept a distant learner from becoming a voter](bug-deletes-delay-witness-replacement.md)
+- [The invitation of a peer that had left could be used again](bug-departed-peer-rejoins.md)
+- [A depositor could not repeat an empty put](bug-depositor-empty-put-denied.md)
+- [Any peer could probe the ports of another's home network](bug-dial-back-probes-home-network.md)
+- [Open: the directory keeps the ID of every former peer](bug-directory-keeps-every-id.md)
 - [`danger --discard-damaged` kept the peer from starting](bug-discard-blocks-start.md)
 - [`danger --discard-damaged` on a stopped peer cleared the disk's fault](bug-discard-clears-damage.md)
 - [`danger --discard-damaged` erased an intact copy after one wrong read](bug-discard-erases-intact-copy.md)
 - [A refused `revoke --drain` lowered `evacuation_blocked` to a warning](bug-drain-hides-blocked-evacuation.md)
 - [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
+- [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
+- [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
+- [An evacuation on a slow path waited for declined offers](bug-evacuation-waits-for-declined-offers.md)
 - [`events` missed epochs and printed no gap](bug-events-omits-a-gap.md)
 - [An expired peer could announce that it had left](bug-expired-peer-announces-departure.md)
 - [`export` wrote two documents to one file](bug-export-aliased-paths.md)
+- [`export` deleted the file of a document that is named like its temporary files](bug-export-removes-document.md)
 - [`export` published a truncated file, or another document's](bug-export-shares-temporary-file.md)
 - [`export` exited with 0 beside files that a power failure emptied](bug-export-skips-sync.md)
 - [`get` failed after it had replaced its file](bug-failed-get-replaces-file.md)
+- [A peer whose measurements failed accepted more than it could send](bug-failed-measurement-offers-too-much.md)
 - [A holder retried one failing receiver for ever](bug-failed-receiver-chosen-again.md)
+- [A failed renewal left a port mapping on the router](bug-failed-renewal-forgets-mapping.md)
 - [After a failed wipe the last intact copy could not be rescued](bug-failed-wipe-blocks-rescue.md)
+- [A failing receiver won each search, and unused reservations filled the good one](bug-failing-receiver-answers-first.md)
 - [A peer whose streams always failed declared no fault](bug-failing-streams-declare-no-fault.md)
 - [`get` and `put` on a FIFO ignored the timeout and signals](bug-fifo-ignores-timeout.md)
 - [`credentials` omits a client that release 0.1.0 invited](bug-first-release-profiles-are-unlisted.md)
 - [A depositor could add a second entry for a name](bug-forged-listing-entry.md)
+- [The former machine of a moved witness vouched for its old copy](bug-former-machine-vouches-for-old-disk.md)
 - [Peers with full disks crowded out recruitment](bug-full-disks-crowd-out-recruitment.md)
+- [A running gateway never loaded a renewed certificate](bug-gateway-keeps-old-certificate.md)
+- [A generation number can be granted twice (open)](bug-generation-granted-twice.md)
 - [`get` appended its report to the document, or destroyed a redirected file](bug-get-to-descriptor.md)
 - [A hangup left a plaintext temporary file](bug-hangup-leaves-plaintext.md)
+- [systemd did not restart a peer after SIGHUP, and cut its stop short at shutdown](bug-hangup-stops-peer-for-good.md)
 - [A holder that reached both sides of a split never handed off, and left 15 copies](bug-holder-on-both-sides.md)
+- [`host` and `dev` started no peer after one had left](bug-host-fails-after-leave.md)
+- [A hung file system could block a peer's event loop](bug-hung-disk-blocks-event-loop.md)
 - [`import` followed a link that replaced a file](bug-import-follows-link.md)
 - [`import` stored another directory](bug-import-other-directory.md)
 - [`import` skipped a document that `verify` had just called lost](bug-import-skips-corrupt.md)
 - [`import` stored a file that was being saved](bug-import-torn-file.md)
 - [An incomplete listing hid permanent failures](bug-incomplete-listing-hides-exit-code.md)
 - [Intact documents stayed reported as lost](bug-intact-copy-stays-marked.md)
+- [An empty peer that was killed in a transfer never became safe](bug-interrupted-receive-is-never-safe.md)
+- [Kept copies never rotated](bug-kept-copies-never-rotate.md)
+- [`recover-group` listed kept copies that no disk had](bug-kept-listing-shows-absent-copies.md)
 - [A key backup succeeded and could not be restored](bug-key-backup-cannot-be-restored.md)
 - [`init`, `invite` and `keys backup` replaced files with keys](bug-key-files-are-replaced.md)
+- [A wiped key can stay on a full copy-on-write file system (open)](bug-key-stays-on-full-copy-on-write.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
+- [A document that fitted on no receiver kept the rest of its batch in place](bug-large-copy-keeps-its-batch.md)
+- [One file that fitted on no peer made `import` refuse the small files of its batch](bug-large-file-fails-import-batch.md)
+- [A late Adopt recorded a copy that had been wiped](bug-late-adoption-records-wiped-copy.md)
+- [A late notification made an evacuated peer report a missing document](bug-late-notification-reports-missing.md)
 - [A leader that could not reach the receiver aborted every long handoff](bug-leader-aborts-live-handoff.md)
+- [`leave` succeeded although no other peer had heard it](bug-leave-is-unheard.md)
+- [After `leave` the disk kept the address of an alerted peer](bug-leave-keeps-alerted-hosts.md)
+- [A listing omitted a document without a name, and succeeded](bug-listing-omits-nameless.md)
+- [The log kept host names without a dot or a port](bug-log-keeps-host-names.md)
 - [Long streams kept small batches from starting](bug-long-streams-block-small-batches.md)
-- [Open: many failing receivers in a row use up the grace period](bug-many-failing-receivers.md)
+- [Open: a repair can leave the majority of a group in one failure domain](bug-majority-stays-in-one-domain.md)
+- [Partly open: many failing receivers in a row use up the grace period](bug-many-failing-receivers.md)
+- [`put` and `import` stored a torn file that changed through a memory mapping](bug-mapped-file-stored-torn.md)
+- [Open: the absences of a mass loss are listed two days late](bug-mass-loss-absences-listed-late.md)
 - [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
 - [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
+- [Open: a snapshot restarts under each new leader](bug-new-leader-restarts-snapshot.md)
+- [Open: peers without a direct path never hand off to each other](bug-no-direct-path.md)
+- [Open: a peer with a new address and no live contact cannot rejoin](bug-no-live-contact.md)
+- [Peers announced a private address that an observer behind a proxy reported](bug-observer-behind-proxy.md)
+- [An administrator that was restored offline stayed unknown to the others](bug-offline-credentials-stay-unlisted.md)
 - [An offline `renew FILE` replaced the contacts of a profile](bug-offline-renew-replaces-contacts.md)
 - [The only peer with space was never offered the document](bug-only-receiver-never-offered.md)
 - [`Open` and `Scan` counted copies differently](bug-open-and-scan-disagree.md)
+- [`Open` sometimes succeeded with an expired context](bug-open-ignores-expired-context.md)
 - [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
+- [A port that was closed for 23 s kept a peer outbound-only for 10 minutes](bug-outbound-only-outlasts-fault.md)
 - [`audit` and `status` called fresh documents overdue](bug-overdue-from-clock-offset.md)
 - [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
 - [One crash of a receiver made a large document late](bug-pace-leaves-no-second-attempt.md)
+- [A follower that had been paused delayed an election by 15 s](bug-paused-follower-delays-election.md)
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
+- [An interrupted put in a busy group stays unresolved (open)](bug-put-in-busy-group-stays-unresolved.md)
+- [A peer outside a group could crash its witnesses for good](bug-raft-input-crashes-witness.md)
+- [A start on a read-only file system retired intact replicas](bug-read-only-start-retires-replicas.md)
+- [A read outlasted its timeout while it pinged an absent holder](bug-read-outlasts-timeout-beside-absent-holder.md)
+- [A read via a named peer was refused while the client compared views](bug-read-via-peer-refused.md)
+- [A reader could list the versions that a recovery had kept](bug-readers-list-kept-versions.md)
 - [Readers starved an evacuation](bug-readers-starve-evacuation.md)
+- [A rebuilt group stays closed while any peer is away (open)](bug-rebuilt-group-stays-closed.md)
+- [A recovery deadlocked in a small archive](bug-recovery-deadlocks-on-survivors.md)
+- [A recovery deleted a surviving ledger unread](bug-recovery-drops-a-ledger.md)
+- [A retry applied twice after a recovery](bug-recovery-forgets-tokens.md)
 - [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
+- [A recovery served the loser of a compare-and-set](bug-recovery-ignores-precondition.md)
+- [A recovery wiped the documents of two diverged histories](bug-recovery-wipes-diverged-histories.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
+- [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
 - [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)
+- [An intact spare rescued nothing in an archive of the minimum size](bug-rescue-needs-third-peer.md)
 - [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)
+- [Restored witnesses answered for groups that had moved](bug-restored-witnesses-answer.md)
+- [Restored witnesses that a newer route still listed answered wrongly](bug-restored-witnesses-in-newer-route.md)
 - [A peer with a missing copy accepted transfers that did not fit](bug-retained-space-counts-as-free.md)
 - [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
 - [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
+- [Revoked witnesses that are cut off with a client answer it (open)](bug-revoked-witnesses-answer.md)
+- [The alert for a rolled-back disk did not fire after 15 minutes of downtime](bug-rollback-alert-never-fires.md)
+- [A witness on an old disk voted after 20 s, and the only copy was wiped](bug-rolled-back-witness-votes.md)
 - [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
+- [A running upload counted twice against the quota](bug-running-upload-counts-twice.md)
+- [An aborted upload replaced the object](bug-s3-aborted-upload.md)
+- [Three deviations from S3](bug-s3-compatibility.md)
+- [The token of a delete replayed a failure](bug-s3-delete-token.md)
+- [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
+- [rclone overwrote a document after a failed HeadObject](bug-s3-failed-head-overwrites.md)
+- [rclone overwrote documents after a failed listing](bug-s3-failed-listing.md)
+- [An empty condition or copy source destroyed the object](bug-s3-ignored-headers.md)
+- [An interrupted `rclone ls` made later syncs fail](bug-s3-interrupted-listing-blocks-sync.md)
+- [`Last-Modified` went backwards](bug-s3-last-modified.md)
+- [Clients joined two versions](bug-s3-mixed-download.md)
+- [A negative `max-keys` listed nothing](bug-s3-negative-max-keys.md)
+- [The gateway acknowledged requests of which it ignored a part](bug-s3-partly-understood-requests.md)
+- [rclone deleted an upload whose holder restarted just afterwards](bug-s3-placeholder-fails-upload.md)
+- [The placeholder's false `mtime` was stored for good](bug-s3-placeholder-time-is-stored.md)
+- [Placeholders made rclone delete intact documents, and originals](bug-s3-placeholders.md)
+- [A retry reported contents that were never stored](bug-s3-retry-results.md)
+- [A copy onto itself undid a later write](bug-s3-self-copy.md)
+- [A large PUT outlasted the 60 s of the AWS tools](bug-s3-slow-put-times-out.md)
+- [Damage to the temporary file was acknowledged](bug-s3-spool-damage.md)
+- [A page came from an older listing](bug-s3-stale-page.md)
+- [An upload ran as CreateBucket](bug-s3-upload-becomes-bucket.md)
+- [An append through s3fs replaced a document whose group had no majority](bug-s3fs-append-replaces-document.md)
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
 - [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
+- [`salvage` reported 0 documents after its source had restarted](bug-salvage-count-resets.md)
+- [`salvage` succeeded while records named the peer](bug-salvage-succeeds-beside-records.md)
 - [Concurrent searches overloaded one slow peer](bug-searches-overload-one-peer.md)
+- [A large document stayed with its second slow receiver](bug-second-slow-receiver-is-kept.md)
+- [A setting can be undone by an earlier one from the other side of a split](bug-setting-across-a-split-follows-clocks.md)
+- [`peer.toml` took a bare number for bytes](bug-settings-without-a-unit.md)
 - [A shared download expired while it progressed](bug-shared-download-expires.md)
 - [A running handoff ignored a shorter epoch](bug-shorter-epoch-keeps-old-pace.md)
+- [Sequential stops could put more than three fair loads on the last peer](bug-shutdown-collects-on-last-peer.md)
 - [A client's own downloads made listings and reads fail on a slow link](bug-slow-downlink.md)
+- [A bulk read waited for one slow holder at a time](bug-slow-holders-fill-download-window.md)
+- [A leader on a slow uplink kept a large group](bug-slow-leader-keeps-large-group.md)
+- [Slow receivers throttled the reads of a holder with a fast uplink](bug-slow-receivers-throttle-reads.md)
 - [A holder on a slow uplink took too much, and cancelled its own streams](bug-slow-uplink-cancels-its-streams.md)
 - [Slow uploads stopped rotation and evacuation](bug-slow-uploads-take-every-slot.md)
+- [No leader was elected if the majority needed a slow disk](bug-slow-voter-prevents-election.md)
 - [Groups beyond a split delayed an evacuation](bug-split-delays-evacuation.md)
+- [An evacuation on an uplink that had slowed down cancelled its own streams](bug-stale-estimate-cancels-evacuation.md)
+- [Open: 128 stalled downloads block the other large reads of a holder](bug-stalled-downloads-take-every-buffer.md)
 - [Stalled readers made a holder refuse other reads](bug-stalled-readers-block-holder.md)
 - [Start pacing made a backlog late, and delayed danger](bug-start-pacing-misses-deadline.md)
+- [`status` missed an overdue document that `audit` reported](bug-status-hides-overwritten-overdue.md)
 - [`status` said "healthy" beside a corrupt document that `stat` had seen](bug-status-omits-a-corrupt-copy.md)
+- [`status` omitted a copy that `audit` and `ls` called stranded](bug-status-omits-a-read-error.md)
+- [A stopping peer gave up after one failed search for a receiver](bug-stop-ends-after-one-search.md)
 - [Batches without a receiver starved the others](bug-stuck-batches-take-every-slot.md)
+- [A suspended `put` reported that a healthy group had no majority](bug-suspended-put-blames-majority.md)
+- [`revoke` called an administrator "cut off" that kept its access](bug-suspension-ignored-by-earlier-releases.md)
 - [Tests could be skipped unnoticed in CI](bug-tests-skip-in-ci.md)
 - [One timestamp broke every JSON listing](bug-timestamp-breaks-listing.md)
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
 - [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
 - [`revoke` printed "Revoked" for an administrator that kept its access](bug-unlisted-administrator-stays-valid.md)
+- [A stream without a PrepareStore became a copy](bug-unprepared-stream.md)
+- [An unreadable header deleted an otherwise intact witness log](bug-unreadable-header-drops-witness-log.md)
+- [One witness with a failing disk stopped its group](bug-unwritable-witness-blocks-election.md)
+- [A slow uplink idled after a wave of stores](bug-uplink-idles-after-a-wave.md)
 - [Open: an uplink that slows down makes its copies late](bug-uplink-slows-down.md)
+- [Slow uploads used all the pending transfers of a group](bug-uploads-fill-pending-transfers.md)
 - [`verify --against` failed on an extra document](bug-verify-fails-on-extra.md)
-- [Open: a new witness keeps its group's documents while rotation is paused](bug-witness-keeps-documents-in-pause.md)
+- [A wipe succeeded although the device had kept the keys](bug-wipe-not-read-back.md)
+- [After a bulk delete on a hard disk, an evacuation waited for a queue of wipes](bug-wipes-queue-up.md)
+- [Partly open: a new witness kept its group's documents while rotation was paused](bug-witness-keeps-documents-in-pause.md)
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
