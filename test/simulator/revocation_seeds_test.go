@@ -376,3 +376,27 @@ func TestStoreThatASupersededGenerationCommitsIsNotAcknowledged(t *testing.T) {
 		c.assertResult(stored, resultUnknown)
 	})
 }
+
+func TestRevokedPeerIgnoresALateCopyStatusOfItsFormerWitnesses(t *testing.T) {
+	t.Parallel()
+	runScript(t, leaseShape, func(c *cluster) {
+		s, salvageable, _ := c.commitAmongRevokedPeers()
+		ref, isHeld := salvageable[0], false
+		holder := c.oracle.durableCopies[getCopyKey(ref)]
+		deliverHeld := c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			response, isResponse := message.(*protocol.GroupResponse)
+			if !isResponse || to != holder {
+				return false
+			}
+			statuses, isStatuses := response.Body.Message.(*protocol.CopyStatuses)
+			isHeld = isHeld || isStatuses && slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete)
+			return isHeld
+		})
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isHeld }), "no revoked witness has called the copy obsolete")
+		revocation, _ := c.findRunningHost(s.absent...).table.GetRevocation(holder.record.ID)
+		holder.saveOrder(revocation)
+		deliverHeld()
+		c.RunFor(5 * time.Second)
+		c.assertTrue(holder.disk.checkCopy(ref) == protocol.CodeOK, "the recorded copy %+v is wiped", ref)
+	})
+}

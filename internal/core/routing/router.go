@@ -246,12 +246,16 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 	if r.viewer != nil {
 		r.viewer.recordUse(request.Group)
 	}
-	finishMeasurement := func(bool) {}
+	wasRevoked, finishMeasurement := r.table.IsRevoked(r.reactor.Self), func(bool) {}
 	if isAnsweredLocally(&request) {
 		finishMeasurement = r.beginMeasurement(target)
 	}
 	reactor.Call(r.reactor, target, &request, request.Timeout, func(response *protocol.GroupResponse, err error) {
 		finishMeasurement(err != nil || response.IsUnanswered())
+		// The witness may be revoked too. Only a proxy, which is not, reaches the generation that has replaced it.
+		if err == nil && !wasRevoked && r.viewer == nil && r.table.IsRevoked(r.reactor.Self) {
+			err = protocol.NewError(protocol.CodeNotWitness, "witness %s of group %d was asked before this peer learned of its own revocation", target, request.Group)
+		}
 		if r.viewer == nil || err != nil {
 			done(response, err)
 		} else {
