@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -174,4 +175,18 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 	if dialCount := auditor.GetSession().GetStatistics().DialCount; dialCount >= peerCount {
 		t.Errorf("the shard dialled %d times, expected fewer than the %d peers", dialCount, peerCount)
 	}
+}
+
+func TestKnownIssueAuditSucceedsBesideASpareOnAStoppedPeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
+	var violation error
+	if cluster.RunCommand("audit", "--recheck", "1s").ExitCode == 0 && len(listPeerCopies(t, holder)) > 0 {
+		violation = errors.New("audit exits with 0, and a stopped peer has a deleted document")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

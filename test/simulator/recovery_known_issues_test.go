@@ -118,3 +118,20 @@ func TestKnownIssueModifiedWriterLeavesACopyThatBlocksAnEvacuation(t *testing.T)
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestKnownIssueRecoveryWithoutAnAbsentHolderAnswersNotFound(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.getHolder(c.objects[0]).crashPeer(false)
+		c.destroyWitnesses()
+		c.oracle.acceptsStale = true
+		c.startRecovery(c.findRunningHost(), recovery.Options{AcceptsStale: true, AcceptsLoss: true}).requireThrough(recovery.StepFinish)
+		if c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged document on a stopped holder is not found")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -2,7 +2,9 @@ package blobstore
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 
 	"custody/internal/base/fsutil"
@@ -50,4 +52,27 @@ func TestPowerFailureThatDestroysALabelSectorLosesNoOtherCopy(t *testing.T) {
 		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(wiped...)))
 	}
 	requireEqual(t, "usage", store.GetUsage(), Usage{})
+}
+
+// It destroys the page that both labels share when the wipe writes it. Every other write fails for lack of space.
+func TestKnownIssuePowerFailureInAWipeOnAFullFileSystemLosesAnotherLabel(t *testing.T) {
+	directory := t.TempDir()
+	store, file := openUnreliableStore(t, directory, labelFileName)
+	labels := storeObjects(t, store, 1, 100, 100)
+	sharedPage := int64(len(bytes.TrimRight(readFile(t, directory, labelFileName), "\x00"))-1) / fsutil.PageSize * fsutil.PageSize
+	var violation error
+	file.alterWrite = func(_ []byte, offset int64) error {
+		if offset != sharedPage {
+			return syscall.ENOSPC
+		}
+		labelFile := readFile(t, directory, labelFileName)
+		copy(labelFile[offset:], bytes.Repeat([]byte{0xa5}, fsutil.PageSize))
+		_, batches := openTestStore(t, createDirectory(t, labelFile, readFile(t, directory, objectFileName)), Options{})
+		if !slices.Contains(collectLabels(batches), labels[1]) {
+			violation = errors.New("the copy that was not being wiped has no label")
+		}
+		return nil
+	}
+	_ = store.Wipe(testGroup, getRefs(labels[0])) // The power fails before it returns.
+	testassert.ExpectKnownIssue(t, violation)
 }
