@@ -263,6 +263,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
 - [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
+- [A peer that knew of its revocation wiped on a late answer of revoked witnesses](bug-revoked-peer-obeys-late-status.md)
 - [Revoked witnesses that are cut off with a client answer it (open)](bug-revoked-witnesses-answer.md)
 - [The alert for a rolled-back disk did not fire after 15 minutes of downtime](bug-rollback-alert-never-fires.md)
 - [A witness on an old disk voted after 20 s, and the only copy was wiped](bug-rolled-back-witness-votes.md)
