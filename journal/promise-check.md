@@ -390,3 +390,62 @@ The clause also applies during a bad read, which injects no `EIO`; only a real I
 The small run of the test suite then failed once: a `get` through a named peer ended with `denied`, which is no refusal. That peer was revoked and did not know it yet, and passed its witnesses' denial on to the reader.
 It now answers `unreachable`, as it does once it knows. A simulator test reproduces the case. The independent runs above predate this fix.
 Three further ones at b5b92d4 passed all 24 checks: loopback (seed 343530803), 100 peers (852161088) and Mixed (686306819). The last was stopped after it had printed its results, before it exited.
+
+# Seventh check: the checker's and the oracles' excuses
+
+A reader who wrote none of the product removed what these tests excused, or tied it to one known issue. [changed-tests.md](changed-tests.md) has the review of the changed tests.
+
+## The checker
+
+| Excuse | Now |
+|---|---|
+| No delete or precondition in a lost group's last 2 s, and a refusal there counted as unknown | It sends both, and records each answer as given. A name that is not linearizable passes only as the known issue of `--accept-lost-writes`: its group was rebuilt, both halves of its history are linearizable, and the second starts from a put that failed in those 2 s or preceded a delete of that time. An undone overwrite or a lost document still fails. The report counts those names. |
+| Kept copies were discarded before the count | It counts before and after. A spare copy must have a listed version, and a listed copy must be on its disk unless it is marked. That found [a bug](bug-kept-listing-shows-absent-copies.md). |
+| A damaged disk excused an object for the whole run | It excuses one copy, from the damage until any answer has shown a later copy. |
+| `isEveryGroupOpen` accepted a put from before a rebuild | The put must have the newest generation that a run has reported. |
+| No one-way cut | Each run cuts a leader in each direction for 6 s. Runs of a minute or more also draw such cuts at random. |
+| No split above 12 s | Each run starts with one of 80 s, or 15 s in `go test`. Without `-links`, P5 applies during it to holders on their majority's side. |
+| An old disk never rebooted | Half of them do, so that the restart check must find them. |
+
+With a survivor, a lost delete also leaves a record without a copy. The checker counts those refusals, and stores the names again.
+
+## The oracles
+
+| Excuse | Now |
+|---|---|
+| Simulated rotation could fail 0.5% of its handoffs | **Removed.** None failed in 60 measurements. |
+| Two failed reads at any time in a copy's life excused its damage | **Narrowed** to two in a row. 1,500 seeds passed. |
+| `bench` disregarded each `no_majority` and `holder_unreachable` of its client in one figure | **The figure is deleted.** It called 99.99% of the reads answered in a split that answered 49%. No verdict or published number used it. |
+| Any peer may hand off an adopted record | Kept. No copy of it is verified yet, so each may rescue it, and the oracle checks the version of the stream. |
+| A peer that was given up and does not know it | Kept. It cannot know, and the clients' history still judges it. |
+| Lost, kept and unlisted copies; a delete of unknown outcome; `--accept-stale` | Kept. Each needs an injected loss, an open call or that flag. docs/testing.md lists the conditions. |
+
+## The five planted bugs that the checker missed
+
+| Bug | Test that catches it |
+|---|---|
+| The sender wipes on the receiver's reply of success | `TestSeeds`, seed 1: a current copy is wiped. It is the mutation "sender wipes without a copy status". |
+| A pending copy is judged obsolete | The mutation "wipe of a pending copy" |
+| `isInDoubt` is always false | `TestStalledStoreIsResolvedWithinItsDeadline`, now as the mutation "write is never in doubt" |
+| A record that changes during a snapshot is not preserved | `TestSnapshotInPartsIgnoresSeveralChangesToOneObject` |
+| A returning peer answers before its check, and a client trusts the first view | The mutations "started peer answers before its check", "resumed peer answers before its check" and "client trusts the first view" |
+
+## Runs
+
+The load average of the 32 cores was between 30 and 250. The small runs have 14 peers and the periods of `go test`.
+"Known" counts the names that were served against a last delete or refusal, and the deleted ones that were refused.
+
+| Seed | Product | Links, peers | Operations | Faults | Known | Result |
+|---|---|---|---|---|---|---|
+| 708354123 | eb875c4, with its checker | mixed, 24 | 104,965 | 42 | | **The S3 calls lacked a copy and a replay;** the other 25 checks pass |
+| 1 | eb875c4 | small | 164,994 | 26 | 13, 0 | pass |
+| 1 | e37f839 | small | 178,219 | 25 | 45, 0 | pass |
+| 2 | e37f839 | small | 181,789 | 29 | 48, 80 | **222 listed kept copies on no disk** |
+| 2; 600885360 | c22b218 | small; home, 36 | | | | Stopped: a half-applied rebase had built the checker without the mark |
+| 2 | c22b218, with the fix | small | 207,068 | 29 | 40, 75 | pass |
+| 131408285 | the same | home, 70% outbound-only, 36 | 112,889 | 64 | 3, 12 | pass; longest hold 39.7 s of 64 |
+| 45410059 | 190e145 | mixed, 24 | 114,551 | 43 | 6, 0 | pass; longest hold 32.7 s |
+| 1 | 190e145 | small | 165,030 | 26 | 29, 0 | pass |
+
+The first failure was the checker's. It killed the gateway after 1.5 s on average, and a new gateway's first write takes 2 to 4 s on those links, so only 99 calls ended.
+With `-links` a gateway now lives three times as long. The check is unchanged. It has little margin: the two later runs had 2 and 4 replays.

@@ -1,0 +1,56 @@
+# Review of the tests that changed since 71a83a0
+
+A reader who wrote none of them compared each modified or deleted test with its former version. Added tests and cases are not listed.
+"Design" means a rule that was chosen before the fix: refuse rather than guess, the restart rule, the S3 placeholders, and that no pace may defeat a promise.
+
+## Weaker, for a reason of the design
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestRcloneFindsAndRepairsLostDocuments` | HEAD answers 200, and `check --size-only` runs only for a lost document. | An unreachable document has its true size. `TestKnownIssueUnreachableDocumentHasItsTrueSize` runs the removed case. The test now also checks every placeholder field, `delete` and `dedupe`. |
+| `TestAWSCLIKeepsOriginalsAndRepairsLostDocuments` | Beside an unreachable holder, `sync --delete` need not fail, and the repair follows a revocation. | The same. The originals must still be intact, and a download into an empty directory must still fail. |
+| `TestNotModifiedNeedsNoHolder` | The gateway answers 503, not 304. | A client takes 304 for proof of an intact copy. The Go package's half is unchanged. |
+| `disk_loss.go`, `faults.go`, `host.go` of the simulator | After the faults an administrator admits replicas that wait only for the lost disk. | The restart rule. For safety it is stricter: the restart every 19 s is gone, so the seeds reach the rollback. Any other wait fails the run. |
+| The same, in seeds that destroy disks themselves | A power failure keeps the volatile watermark. | They inject what they did before, but **no random seed combines a reboot with a recovery.** |
+| `runPausedScript`, and the start of the test archive | They wait until every replica is trusted. | A new group needs each bootstrap member once. The simulator's wait is bounded by 15 s, and no assertion changed. |
+| `TestOnlyALoadThatNeedsItCausesAMeasurement` | The small load has 1 MiB, not 4.4 MB. | An unknown rate is not an unlimited one, so the larger load now needs a measurement. |
+
+## Weaker, and tied to a known issue
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestLastingFaultSeeds`, which is new | It was capped at 8 failing receivers after seeds failed. The cap is gone. The oracle instead allows the uplink time of the first stream to each failing receiver, also after a seed failed. | Accepted. A second stream to that receiver is not excused, the 60 s grow only if those streams and the holder's bytes need over 30 s, and `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod` is strict. With the cap at 11, 400 runs had passed. |
+
+## Weaker without a reason, and restored
+
+| Test | Change | Now |
+|---|---|---|
+| `TestSlowRepliesSpreadAnEvacuationWithinItsLimit` | It used `leaving` instead of `danger`, so nothing bounded danger under slow replies. | It has both, and danger has lower maxima than before. |
+| `TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait` | It waited for four voters before it stored. The assertions were the same. | The wait is removed, since the archive now starts trusted. The original passed 12 of 12 runs at a load average of 90. |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| Every recovery test in `test`, the simulator and the checker | They pass `--accept-lost-writes`, which selects the former behaviour. Others check the refusal without it. |
+| `TestReadBackBudgetSamples…`, both deleted | The sampler is gone. `TestBatchFailsOnlyIfTheDeviceKeepsReturningWrongBytes` covers the read-back. |
+| The simulator's streams | A stream of up to 64 KiB arrives although its sender is paused again, as from a socket buffer. This followed a failure of `TestStarvedCPUsCause…`, whose assertions are unchanged: the model was wrong. |
+| The simulator's disks and links | Running streams reserve space, and reads count as served bytes, as on real peers. |
+| `restartOnImage` | It reboots, which is the harder case. `TestRestoreWithoutReboot…` has the other. |
+| `TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference` | The reference also withholds a store whose precondition fails in the freshest log. |
+| The other ledger, format and window tests; the mocks of the dashboard, recovery and checkpoints | New parameters, methods and digests; the same assertions. |
+| `TestRecoveryKeepsUnappliedDeleteOfUnappliedStore`, `TestOverwriteOnSameHolderKeepsDeadline`, `TestPeerLogRedactsAddressesInErrors`, `TestMetricsIncludeEveryAlertRuleInput`, the dashboard's token test | Further assertions. |
+| `TestRolledBackPeerRaisesItsRevision`, `TestRevisionRisesDespiteClockStepAndLostFile` | A revision must rise by more than 1. |
+| `TestFullQueueDropsAndPreservesOrder` | A peer sends the message that a client may no longer send. |
+| `TestClientReachesOutboundOnlyPeerThroughEitherRelay` | No timer starts the second relay. A new test covers that timer. |
+| `TestVerdictSeparatesLostStrandedAndSlowDocuments` | One input has the current time; the same verdicts. |
+| `TestEveryCallIsRefusedIfItCannotProceed` | Only the new `ResolvePut` expects an unknown outcome. |
+| `TestBundleCreatesReplicasOnlyOnce`, `TestHostsRunTheirSharesOfABundle` | They use `--create-only`, and also require the refusal without it. |
+| `TestSecondPeerOfOneInvitationStops`, `TestOutboundOnlyPeerIsUniqueAndRenewable` | Their helper takes the same cause as a parameter. |
+| `TestImportRepairsADocumentThatVerifyHasJustReportedAsLost` | It no longer waits before the restart. |
+| `TestDownloadThatTheHolderEndsEarlyHasNoContinuation` | One more case is refused. |
+| `TestSlowPeerSendsLargerDocumentsWithoutRestarts` | Its overwrites are restored. |
+| `TestPeerCostDoesNotGrowWithThePopulation` | Unchanged, and its first workload is an expected failure. |
+| Six mutations with another file, text or test | Each plants the same bug, and must still be caught. |
+| Skips | They fail with `CI=true`. |
+| `TestKnownIssueRcloneSkipsALostDocument…`, `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueNewWitnessKeepsItsGroupInAPause` | They follow their issues. Each part that was fixed has an ordinary test. |
