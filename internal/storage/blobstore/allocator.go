@@ -28,6 +28,7 @@ type allocator struct {
 	mutex   sync.Mutex // Held during system calls that grow and shrink the files.
 	labels  fileSpace
 	objects fileSpace
+	ballast ballastFile
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
@@ -48,12 +49,12 @@ type reservation struct {
 	slots, bytes extent
 }
 
-// getUsageLimit subtracts an allowance for directory and extent-tree blocks from a quota.
+// getUsageLimit subtracts the ballast and an allowance for directory and extent-tree blocks from a quota.
 func getUsageLimit(quotaBytes int64) int64 {
 	if quotaBytes == 0 {
 		return maxFileSize
 	}
-	return quotaBytes - quotaBytes/256 - 3*fsutil.PageSize
+	return quotaBytes - quotaBytes/256 - 3*fsutil.PageSize - getBallastSize(quotaBytes)
 }
 
 func (a *allocator) publishUsage() (usedBytes int64) {
@@ -122,6 +123,7 @@ func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, e
 		// Some of the pages have no disk blocks, so none may remain idle.
 		return reservation{}, fmt.Errorf("%w: %w", ErrFull, errors.Join(err, a.releaseIdlePages()))
 	}
+	a.resizeBallast()
 	return reservation{slots: slots.extent, bytes: bytes.extent}, nil
 }
 
@@ -172,5 +174,6 @@ func (a *allocator) freeExtents(slots, bytes extentSet) {
 		_ = a.releaseIdlePages() // The next start would set them aside for as long as the damage lasts.
 	}
 	_ = errors.Join(a.labels.trimIdlePages(), a.objects.trimIdlePages())
+	a.resizeBallast()
 	a.publishUsage()
 }

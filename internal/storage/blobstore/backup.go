@@ -25,18 +25,16 @@ func (s *Store) zeroSlots(slots extentSet, mark writeMark) error {
 	return s.storePages(mark, encoded...)
 }
 
-// storePagesWithBackup omits the backup of the exposed slots only if the file system is full. It requires wipeMutex.
+// storePagesWithBackup writes no page unless the backup of the exposed slots is durable. It requires wipeMutex.
 func (s *Store) storePagesWithBackup(encoded []labelPages, exposed []slot, mark writeMark) error {
 	backup, err := s.acquireBackup(fsutil.AlignUp(int64(len(exposed))*slotSize, fsutil.PageSize))
-	if fsutil.IsNoSpace(err) {
-		return s.storePages(mark, encoded...)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	saved := encodeSlots(backup, exposed)
 	defer clearPages(saved)
 	backupErr := s.storePages(mark, saved)
-	if err = backupErr; err == nil || fsutil.IsNoSpace(err) {
+	if err = backupErr; err == nil {
 		err = s.storePages(mark, encoded...)
 	}
 	if backupErr == nil && err != nil && !fsutil.IsNoSpace(err) {
@@ -101,7 +99,7 @@ type staleBackup struct {
 func (s *Store) eraseStaleBackups(mark writeMark) ([]*staleBackup, error) {
 	for _, backup := range s.staleBackups {
 		if !backup.isErased || backup.mark != mark {
-			if err := s.eraseBackup(backup.extent); err != nil {
+			if err := s.allocator.retryWithBallast(func() error { return s.eraseBackup(backup.extent) }); err != nil {
 				return nil, err
 			}
 			backup.isErased, backup.mark = true, mark
@@ -173,4 +171,12 @@ func (s *Store) addSlots(slots *extentSet, stored *storedCopy) {
 	for _, duplicate := range s.duplicateSlots[stored.slotOffset] {
 		slots.addExtent(duplicate)
 	}
+}
+
+// getNewestSlot returns the one slot of a copy that no failed write can have destroyed. It requires mutex.
+func (s *Store) getNewestSlot(stored *storedCopy) extent {
+	if duplicates := s.duplicateSlots[stored.slotOffset]; len(duplicates) > 0 {
+		return duplicates[len(duplicates)-1]
+	}
+	return stored.getSlotExtent()
 }

@@ -63,6 +63,14 @@ func (s extentSet) getOverlapLength(e extent) (length int64) {
 	return length
 }
 
+func (s extentSet) getIntersection(e extent) (intersection extentSet) {
+	first, last := s.findTouching(e)
+	for _, element := range s[first:last] {
+		intersection.addExtent(element.getIntersection(e))
+	}
+	return intersection
+}
+
 // removeExtent deletes e and returns how many of its offsets were in the set.
 func (s *extentSet) removeExtent(e extent) (removedLength int64) {
 	if removedLength = s.getOverlapLength(e); removedLength == 0 {

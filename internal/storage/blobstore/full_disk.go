@@ -7,8 +7,18 @@ import (
 	"custody/internal/base/fsutil"
 )
 
+// zeroSlotsWithBallast rewrites one page at a time, so that one backup page suffices. It also makes earlier deallocations durable. It requires wipeMutex.
+func (s *Store) zeroSlotsWithBallast(slots extentSet, mark writeMark) error {
+	for page := range slots.getOuterPages().iterateParts(fsutil.PageSize) {
+		if err := s.allocator.retryWithBallast(func() error { return s.zeroSlots(slots.getIntersection(page), mark) }); err != nil {
+			return err
+		}
+	}
+	return s.labels.syncWrites(mark)
+}
+
 // deallocateWipingPages frees every page that only copies whose wipe has begun occupy, and returns those of the label file.
-// It serves a full copy-on-write file system, on which overwriting a slot needs a new block. It requires wipeMutex.
+// It serves a full file system, on which a backup, or a copy-on-write overwrite of a slot, needs a new block. It requires wipeMutex.
 func (s *Store) deallocateWipingPages() (labelPages extentSet) {
 	var slots, bytes []extent
 	s.mutex.RLock()

@@ -31,7 +31,7 @@ func encodeSlots(within extent, slots []slot) labelPages {
 func (p labelPages) hasSlots() bool { return bytes.Count(p.contents, []byte{0}) < len(p.contents) }
 
 // encodeRemainingSlots returns the contents of pages without the erased slots and without the copies whose wipe has begun.
-// It also returns the remaining copies that have no slot outside pages. It requires wipeMutex.
+// It also returns the remaining copies whose newest slot is in pages. It requires wipeMutex.
 func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPages, exposed []slot) {
 	for _, element := range pages {
 		encoded = append(encoded, newLabelPages(element))
@@ -60,14 +60,13 @@ func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPa
 			}
 			positions = positions[:0]
 			s.addSlots(&positions, stored)
-			remaining, rewrittenLength := slot{batch.id, batch.storedAt, *stored}, int64(0)
+			remaining := slot{batch.id, batch.storedAt, *stored}
 			for position := range positions.iterateParts(slotSize) {
 				if pages.getOverlapLength(position) > 0 {
 					remaining.encodeSlot(getContents(position))
-					rewrittenLength += slotSize
 				}
 			}
-			if rewrittenLength == positions.getLength() {
+			if pages.getOverlapLength(s.getNewestSlot(stored)) > 0 {
 				exposed = append(exposed, remaining)
 			}
 		}

@@ -18,7 +18,7 @@ const (
 
 // Open opens the store in an existing directory, which only one process may use at a time.
 // It returns every batch, ordered by group and transfer, and makes them durable if the disk can be written.
-// It changes no byte of the files.
+// It changes no byte of the label and object files.
 func Open(directory string, options Options) (*Store, []Batch, error) {
 	return openStore(directory, options, func(file systemFile) diskFile { return file })
 }
@@ -68,6 +68,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		releaseUnlabelledSpace: s.releaseUnlabelledSpace,
 		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
 		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
+		ballast:                newBallastFile(directory, options.QuotaBytes),
 	}
 	return fsutil.IgnoreUnwritable(fsutil.SyncDirectory(directory))
 }
@@ -110,6 +111,7 @@ func (s *Store) loadAllocations(slots []slot) error {
 	if err := errors.Join(s.allocator.labels.loadExtents(usedSlots), s.allocator.objects.loadExtents(usedBytes)); err != nil {
 		return err
 	}
+	s.allocator.resizeBallast()
 	s.allocator.publishUsage()
 	_, _ = s.allocator.measureFreeSpace() // A failure counts as no space.
 	return nil

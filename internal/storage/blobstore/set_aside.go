@@ -72,6 +72,7 @@ func (s *Store) freeSetAsideSpace() {
 		// Releasing the free pages makes the accounting exact, because some of them are already holes.
 		// A full file system may refuse; the pages then stay counted.
 		_ = a.releaseIdlePages()
+		a.resizeBallast()
 	}
 	a.publishUsage()
 }
@@ -85,10 +86,7 @@ func (s *Store) DiscardDamagedLabels() error {
 	s.isDiscardingLabels = true // No batch may get the pages before they are rewritten.
 	s.allocator.mutex.Unlock()
 
-	err := s.zeroSlots(listing.damaged, mark)
-	if err == nil {
-		err = s.labels.syncWrites(mark)
-	}
+	err := s.zeroSlotsWithBallast(listing.damaged, mark)
 
 	s.allocator.mutex.Lock()
 	defer s.allocator.mutex.Unlock()

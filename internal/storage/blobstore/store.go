@@ -2,13 +2,13 @@
 //
 // A store is two files in one directory: fixed-size slots with each copy's label
 // and key, and the encrypted bytes. Freed space in both is reused in place.
+// A third file, the ballast, only occupies space for wipes on a full file system.
 // Four rules define what survives a crash:
 //
 //  1. A copy exists if and only if its slot is valid.
 //  2. A slot is written only after the copy's bytes are durable. Both are read back from the device.
 //  3. A slot and its bytes are reused only after the slot is durably zero.
-//  4. A write touches no 4 KiB sector with the bytes or the only slot of another copy,
-//     except for a wipe on a full file system.
+//  4. A write touches no 4 KiB sector with the bytes or the only slot of another copy.
 //
 // All methods block. A Store is safe for concurrent use and has no background activity.
 package blobstore

@@ -2,7 +2,6 @@ package blobstore
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -55,12 +54,11 @@ func TestPowerFailureThatDestroysALabelSectorLosesNoOtherCopy(t *testing.T) {
 }
 
 // It destroys the page that both labels share when the wipe writes it. Every other write fails for lack of space.
-func TestKnownIssuePowerFailureInAWipeOnAFullFileSystemLosesAnotherLabel(t *testing.T) {
+func TestPowerFailureInAWipeOnAFullFileSystemLosesNoOtherLabel(t *testing.T) {
 	directory := t.TempDir()
 	store, file := openUnreliableStore(t, directory, labelFileName)
 	labels := storeObjects(t, store, 1, 100, 100)
 	sharedPage := int64(len(bytes.TrimRight(readFile(t, directory, labelFileName), "\x00"))-1) / fsutil.PageSize * fsutil.PageSize
-	var violation error
 	file.alterWrite = func(_ []byte, offset int64) error {
 		if offset != sharedPage {
 			return syscall.ENOSPC
@@ -69,10 +67,30 @@ func TestKnownIssuePowerFailureInAWipeOnAFullFileSystemLosesAnotherLabel(t *test
 		copy(labelFile[offset:], bytes.Repeat([]byte{0xa5}, fsutil.PageSize))
 		_, batches := openTestStore(t, createDirectory(t, labelFile, readFile(t, directory, objectFileName)), Options{})
 		if !slices.Contains(collectLabels(batches), labels[1]) {
-			violation = errors.New("the copy that was not being wiped has no label")
+			t.Error("the copy that was not being wiped has no label")
 		}
 		return nil
 	}
-	_ = store.Wipe(testGroup, getRefs(labels[0])) // The power fails before it returns.
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireErrorIs(t, store.Wipe(testGroup, getRefs(labels[0])), syscall.ENOSPC)
+}
+
+func TestPowerFailureInTheRewriteOfAKeptBackupLosesNoOtherLabel(t *testing.T) {
+	directory := t.TempDir()
+	store, file := openUnreliableStore(t, directory, labelFileName)
+	first, second := storeObjects(t, store, 1, 100, 100), storeObjects(t, store, 2, 100, 100)
+	file.alterWrite = func(data []byte, offset int64) error {
+		if offset == 0 {
+			clear(data) // The pages of both batches.
+		}
+		return nil
+	}
+	testassert.RequireErrorIs(t, store.Wipe(testGroup, getRefs(first[0], second[0])), ErrReadBackFailed)
+	file.alterWrite = func(data []byte, offset int64) error {
+		labelFile := append(readFile(t, directory, labelFileName), make([]byte, len(data))...)
+		clear(labelFile[offset:][:len(data)])
+		recovered, _ := openTestStore(t, createDirectory(t, labelFile, readFile(t, directory, objectFileName)), Options{})
+		requireReadable(t, recovered, second[1])
+		return nil
+	}
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(first[1])))
 }

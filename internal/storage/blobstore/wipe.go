@@ -39,7 +39,8 @@ func (q *wipeQueue) takeRequests() (requests []wipeRequest) {
 
 // Wipe durably overwrites the keys and labels of the copies, reads that back, and then frees their bytes. Whole batches take one fsync.
 // All calls that arrive during one wipe share the next, so a call waits for two at most, whatever their rate.
-// It ignores absent copies, including those whose WriteKeys has not returned, and needs no free disk space.
+// It ignores absent copies, including those whose WriteKeys has not returned.
+// On a full file system without ballast it fails for a copy that shares its label page with one that stays.
 // After a crash or an error any subset of the copies may remain; repeating the call is safe.
 // Reads of the copies fail with ErrWiped from the start of the wipe, unless it fails.
 func (s *Store) Wipe(group protocol.GroupID, refs []protocol.CopyRef) error {
@@ -112,10 +113,7 @@ func (s *Store) overwriteSlots(handles []copyHandle, mark writeMark) error {
 	for _, pages := range s.deallocateWipingPages() {
 		slots.removeExtent(pages)
 	}
-	encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
-	defer clearPages(encoded...)
-	clear(exposed)
-	return s.storePages(mark, encoded...)
+	return s.zeroSlotsWithBallast(slots, mark)
 }
 
 // updateCopies applies update to those of the copies that are still stored.
