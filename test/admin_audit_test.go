@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -177,16 +176,32 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAuditSucceedsBesideASpareOnAStoppedPeer(t *testing.T) {
+func TestAuditIsIncompleteBesideASpareOnAStoppedPeer(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	storeGeneratedDocuments(cluster, 1)
 	holder := cluster.GetHolder("papers/0")
-	holder.Kill()
-	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
-	var violation error
-	if cluster.RunCommand("audit", "--recheck", "1s").ExitCode == 0 && len(listPeerCopies(t, holder)) > 0 {
-		violation = errors.New("audit exits with 0, and a stopped peer has a deleted document")
+	expectIncompleteAudit := func() {
+		t.Helper()
+		if count := len(listPeerCopies(t, holder)); count != 1 {
+			t.Fatalf("the stopped peer has %d copies, expected 1", count)
+		}
+		output := cluster.RunCommand("audit").ExpectExitCode(4)
+		expectOutputText(t, output.Stderr, holder.ID.String())
+		expectOutputText(t, output.Stderr, "every recorded document is on its holder's disk")
 	}
-	testassert.ExpectKnownIssue(t, violation)
+	holder.Kill()
+	backupPath := cluster.CopyDataDirectory(holder)
+	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), "papers/0", client.DeleteOptions{}))
+	expectIncompleteAudit()
+
+	// After the confirmed wipe, the group has no entry for the restored spare.
+	cluster.StartPeer(holder)
+	cluster.RunCommand("audit", "--recheck", testcluster.Timeout.String()).ExpectExitCode(0)
+	holder.Kill()
+	cluster.RestoreDataDirectory(holder, backupPath)
+	expectIncompleteAudit()
+
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	waitForExitCode(t, cluster, 0, "audit")
 }

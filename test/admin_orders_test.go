@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/operator/admin"
@@ -81,4 +83,36 @@ func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
 	cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true })
 	cluster.ResumePeer(slow[0])
 	command.WaitForOutput().ExpectExitCode(0)
+}
+
+// The later command stands for an earlier one whose clock is ahead: neither sees the other's order.
+func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1})
+	minority, majority := cluster.GetPeers()[:3], cluster.GetPeers()[3:]
+	runWithoutCache := func(arguments ...string) testcluster.Output {
+		command := cluster.NewCommand(arguments...)
+		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+		return command.WaitForOutput()
+	}
+	expectSettings := func(epoch time.Duration) {
+		t.Helper()
+		settings := testcluster.ParseJSON[admin.Settings](runWithoutCache("settings", "get", "--json").ExpectExitCode(0))
+		if settings.GetEpoch() != epoch || settings.Rotation != admin.RotationPaused {
+			t.Errorf("the settings are %+v, expected the epoch %s and a pause", settings, epoch)
+		}
+	}
+	killEachPeer(minority)
+	runWithoutCache("settings", "set", "epoch=2h").ExpectExitCode(0)
+	killEachPeer(majority)
+	startEachPeer(cluster, minority)
+	provisional := runWithoutCache("settings", "set", "epoch=3h", "rotation=paused")
+	expectSettings(3 * time.Hour)
+
+	startEachPeer(cluster, majority)
+	for _, peer := range slices.Repeat(cluster.GetPeers(), 2) {
+		cluster.WaitUntil("the peer exchanges its orders", func(ctx context.Context) error { return cluster.Admin.GetSession().Synchronize(ctx, peer.ID) })
+	}
+	expectSettings(2 * time.Hour)
+	expectOutputText(t, provisional.ExpectExitCode(4).Stderr, "only 3 of 7")
 }

@@ -68,8 +68,8 @@ func TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait(t *testing.T) {
 	if status := runReportCommand[admin.Status](t, cluster, 0, "status", "--reply-timeout", exceededTimeout); status.Verdict.Code != "healthy" || status.UnreachablePeerCount != 1 {
 		t.Errorf("status is %+v, expected a healthy archive with 1 unreachable peer", status)
 	}
-	report := runReportCommand[admin.AuditReport](t, cluster, 0, "audit", "--reply-timeout", exceededTimeout)
-	if report.CheckedCount != 10 || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{witness.ID}) {
+	report := runReportCommand[admin.AuditReport](t, cluster, 4, "audit", "--reply-timeout", exceededTimeout)
+	if report.CheckedCount != 10 || !report.HasCheckedEveryRecord() || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{witness.ID}) {
 		t.Errorf("the audit reported %+v, expected 10 records and the unchecked peer %s", report, witness.ID)
 	}
 }

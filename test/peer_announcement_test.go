@@ -185,20 +185,53 @@ func TestDefaultDomainFollowsThePublicAddress(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoredBackupOfADepartedPeerRejoins(t *testing.T) {
+// waitForRepeatedDeparture waits until a peer has exited with the recorded state "left".
+func waitForRepeatedDeparture(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer) {
+	t.Helper()
+	cluster.WaitUntil("the peer exits", func(context.Context) error {
+		if peer.IsRunning() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	expectRefusedStart(t, cluster, peer.DataDirectory, "has left the archive: delete")
+	waitForListedPeer(cluster, peer, "the peer has left", func(row admin.Peer) bool { return row.State == admin.StateLeft })
+}
+
+func TestRestoredBackupOfADepartedPeerLeavesAgain(t *testing.T) {
 	t.Parallel()
-	cluster, peer := startWithEmptyPeer(t)
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 5)
+	peer := cluster.GetHolder("papers/0")
 	peer.Kill()
-	backupPath := cluster.CopyDataDirectory(peer)
+	backupPaths := []string{cluster.CopyDataDirectory(peer), cluster.CopyDataDirectory(peer)}
 	cluster.StartPeer(peer)
 	runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
-	peer.Kill()
-	cluster.RestoreDataDirectory(peer, backupPath)
-	var violation error
-	if peer.Start(t.Context()) == nil {
-		violation = errors.New("the peer that has left is running")
+	for _, backupPath := range backupPaths {
+		peer.Kill()
+		cluster.RestoreDataDirectory(peer, backupPath)
+		cluster.StartPeer(peer)
+		waitForRepeatedDeparture(t, cluster, peer)
+		if count := len(listPeerCopies(t, peer)); count > 0 {
+			t.Errorf("the restored disk has %d copies, expected none", count)
+		}
 	}
-	testassert.ExpectKnownIssue(t, violation)
+	cluster.ExpectDocuments(documents)
+}
+
+func TestInvitationOfADepartedPeerLeavesAgainAfterAnOfflineStart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 6})
+	others, invitation := cluster.GetPeers(), inviteProfile(t, cluster, "peer")
+	first, second := joinWithInvitation(t, cluster, invitation), joinWithInvitation(t, cluster, invitation)
+	cluster.StartPeer(first)
+	runOnPeerDirectory(cluster, first, "leave").ExpectExitCode(0)
+	cluster.PausePeers(others...)
+	cluster.StartPeer(second)
+	for _, other := range others {
+		cluster.ResumePeer(other)
+	}
+	waitForRepeatedDeparture(t, cluster, second)
 }
 
 func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {

@@ -21,8 +21,8 @@ A peer or group that fails is asked again for five times --reply-timeout, or for
 if that is less. A peer that is listed as absent is not waited for.
 
 The exit code is 1 if an object is lost with a revoked holder, missing, corrupt, duplicated or overdue.
-Otherwise it is 4 if a holder or a group did not answer; objects on an unreachable holder count as stranded, not as missing.
-The report lists every disk that was not checked, also with exit code 0.`,
+Otherwise it is 4 if a peer or a group did not answer; objects on an unreachable holder count as stranded, not as missing.
+The report lists every disk that was not checked. Peers that have left or are revoked are not audited.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().Var(&options.Shard, "shard", "audit only one of COUNT disjoint parts, from 0")
@@ -57,6 +57,10 @@ func convertAuditToError(report *admin.AuditReport) error {
 	case report.HasViolation():
 		return newExitError(exitFailure, errorViolation, "the audit found %d lost, %d missing, %d corrupt, %d duplicate and %d overdue copies",
 			report.LostCount, report.MissingCount, report.CorruptCount, report.DuplicateCount, report.OverdueCount)
+	case !report.IsComplete() && report.HasCheckedEveryRecord():
+		return newExitError(exitRefused, errorIncomplete,
+			"every recorded document is on its holder's disk, but %d unreachable peers were not checked for spare copies: "+
+				"repeat the audit when they are back, or revoke those that are gone for good", report.UnreachablePeerCount)
 	case !report.IsComplete():
 		return newExitError(exitRefused, errorIncomplete,
 			"the audit found no violation, but is incomplete: %d unreachable peers, %d stranded objects, %d incomplete groups, %d undecided copies",

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,9 @@ func newSettingsCommand(app *application) *cobra.Command {
 				return err
 			}
 		}
-		if err := archive.SetSettings(ctx, changes); err != nil {
+		if err := archive.SetSettings(ctx, changes); errors.Is(err, admin.ErrUnchecked) {
+			return newExitError(exitRefused, errorIncomplete, "%w", err)
+		} else if err != nil {
 			return explainOrderError(err)
 		}
 		if changes.Epoch != 0 {

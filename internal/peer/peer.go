@@ -72,6 +72,9 @@ type Peer struct {
 
 	stateMutex sync.Mutex // Orders the reading of the recorded state with its announcement.
 
+	departureRevision  uint64
+	hasDepartedEarlier atomic.Bool
+
 	// The following fields may be accessed only inside host.Run.
 	table                  *directory.Table
 	node                   *node.Node
@@ -106,6 +109,9 @@ func (p *Peer) startServices() (err error) {
 	}
 	var contents *diskContents
 	if p.disk, contents, err = openDisk(p.config); err != nil {
+		return err
+	}
+	if p.departureRevision, err = computeDepartureRevision(p.disk.Invitation.Credentials); err != nil {
 		return err
 	}
 	p.stateSince = p.disk.GetStateTime()
@@ -151,6 +157,8 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	p.host.Run(func() {
 		p.tableSaver = p.startTableSaver()
 		p.monitorDuplicates()
+		p.table.Observe(p.detectEarlierDeparture)
+		p.detectEarlierDeparture(directory.Change{Kind: directory.ChangePeer, Peer: p.GetID()}) // A crash may have preceded recordEarlierDeparture.
 		if p.node, err = p.createNode(self, contents); err != nil {
 			return
 		}

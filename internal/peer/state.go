@@ -29,6 +29,14 @@ func (p *Peer) applyRecordedState() error {
 	if err != nil {
 		state = protocol.PeerDanger
 	}
+	if p.hasDepartedEarlier.Load() && state < protocol.PeerLeaving {
+		if err := p.recordEarlierDeparture(); err != nil {
+			return err
+		}
+		if state, err = p.disk.ReadState(); err != nil {
+			return err
+		}
+	}
 	var mayLeave bool
 	p.host.Run(func() {
 		p.announceState(state)
@@ -60,12 +68,21 @@ func (p *Peer) isEmpty() bool { return p.node.IsEmpty() && !p.disk.store.GetUsag
 func (p *Peer) isSafe() bool { return p.isEmpty() && p.tableSaver.reductionErr == nil }
 
 func (p *Peer) announceState(state protocol.PeerState) {
+	if state == protocol.PeerActive && p.hasDepartedEarlier.Load() {
+		state = protocol.PeerLeaving
+	}
 	if previous := p.node.Gossip.GetSelf().State; previous == state || previous == protocol.PeerLeft {
 		return
 	}
 	p.logger.Info("state changed", "state", state.String())
 	p.stateSince = p.host.Reactor.Clock.GetWallTime()
-	p.node.SetState(state)
+	if state == protocol.PeerLeft {
+		p.node.Gossip.UpdateSelf(func(record *protocol.PeerRecord) {
+			record.State, record.Revision = state, max(record.Revision, p.departureRevision)
+		})
+	} else {
+		p.node.SetState(state)
+	}
 	p.stateAnnouncer.startAnnouncement()
 	if state == protocol.PeerLeft {
 		p.tableSaver.runAfterReduction(func() {}) // The addresses go at once, also if no peer acknowledges the state.

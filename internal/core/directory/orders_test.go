@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"crypto/ed25519"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -165,20 +163,3 @@ func TestOrdersOfOneAdministratorShareItsCertificate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSettingAcrossASplitFollowsTheClocks(t *testing.T) {
-	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
-	archive := Archive{GroupCount: 1, OrderKey: publicKey}
-	signSetting := func(clock time.Duration, epoch time.Duration) protocol.SignedOrder {
-		serial := NewTable(archive).GetNextOrderSerial(protocol.NewTimestamp(time.Unix(0, 0).Add(clock)))
-		return SignOrder(privateKey, protocol.Order{Serial: serial, Kind: protocol.OrderSettings, Epoch: epoch})
-	}
-	// The first signer's clock is 10 minutes ahead. The second signs one minute later, and has not seen the first order.
-	healed := NewTable(archive)
-	testassert.RequireValue(healed.MergeOrder(signSetting(10*time.Minute, time.Minute)))
-	testassert.RequireValue(healed.MergeOrder(signSetting(time.Minute, time.Hour)))
-	var violation error
-	if epoch := healed.GetSettings().Epoch; epoch != time.Hour {
-		violation = fmt.Errorf("the epoch is %s, expected that of the later order", epoch)
-	}
-	testassert.ExpectKnownIssue(t, violation)
-}

@@ -51,8 +51,13 @@ func (r *AuditReport) HasViolation() bool {
 	return r.LostCount+r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
 }
 
-// IsComplete reports whether every record of the shard, and every disk that answered, was compared.
-// An unreachable peer that holds no document is ordinary churn, and appears only in UnreachablePeers.
+// IsComplete reports whether every record and every disk of the shard was compared.
+// A peer without a recorded document counts too: no group records the spare copy of a handoff's sender.
 func (r *AuditReport) IsComplete() bool {
+	return r.HasCheckedEveryRecord() && r.UnreachablePeerCount == 0
+}
+
+// HasCheckedEveryRecord reports whether every record of the shard, and every disk that answered, was compared.
+func (r *AuditReport) HasCheckedEveryRecord() bool {
 	return r.StrandedCount+r.UndecidedCount == 0 && r.IncompleteGroupCount == 0
 }

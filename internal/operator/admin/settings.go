@@ -79,7 +79,8 @@ func (a *Admin) GetSettings() Settings {
 	return Settings{profile.Duration(current.Epoch), RotationOn}
 }
 
-// SetSettings changes the settings that are not zero in changes, and returns once several peers have confirmed the order.
+// SetSettings changes the settings that are not zero in changes, and returns once a majority of listSettingsPeers has saved the order.
+// An error that matches ErrUnchecked means that the order is published, but that a concurrent one may replace it.
 func (a *Admin) SetSettings(ctx context.Context, changes Settings) error {
 	order := protocol.Order{Kind: protocol.OrderSettings, Epoch: changes.GetEpoch(), RotationPaused: changes.Rotation == RotationPaused}
 	if changes.Epoch == 0 {
@@ -90,5 +91,8 @@ func (a *Admin) SetSettings(ctx context.Context, changes Settings) error {
 	if changes.Rotation == "" {
 		order.KeptSettings |= protocol.SettingRotation
 	}
-	return a.publishOrder(ctx, order)
+	if err := a.checkAdministrator(); err != nil {
+		return err
+	}
+	return a.publishSettingsOrder(ctx, order)
 }

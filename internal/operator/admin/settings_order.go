@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// Settings replace each other, so their orders need a sequence that no clock decides. The signer reads the orders of a majority of
+// one set of peers, and has its own saved by such a majority. It has then seen every order that was confirmed before it began.
+// Without a majority it publishes a provisional order, which ranks below every confirmed one that it has not seen.
+const (
+	maxSettingsPeerCount = 127
+	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
+	confirmedSerialStep = 1000
+)
+
+// listSettingsPeers includes absent and expired peers, because each side of a split takes the other for absent.
+func (a *Admin) listSettingsPeers() []protocol.PeerID {
+	ids := a.listUnretiredPeers()
+	return ids[:min(len(ids), maxSettingsPeerCount)]
+}
+
+func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) error {
+	publish := func(serial uint64) (protocol.SignedOrder, error) {
+		order.Serial = serial
+		signed, err := a.signOrder(order)
+		if err == nil {
+			err = a.spreadOrder(ctx, order, signed)
+		}
+		return signed, err
+	}
+	synchronize := func(ctx context.Context, peer protocol.PeerID) bool {
+		return len(a.synchronizeWithPeers(ctx, []protocol.PeerID{peer})) > 0
+	}
+	if a.awaitSettingsMajority(ctx, synchronize) != nil {
+		if _, err := publish(a.getLastSettingsSerial() + 1); err != nil {
+			return err
+		}
+		if err := a.awaitSettingsMajority(ctx, synchronize); err != nil { // Slow peers may have resumed meanwhile.
+			return err
+		}
+	}
+	signed, err := publish(max(a.getNextOrderSerial(), a.getLastSettingsSerial()+confirmedSerialStep))
+	if err != nil {
+		return err
+	}
+	return a.awaitSettingsMajority(ctx, func(ctx context.Context, peer protocol.PeerID) bool {
+		return a.awaitConfirmation(ctx, peer, signed) == nil
+	})
+}
+
+func (a *Admin) getLastSettingsSerial() (serial uint64) {
+	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.ListOrders(protocol.OrderSettings) }) {
+		serial = max(serial, order.Serial)
+	}
+	return serial
+}
+
+// awaitSettingsMajority runs call for all of listSettingsPeers at once, and returns as soon as it has succeeded for a majority.
+func (a *Admin) awaitSettingsMajority(ctx context.Context, call func(context.Context, protocol.PeerID) (hasSucceeded bool)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	peers, successCount := a.listSettingsPeers(), 0
+	results := make(chan bool, len(peers))
+	for _, peer := range peers {
+		go func() { results <- a.getPeerRecord(peer).Address != "" && call(ctx, peer) }()
+	}
+	for range peers {
+		if successCount += countIf(<-results); 2*successCount > len(peers) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: only %d of %d asked peers answer. The setting applies to the reachable peers, but one that the others have may replace it: "+
+		"repeat the command when they are back, or after 'custody revoke --absent-for' if they are gone for good", ErrUnchecked, successCount, len(peers))
+}
