@@ -33,6 +33,7 @@ type Client struct {
 	options     Options
 	session     *session.Session
 	ownsSession bool
+	profile     *profile.Profile // Nil unless ownsSession.
 	keys        *sealing.Keys
 	groupCount  int
 	operations  *operation.Client // May be used only inside the events of session.
@@ -66,6 +67,12 @@ func OpenAndRun(ctx context.Context, profilePath string, options Options, run fu
 		return wrapError("open", profilePath, err)
 	}
 	defer c.Close()
+	if c.profile.LacksKeyCheck {
+		if err := c.awaitConnection(ctx); err != nil {
+			return wrapError("open", profilePath, err)
+		}
+		return run(c)
+	}
 	connected := make(chan error, 1)
 	go func() { connected <- wrapError("open", profilePath, c.awaitConnection(ctx)) }()
 	if err := run(c); err != nil {
@@ -88,7 +95,7 @@ func startClient(profilePath string, options Options) (*Client, error) {
 		connection.Close()
 		return nil, classifyProfileError(err)
 	}
-	c.ownsSession = true
+	c.ownsSession, c.profile = true, loaded
 	return c, nil
 }
 
@@ -96,7 +103,14 @@ func startClient(profilePath string, options Options) (*Client, error) {
 func (c *Client) awaitConnection(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	return c.session.AwaitConnection(ctx)
+	if err := c.session.AwaitConnection(ctx); err != nil {
+		return err
+	}
+	err := c.session.VerifyProfile(ctx, c.profile)
+	if err != nil {
+		c.session.Close()
+	}
+	return err
 }
 
 func classifyProfileError(err error) error {

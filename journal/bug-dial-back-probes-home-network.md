@@ -7,4 +7,4 @@
 - **Cost:** A peer that announces a private address and connects from a public one counts as not dialable.
 - **No fix:** A peer must dial the addresses that others announce. A new port on the caller's own host is also what an honest restart looks like,
   so a test with the caller, the peer and the listener all on loopback still sees a connection.
-- **Test:** `TestDialBackStaysInTheCallersScope`.
+- **Test:** `TestDialBackStaysInTheCallersScope`, `TestKnownIssuePeersDialAnyAnnouncedAddress`.

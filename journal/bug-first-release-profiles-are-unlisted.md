@@ -3,6 +3,9 @@
 - **Found by:** A reading of the code.
 - **Symptom:** The administrator has no ID to revoke, unless the profile is at hand.
 - **Cause:** That release recorded nothing about the certificates that it issued.
-- **Not fixed:** The only other source would be a list of clients on the peers, which a seized disk would reveal. `renew FILE` records such a profile, and its certificate expires otherwise.
+- **No fix exists:** At `ebe09b5`, `InviteClient` draws a random ID, and writes only the new profile. Take two archives, in one of which it ran and its file was handed over. Until that profile connects,
+  every file of the administrator and of the peers is the same in both, so no command can list it in one and not in the other.
+- **Rejected:** Peers could record the clients that connect. That misses an unused profile, and a seized disk would reveal the readers. Revoking every unlisted certificate at once is a new kind of order, which earlier releases would ignore.
+- **Way out:** `renew FILE` records such a profile, and its certificate expires otherwise.
 - **Cost:** None.
 - **Test:** `TestKnownIssueCredentialsOmitsAProfileOfTheFirstRelease`.

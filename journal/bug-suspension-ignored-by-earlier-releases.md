@@ -5,7 +5,9 @@
 - **Cause:** Earlier releases confirm a suspension and ignore it, and the command stopped after the suspension.
 - **Fix:** If any peer may run an earlier release, the command completes the revocation, and exits with 4 for the orders that it could not collect. It always revokes the other IDs. `credentials` shows only revocations.
 - **Rejected:** Only reporting that the access remains. A thief could still delete every document.
-- **Still open:** Beside an earlier release, an order that only the silent peers have becomes void. Such a release has one way to deny an administrator, and it voids every order that it does not list, so no command can have both.
+- **No fix exists beside an earlier release:** An order that only the silent peers have becomes void. At `71a83a0`, one set, `revokedByAuthority`, both denies an administrator and voids each of its orders whose hash the
+  revocation does not list. So whatever denies the administrator there also voids an order that the command cannot see, and its hash cannot be guessed. Nor can a later command uphold it: gossip brings the
+  revocation to the silent peers as they return, and they then omit the order from every exchange and from their file. The only choice is between the two losses, and the command names the one that it takes.
 - **Cost:** One status request for each peer if three are away.
 - **Test:** `TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit`, `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit`.
 - **Regression:** Another tester showed that a bootstrap member that had never started counted as an earlier release, so a confirmed alert became void without `--force`. Such a record no longer counts: `TestUnstartedPeerIsNoEarlierRelease`.

@@ -4,5 +4,9 @@
 - **Symptom:** One wrong digit made every name absent, and one store with it hid the rest of its group from every listing.
 - **Cause:** Nothing checked the key, and one unreadable record failed its page and group.
 - **Fix:** A profile has the comment `sealing_key_check`. It was a key at first, and an independent tester showed that earlier releases then refuse new profiles and backups. A listing reports an unreadable record by its ID, delivers the rest, and is incomplete.
-- **Cost:** A profile that an earlier release wrote is unchecked until `renew` or `invite` writes it again.
-- **Test:** `TestParseRefusesAChangedSealingKeyOrGroupCount`, `TestUnreadableRecordHidesNoOtherDocument`.
+- **Earlier profiles:** They have no such comment. The client compares their group count with the peers' routes, and looks for one name that their key opens. `renew` and `invite` at first added a valid check to a wrong key;
+  now only an administrator whose own key is confirmed adds one.
+- **Open:** A wrong key that has stored a document, under an earlier release or in an empty archive, opens a name too. An earlier archive has no record of which key is its own, so the two cases are symmetric.
+  Following the majority of the names was rejected: a depositor could then lock out every intact profile.
+- **Cost:** Each connection with an earlier profile lists four groups, or all if those have no name, and fails if no group with a name answers. If the archive has only names under a wrong key, intact earlier profiles are refused until the wrong one deletes them.
+- **Test:** `TestParseRefusesAChangedSealingKeyOrGroupCount`, `TestUnreadableRecordHidesNoOtherDocument`, `TestProfileWithoutAKeyCheckIsComparedWithTheArchive`, `TestKnownIssueWrongKeyWithADocumentAnswersNotFound`.

@@ -2,9 +2,12 @@ package test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -12,6 +15,9 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/access/profile"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 )
@@ -25,7 +31,10 @@ func TestUnreadableRecordHidesNoOtherDocument(t *testing.T) {
 	cluster.RunCommand("get", "b/0", "-", "--profile", writeInputFile(t, "changed.toml", string(text))).ExpectExitCode(2)
 
 	released := regexp.MustCompile(`(?m)^# sealing_key_check: .*`).ReplaceAll(text, nil)
-	output := cluster.RunCommand("put", "b/new", os.DevNull, "--json", "--profile", writeInputFile(t, "released.toml", string(released)))
+	// An earlier release stores with any key, as this one does if the check matches the wrong key.
+	wrong := testassert.RequireValue(profile.Parse(released))
+	wrong.LacksKeyCheck = false
+	output := cluster.RunCommand("put", "b/new", os.DevNull, "--json", "--profile", writeInputFile(t, "wrong.toml", string(testassert.RequireValue(wrong.Encode()))))
 	id := testcluster.ParseJSON[struct {
 		ObjectID string `json:"object_id"`
 	}](output.ExpectExitCode(0)).ObjectID
@@ -34,6 +43,7 @@ func TestUnreadableRecordHidesNoOtherDocument(t *testing.T) {
 		t.Errorf("the listing has %d rows, expected 20", count)
 	}
 	expectOutputText(t, listing.Stderr, "rm --object-id "+id)
+	cluster.RunCommand("get", "b/0", "-", "--profile", writeUncheckedProfile(t, cluster.GetClientProfilePath(), func(*profile.Profile) {})).ExpectExitCode(0)
 	cluster.RunCommand("rm", "--object-id", id).ExpectExitCode(0)
 	cluster.RunCommand("ls").ExpectExitCode(0)
 }
@@ -125,15 +135,58 @@ func TestSharedDownloadResumesAfterMoreThanItsTimeout(t *testing.T) {
 	readers.Wait()
 }
 
-func TestKnownIssueProfileWithoutAKeyCheckAnswersNotFound(t *testing.T) {
+// writeUncheckedProfile returns the path of a changed copy of a profile, in the format of an earlier release.
+func writeUncheckedProfile(t *testing.T, path string, change func(*profile.Profile)) string {
+	copied := testassert.RequireValue(profile.Load(path))
+	copied.LacksKeyCheck = true
+	change(copied)
+	return writeInputFile(t, "released.toml", string(testassert.RequireValue(copied.Encode())))
+}
+
+func TestProfileWithoutAKeyCheckIsComparedWithTheArchive(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 8, PausesRotation: true})
+	intactPath := writeUncheckedProfile(t, inviteProfile(t, cluster, "depositor").Path, func(*profile.Profile) {})
+	cluster.RunCommand("put", "b/0", os.DevNull, "--profile", intactPath).ExpectExitCode(0)
+	cluster.RunCommand("get", "b/0", "-", "--profile", intactPath).ExpectExitCode(0)
+	cluster.RunCommand("stat", "b/1", "--profile", intactPath).ExpectExitCode(3)
+	for cause, change := range map[string]func(*profile.Profile){
+		"sealing_key opens none": func(changed *profile.Profile) { changed.SealingKey[0]++ },
+		"group_count is 7":       func(changed *profile.Profile) { changed.Archive.GroupCount-- },
+		"group_count is 9":       func(changed *profile.Profile) { changed.Archive.GroupCount++ },
+	} {
+		path := writeUncheckedProfile(t, cluster.GetClientProfilePath(), change)
+		for _, arguments := range [][]string{{"stat", "b/0"}, {"get", "b/0", "-"}, {"put", "b/1", os.DevNull}, {"ls", "b/"}, {"gateway", "--listen", "127.0.0.1:0"}} {
+			expectOutputText(t, cluster.RunCommand(append(arguments, "--profile", path)...).ExpectExitCode(2).Stderr, cause)
+		}
+		cluster.RunCommand("renew", path).ExpectExitCode(2)
+	}
+
+	// Only an administrator whose own key is confirmed adds the check.
+	invitedPath := filepath.Join(t.TempDir(), "reader.toml")
+	adminPath := writeUncheckedProfile(t, cluster.GetAdminProfilePath(), func(changed *profile.Profile) { changed.SealingKey[0]++ })
+	cluster.RunCommand("invite", "--role", "reader", "--out", invitedPath, "--profile", adminPath, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(2)
+	offlineIssuer := testassert.RequireValue(admin.LoadIssuer(testassert.RequireValue(profile.Load(adminPath)), cluster.GetAuthorityPath()))
+	testassert.RequireValue(offlineIssuer.InviteClient(invitedPath, protocol.RoleReader))
+	cluster.RunCommand("stat", "b/0", "--profile", invitedPath).ExpectExitCode(2)
+	adminPath = writeUncheckedProfile(t, cluster.GetAdminProfilePath(), func(*profile.Profile) {})
+	cluster.WaitUntil("renew adds the check", func(context.Context) error {
+		output := cluster.RunCommand("renew", intactPath, "--profile", adminPath, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
+		if testassert.RequireValue(profile.Load(intactPath)).LacksKeyCheck {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueWrongKeyWithADocumentAnswersNotFound(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallCluster(t, false)
+	path := writeUncheckedProfile(t, cluster.GetClientProfilePath(), func(changed *profile.Profile) { changed.SealingKey[0]++ })
+	cluster.RunCommand("put", "b/first", os.DevNull, "--profile", path).ExpectExitCode(0)
 	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 10))
-	text := testassert.RequireValue(os.ReadFile(cluster.GetClientProfilePath()))
-	text = regexp.MustCompile(`(?m)^sealing_key = .*`).ReplaceAll(text, fmt.Appendf(nil, "sealing_key = '%064d'", 1))
-	text, _, _ = bytes.Cut(text, []byte("# sealing_key_check"))
 	var violation error
-	if output := cluster.RunCommand("stat", "b/0", "--profile", writeInputFile(t, "released.toml", string(text))); output.ExitCode == 3 {
+	if output := cluster.RunCommand("stat", "b/0", "--profile", path); output.ExitCode == 3 {
 		violation = fmt.Errorf("a stored document is reported as absent: %s", output.Stderr)
 	}
 	testassert.ExpectKnownIssue(t, violation)

@@ -3,12 +3,14 @@ package test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"custody/internal/access/profile"
 	"custody/internal/bench/homenet"
@@ -247,4 +249,23 @@ func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {
 			t.Errorf("%s has the domain %s", path, domain)
 		}
 	}
+}
+
+func TestKnownIssuePeersDialAnyAnnouncedAddress(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 6})
+	peer := testassert.RequireValue(cluster.InvitePeer())
+	listener := testassert.RequireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	opened := testassert.RequireValue(datadir.Open(peer.DataDirectory))
+	config := testassert.RequireValue(opened.ReadConfig())
+	config.Advertise = listener.Addr().String()
+	testassert.RequireNoError(t, opened.WriteConfig(config))
+	cluster.StartPeer(peer)
+	testassert.RequireNoError(t, listener.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	var violation error
+	if connection, err := listener.Accept(); err == nil {
+		violation = errors.Join(errors.New("a peer has connected to the port of another program"), connection.Close())
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -51,6 +51,10 @@ func (a *application) openServerConnection(ctx context.Context, profilePath stri
 	if err != nil {
 		return nil, err
 	}
+	if err := opened.GetSession().VerifyProfile(ctx, loaded); err != nil {
+		opened.Close()
+		return nil, err
+	}
 	logger := slog.New(slog.NewJSONHandler(a.stderr, nil))
 	archive, err := client.NewFromSession(opened.GetSession(), loaded.SealingKey, client.Options{
 		Timeout: a.timeout, ReportWarning: func(message string) { logger.Warn("the client reports a warning", "warning", message) },

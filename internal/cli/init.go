@@ -66,7 +66,7 @@ of the Nth peer, from 0. With --no-peer-directories it receives founders.bundle 
 	flags := command.Flags()
 	flags.StringVar(&archiveDirectory, "dir", "", "`directory` of the new archive")
 	flags.StringVar(&peerListPath, "peers", "", "`file` with the bootstrap peers")
-	flags.BoolVar(&spec.WritesBundle, "no-peer-directories", false, "write one bundle from which each machine creates its data directories")
+	flags.BoolVar(&spec.WritesBundle, "no-peer-directories", false, "write one bundle from which 'custody host' creates each machine's data directories")
 	addAuthorityOutputFlag(command, &spec.AuthorityPath)
 	addArchiveFlags(command, &spec, admin.DefaultEpoch, admin.DefaultGroupCount)
 	requireFlags(command, "dir", "peers")

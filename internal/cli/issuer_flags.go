@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"custody/internal/access/identity"
 	"custody/internal/access/profile"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 )
 
@@ -59,6 +61,12 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 		return ctx.Err()
 	}
 	defer archive.Close()
+	// An unavailable group does not stop the command, which may be needed to repair it. Its profiles then lack the check too.
+	if err := archive.GetSession().VerifyProfile(connectContext, operator); errors.Is(err, session.ErrWrongProfile) {
+		return err
+	} else if err != nil {
+		app.printNotice("warning: %v", err)
+	}
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
 	issuer.ListUnnamedPeers, issuer.HasCurrentContacts = archive.ListUnnamedPeers, true
 	runErr := run(issuer) // An incomplete command has issued credentials too.

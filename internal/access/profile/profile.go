@@ -29,6 +29,8 @@ type Profile struct {
 	S3SecretKey string `toml:"s3_secret_key,omitempty"`
 	// OrderSigningKey is an ed25519.PrivateKey. Only the administrator has it.
 	OrderSigningKey Key `toml:"order_signing_key,omitempty"`
+	// LacksKeyCheck marks a profile of an earlier release, whose sealing key and group count may be wrong. Encode keeps that mark.
+	LacksKeyCheck bool `toml:"-"`
 	Membership
 }
 
@@ -63,7 +65,8 @@ func Parse(text []byte) (*Profile, error) {
 		return nil, err
 	}
 	text, _ = textfile.DecodeText(text) // DecodeTOML has reported its error.
-	if match := keyCheckPattern.FindSubmatch(text); match != nil && !bytes.EqualFold(match[1], decoded.computeKeyCheck()) {
+	match := keyCheckPattern.FindSubmatch(text)
+	if decoded.LacksKeyCheck = match == nil; match != nil && !bytes.EqualFold(match[1], decoded.computeKeyCheck()) {
 		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
 	}
 	return &decoded.Profile, nil
@@ -82,6 +85,9 @@ func (p *Profile) Encode() ([]byte, error) {
 		return nil, err
 	}
 	text, err := toml.Marshal(document{Version: formatVersion, Profile: *p})
+	if p.LacksKeyCheck {
+		return text, err
+	}
 	return fmt.Appendf(text, "\n# sealing_key_check: %s\n", p.computeKeyCheck()), err
 }
 

@@ -303,7 +303,11 @@ func (a *Archive) SetRotation(ctx context.Context, rotation admin.Rotation) erro
 	if err := a.Admin.RefreshDirectory(ctx); err != nil {
 		return err
 	}
-	return a.Admin.SetSettings(ctx, admin.Settings{Epoch: a.Admin.GetSettings().Epoch, Rotation: rotation})
+	err := a.Admin.SetSettings(ctx, admin.Settings{Epoch: a.Admin.GetSettings().Epoch, Rotation: rotation})
+	if errors.Is(err, admin.ErrUnchecked) {
+		return nil // No second administrator can replace the provisional order.
+	}
+	return err
 }
 
 // WaitUntil repeats check until it returns nil. If ctx ends first, the error includes the last one that check returned in time.

@@ -162,4 +162,3 @@ func TestOrdersOfOneAdministratorShareItsCertificate(t *testing.T) {
 		t.Error("the table has two copies of the certificate, expected one")
 	}
 }
-

@@ -38,7 +38,7 @@ type ArchiveSpec struct {
 	Epoch            time.Duration
 	GroupCount       int
 	WitnessCount     int
-	// WritesBundle replaces the data directories by one Bundle, from which each machine creates its own.
+	// WritesBundle replaces the data directories by one Bundle, from which those of each machine are created.
 	WritesBundle bool
 	// AuthorityPath, if not empty, receives the CA key instead of Layout.GetAuthorityPath.
 	AuthorityPath string

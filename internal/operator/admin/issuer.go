@@ -94,7 +94,7 @@ func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID,
 	if err != nil {
 		return 0, err
 	}
-	invited := profile.Profile{SealingKey: i.operator.SealingKey, Membership: i.createMembership(credentials)}
+	invited := profile.Profile{SealingKey: i.operator.SealingKey, LacksKeyCheck: i.operator.LacksKeyCheck, Membership: i.createMembership(credentials)}
 	if role == protocol.RoleAdministrator {
 		invited.OrderSigningKey = i.operator.OrderSigningKey
 	}

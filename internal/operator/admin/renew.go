@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -100,6 +101,10 @@ func (i *Issuer) renewProfile(path string) error {
 	if renewed.Credentials.Certificate, err = i.renewCertificate(renewed.Credentials.Certificate); err != nil {
 		return err
 	}
+	if !bytes.Equal(renewed.SealingKey, i.operator.SealingKey) || renewed.Archive.GroupCount != i.operator.Archive.GroupCount {
+		return protocol.NewError(protocol.CodeInvalid, "its sealing_key or archive.group_count differs from the administrator's, so one of the two profiles is damaged")
+	}
+	renewed.LacksKeyCheck = renewed.LacksKeyCheck && i.operator.LacksKeyCheck
 	if i.HasCurrentContacts {
 		renewed.Contacts = i.Contacts
 	}

@@ -3,6 +3,8 @@ package admin
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,6 +31,25 @@ func TestRosterKnowsTheDomainOfAMovedInvitation(t *testing.T) {
 	testassert.RequireNoError(t, os.Remove(inviteWithDomain("north").Path))
 	if repeated := inviteWithDomain("south"); !repeated.IsDomainKnown || repeated.Domain != "north" {
 		t.Errorf("the repeated invitation is %+v, expected the earlier domain", repeated)
+	}
+}
+
+func TestMachineDirectoryHasOnlyTheKeysOfItsPeers(t *testing.T) {
+	_, bundle := createTestBundle(t)
+	layout, indexes := Layout(t.TempDir()), bundle.ListIndexesOnHost("host0")
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), layout, indexes, CreateWithReplicas))
+	var contents []byte
+	testassert.RequireNoError(t, filepath.WalkDir(string(layout), func(path string, entry os.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			contents = append(contents, testassert.RequireValue(os.ReadFile(path))...)
+		}
+		return err
+	}))
+	for index, member := range bundle.contents.BootstrapMembers {
+		encodedKey := strings.Split(member.PrivateKey, "\n")[1]
+		if actual, expected := strings.Contains(string(contents), encodedKey), slices.Contains(indexes, index); actual != expected {
+			t.Errorf("the directory of host0 has the key of bootstrap member %d: %t, expected %t", index, actual, expected)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
@@ -15,6 +16,8 @@ const (
 	maxSettingsPeerCount = 127
 	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
 	confirmedSerialStep = 1000
+	// provisionalOrderDelay bounds the time for which silent peers delay the effect of a setting.
+	provisionalOrderDelay = 500 * time.Millisecond
 )
 
 // listSettingsPeers includes absent and expired peers, because each side of a split takes the other for absent.
@@ -35,11 +38,13 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 	synchronize := func(ctx context.Context, peer protocol.PeerID) bool {
 		return len(a.synchronizeWithPeers(ctx, []protocol.PeerID{peer})) > 0
 	}
-	if a.awaitSettingsMajority(ctx, synchronize) != nil {
+	firstContext, cancel := context.WithTimeout(ctx, provisionalOrderDelay)
+	defer cancel()
+	if a.awaitSettingsMajority(firstContext, synchronize) != nil {
 		if _, err := publish(a.getLastSettingsSerial() + 1); err != nil {
 			return err
 		}
-		if err := a.awaitSettingsMajority(ctx, synchronize); err != nil { // Slow peers may have resumed meanwhile.
+		if err := a.awaitSettingsMajority(ctx, synchronize); err != nil {
 			return err
 		}
 	}

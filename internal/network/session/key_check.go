@@ -1,0 +1,139 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
+	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+const (
+	// The search for a name begins in firstSearchedGroupCount groups, and includes the others after searchHedgeDelay.
+	firstSearchedGroupCount = 4
+	searchHedgeDelay        = 250 * time.Millisecond
+)
+
+// ErrWrongProfile is matched by the error for a profile whose sealing key or group count is not that of the archive.
+var ErrWrongProfile = protocol.NewError(protocol.CodeInvalid, "the profile is damaged, so use an unchanged copy or ask for a new one")
+
+// VerifyProfile compares a profile that has no sealing_key_check with the archive, and then clears its LacksKeyCheck.
+// With a wrong sealing key or group count, every name would seem absent. ctx must have a deadline.
+func (s *Session) VerifyProfile(ctx context.Context, subject *profile.Profile) error {
+	if !subject.LacksKeyCheck {
+		return nil
+	}
+	keys, err := sealing.NewKeys(subject.SealingKey)
+	if err != nil {
+		return err
+	}
+	err = concurrency.RunTasks(ctx, s.verifyGroupCount, func(ctx context.Context) error { return s.verifySealingKey(ctx, keys) })
+	if subject.LacksKeyCheck = err != nil; err != nil && !errors.Is(err, ErrWrongProfile) {
+		return fmt.Errorf("the profile has no sealing_key_check, which 'custody renew' adds, and could not be compared with the archive: %w", err)
+	}
+	return err
+}
+
+// verifyGroupCount uses routes, which the peers of every release send. A peer that has just joined may lack some.
+func (s *Session) verifyGroupCount(ctx context.Context) error {
+	var peers []protocol.PeerID
+	s.AccessTable(func(table *directory.Table) {
+		peers = slices.Compact(slices.Sorted(slices.Values(append(s.listConnectedPeers(table), table.SamplePeers(s.self.ID)...))))
+	})
+	count := protocol.GroupID(s.archive.GroupCount)
+	request := &protocol.GetView{Groups: []protocol.GroupID{0, count - 1, count}, OmitsContacts: true}
+	var hasOtherCount atomic.Bool
+	isConfirmed, err := searchConcurrently(ctx, peers, func(ctx context.Context, peer protocol.PeerID) (bool, error) {
+		view, err := Call[*protocol.View](ctx, s, peer, request)
+		if err != nil || len(view.Routes) != len(request.Groups) || len(view.Routes[0].Members) == 0 {
+			return false, err
+		}
+		isEqual := len(view.Routes[1].Members) > 0 && len(view.Routes[2].Members) == 0
+		hasOtherCount.Store(!isEqual)
+		return isEqual, nil
+	})
+	switch {
+	case isConfirmed:
+		return nil
+	case hasOtherCount.Load():
+		return fmt.Errorf("%w: archive.group_count is %d, but the peers have another number of groups", ErrWrongProfile, count)
+	}
+	return cmp.Or[error](err, newDirectoryTimeoutError())
+}
+
+func (s *Session) listConnectedPeers(table *directory.Table) (peers []protocol.PeerID) {
+	for id := range table.IterateRing(s.self.ID) {
+		if len(peers) < directory.SampleSize && s.host.Reactor.IsConnected(id) {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// verifySealingKey succeeds if the key opens any name, or if the archive has none. So a name under another key excludes no intact profile.
+func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) error {
+	var hasOtherKey atomic.Bool
+	canOpenName := func(name protocol.SealedName) bool {
+		_, err := keys.OpenName(name)
+		if err != nil && len(name) > 0 {
+			hasOtherKey.Store(true)
+		}
+		return err == nil
+	}
+	isConfirmed, err := searchConcurrently(ctx, s.archive.ListGroupIDs(), func(ctx context.Context, group protocol.GroupID) (bool, error) {
+		if group >= firstSearchedGroupCount {
+			_ = concurrency.SleepFor(ctx, searchHedgeDelay) // CallGroup reports the end of ctx.
+		}
+		for start := (protocol.ObjectID{}); ; {
+			page, err := CallGroup[*protocol.RecordPage](ctx, s, group, &protocol.ListRecords{Shallow: true, Start: start})
+			switch {
+			case err != nil:
+				return false, err
+			case slices.ContainsFunc(page.Directories, canOpenName), slices.ContainsFunc(page.Records, func(record protocol.Record) bool { return canOpenName(record.Name) }):
+				return true, nil
+			case !page.HasMore && page.Incomplete:
+				return false, protocol.NewError(protocol.CodeUnrecovered, "group %d was rebuilt, and may lack names", group)
+			case !page.HasMore:
+				return false, nil
+			}
+			start = page.Next
+		}
+	})
+	if !isConfirmed && hasOtherKey.Load() {
+		return fmt.Errorf("%w: sealing_key opens none of the names that the archive has listed", ErrWrongProfile)
+	}
+	return err
+}
+
+// searchConcurrently returns as soon as isMatch reports true for an item. Otherwise it returns the first error.
+func searchConcurrently[Item any](ctx context.Context, items []Item, isMatch func(context.Context, Item) (bool, error)) (isFound bool, err error) {
+	type result struct {
+		isFound bool
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(items))
+	for _, item := range items {
+		go func() {
+			isFound, err := isMatch(ctx, item)
+			results <- result{isFound, err}
+		}()
+	}
+	for range items {
+		next := <-results
+		if next.isFound {
+			return true, nil
+		}
+		err = cmp.Or(err, next.err)
+	}
+	return false, err
+}
