@@ -24,3 +24,6 @@ func (c callerID) isS3fs() bool { return strings.HasPrefix(c.userAgent, "s3fs/")
 func (c callerID) isBotocore() bool {
 	return strings.Contains(c.userAgent, "Boto") || strings.HasPrefix(c.userAgent, "aws-cli/")
 }
+
+// isAWSSDK recognizes a program that uses one of Amazon's other SDKs, which return a failed HeadObject as an error.
+func (c callerID) isAWSSDK() bool { return strings.HasPrefix(c.userAgent, "aws-sdk-") }

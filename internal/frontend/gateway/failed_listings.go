@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"net/http"
 	"strings"
 	"sync"
@@ -9,6 +8,7 @@ import (
 )
 
 const (
+	// After failedListingIdleTimeout a failure is no longer final, and may be evicted from a full table.
 	failedListingIdleTimeout = 10 * time.Minute
 	maxFailedListingCount    = 4096
 	maxLaterLookupCount      = 1 << 16
@@ -42,8 +42,8 @@ type failedLookup struct {
 }
 
 // failedListingTable has the prefixes that a caller has failed to list. rclone takes such a prefix for empty, and would
-// overwrite every document in it, even with --ignore-existing. It and s3fs likewise take a failed HeadObject for an
-// absent file. The zero value is ready for use.
+// overwrite every document in it, even with --ignore-existing. It, s3fs and restic likewise take a failed HeadObject for an
+// absent file. The overwrite may follow after any time, so only a successful lookup ends a failure. The zero value is ready for use.
 type failedListingTable struct {
 	mutex       sync.Mutex
 	failures    map[lookup]failedLookup
@@ -62,7 +62,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 	case current.caller.isBotocore(): // It reports every failure to its user.
 	case current.operation == listObjects && !isAnswered:
 		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, false)
-	case current.operation == headObject && !isAnswered && (current.caller.isS3fs() || current.caller.isRclone()):
+	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
 		t.recordFailure(object, false)
 	case current.operation == headObject && status == http.StatusOK:
 		t.recordSuccess(object)
@@ -72,7 +72,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 func (t *failedListingTable) recordFailure(failure lookup, isFinal bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.removeExpired()
+	t.expireFailures(len(t.failures) >= maxFailedListingCount)
 	if t.failures == nil {
 		t.failures = map[lookup]failedLookup{}
 	} else if len(t.failures) >= maxFailedListingCount {
@@ -85,6 +85,9 @@ func (t *failedListingTable) recordFailure(failure lookup, isFinal bool) {
 func (t *failedListingTable) recordSuccess(success lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.failures[success].isFinal {
+		delete(t.failures, success)
+	}
 	if len(t.failures) == 0 {
 		return
 	}
@@ -98,7 +101,7 @@ func (t *failedListingTable) recordSuccess(success lookup) {
 func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.removeExpired(); len(t.failures) == 0 {
+	if t.expireFailures(false); len(t.failures) == 0 {
 		return false
 	}
 	succeededAt := t.findLatestSuccess(caller, name)
@@ -121,8 +124,18 @@ func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (la
 	return latest
 }
 
-func (t *failedListingTable) removeExpired() {
-	maps.DeleteFunc(t.failures, func(_ lookup, times failedLookup) bool { return time.Since(times.usedAt) > failedListingIdleTimeout })
+// expireFailures removes the idle failure that covers every caller, or every idle one if isFull.
+func (t *failedListingTable) expireFailures(isFull bool) {
+	now := time.Now()
+	for failure, times := range t.failures {
+		switch {
+		case now.Sub(times.usedAt) <= failedListingIdleTimeout:
+		case isFull || failure == lookup{}:
+			delete(t.failures, failure)
+		case times.isFinal:
+			t.failures[failure] = failedLookup{times.failedAt, times.usedAt, false}
+		}
+	}
 	if len(t.failures) == 0 {
 		t.succeededAt = nil
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,46 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 		recordCall(s3fs, headObject, "log", http.StatusOK)
 		expectBlind(s3fs, map[string]bool{"b/log": true})
 		time.Sleep(failedListingIdleTimeout + time.Second)
-		expectBlind(rclone, map[string]bool{"b/key": false})
+		expectBlind(rclone, map[string]bool{"b/key": true})
+		expectBlind(s3fs, map[string]bool{"b/log": false})
+	})
+}
+
+// A caller may upload other files, or be suspended, for any time between its lookup and the overwrite.
+func TestFailedLookupOutlastsIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table failedListingTable
+		rclone, restic, sdk := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "MinIO (linux; amd64) minio-go/v7"}, callerID{userAgent: "aws-sdk-go-v2/1"}
+		table.recordLookup(&call{caller: rclone, operation: listObjects, bucket: "b", query: url.Values{}}, http.StatusServiceUnavailable)
+		for _, caller := range []callerID{restic, sdk} {
+			table.recordLookup(&call{caller: caller, operation: headObject, bucket: "b", key: "config"}, http.StatusServiceUnavailable)
+		}
+		time.Sleep(48 * time.Hour)
+		for caller, expected := range map[callerID]bool{rclone: true, restic: true, sdk: false} {
+			if table.isBlind(caller, "b/config") != expected {
+				t.Errorf("isBlind(%s) is %t after 48 hours, expected %t", caller.userAgent, !expected, expected)
+			}
+			if table.recordSuccess(lookup{caller, "b/config", exactName}); table.isBlind(caller, "b/config") {
+				t.Errorf("isBlind(%s) is true after a successful lookup", caller.userAgent)
+			}
+		}
+	})
+}
+
+func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table failedListingTable
+		rclone, other := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "other"}
+		for index := range maxFailedListingCount + 1 {
+			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName}, false)
+		}
+		if !table.isBlind(other, "c/key") {
+			t.Error("a failure beyond maxFailedListingCount guards nothing")
+		}
+		time.Sleep(failedListingIdleTimeout + time.Second)
+		table.recordFailure(lookup{rclone, "b/last", exactName}, false)
+		if table.isBlind(other, "c/key") || !table.isBlind(rclone, "b/last") {
+			t.Error("idle failures have made no room for a new one")
+		}
 	})
 }
