@@ -1,8 +1,11 @@
 # rclone deleted an upload whose holder restarted just afterwards
 
-- **Found by:** An independent tester of the S3 gateway's fixes, on real processes.
+- **Found by:** An independent tester of the S3 gateway's fixes, on real processes. Another broke the first fix in three ways.
 - **Symptom:** "Corrupted on transfer", and both versions of the key were gone. The local file stayed.
-- **Cause:** A side effect of the placeholders: rclone verifies each upload by HEAD, got the false ETag, and deleted what it took for a corrupt copy.
-- **Fix:** The first HEAD of a version by the rclone that stored it gets the true values, unless the document is known to be lost. The store itself was the holder's confirmation. A 503 instead would make another run take the time for now.
-- **Cost:** A table of up to 65,536 stores. If the gateway also restarts between the PUT and the HEAD, rclone still deletes the upload, reports it, and keeps its file.
-- **Test:** `TestPlaceholderNeitherFailsAnUploadNorEntersStoredMetadata`.
+- **Cause:** A side effect of the placeholders: rclone verifies each store by HEAD, got the false ETag, and deleted what it took for a corrupt copy.
+- **First fix, withdrawn:** For 2 minutes, the first HEAD of a version by the rclone that stored it got the true values.
+  rclone sends no HEAD after it sets an `mtime`, so the next run got them beside a dead holder, and `rclone move` deleted the original.
+  A longer outage outlasted the 2 minutes. And `rclone mount` compared a copy with the cached placeholder of its source, so a rename deleted its destination.
+- **Fix:** HEAD never hides damage. The gateway refuses the delete instead, if it follows that first HEAD, and either the version or its source has had a placeholder.
+- **Cost:** rclone reports the transfer as failed and repeats it. An intended delete in those 2 minutes is refused too. A table of up to 65,536 stores. If the gateway also restarts in between, rclone still deletes the new object, reports it, and keeps its source.
+- **Test:** `TestGatewayRefusesADeleteThatItsPlaceholderCaused`. `TestPlaceholderDoesNotEnterStoredMetadata` required the true values of the first fix, and now requires the placeholder.

@@ -5,4 +5,4 @@
 - **Cause:** s3fs caches a HEAD, and writes it back by a copy.
 - **Fix:** s3fs, boto3 and the aws CLI get the true metadata. Only rclone needs the shift.
 - **Cost:** None.
-- **Test:** `TestPlaceholderNeitherFailsAnUploadNorEntersStoredMetadata`.
+- **Test:** `TestPlaceholderDoesNotEnterStoredMetadata`.

@@ -56,7 +56,9 @@ type call struct {
 
 	// From the backend to itself and to the response.
 	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
-	sourceName    string
+	// hasPlaceholderSource tells that the caller may know the source of its copy by a placeholder.
+	hasPlaceholderSource bool
+	sourceName           string
 	// replacedVersion, if not zero, is the version of the destination from which the call has copied.
 	replacedVersion client.Version
 	copyResult      *client.Info      // Of a successful CopyObject.

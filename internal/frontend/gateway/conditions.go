@@ -62,7 +62,7 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 		return cause
 	case current.replacedVersion == 0:
 		return gofakes3.ErrorMessage(errOperationAborted,
-			"the object exists, and this client's last listing or HeadObject of it failed: repeat that, send If-Match, or wait for 10 minutes")
+			"the object exists, and this client's last listing or HeadObject of it failed: repeat that, or send If-Match")
 	}
 	if current.sourceName == name {
 		if record, err := b.client.StatRecord(ctx, name); err == nil && current.readConditions.evaluate(&record) != "" {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"sync"
 	"time"
+
+	"custody/client"
 )
 
 // rclone obtains the size and ETag of an object before it reads it, but resumes a broken download with a bare Range.
@@ -25,8 +27,8 @@ type description struct {
 
 // descriptionTable has the hashes of recent descriptions. The zero value is ready for use.
 type descriptionTable struct {
-	mutex             sync.Mutex
-	current, previous map[uint64]struct{}
+	mutex  sync.Mutex
+	hashes recentMap[uint64, struct{}]
 }
 
 var descriptionSeed = maphash.MakeSeed()
@@ -36,26 +38,37 @@ func (d description) isTracked(modifiedAt time.Time) bool {
 }
 
 func (t *descriptionTable) recordDescription(described description, modifiedAt time.Time) {
-	if !described.isTracked(modifiedAt) {
-		return
+	if described.isTracked(modifiedAt) {
+		t.addDescription(described)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.current == nil || len(t.current) >= descriptionGenerationSize {
-		t.previous, t.current = t.current, map[uint64]struct{}{}
-	}
-	t.current[maphash.Comparable(descriptionSeed, described)] = struct{}{}
 }
 
 // isUnexpected reports whether the caller may take the bytes of this version for those of an earlier one.
 func (t *descriptionTable) isUnexpected(described description, modifiedAt time.Time) bool {
-	if !described.isTracked(modifiedAt) {
-		return false
+	return described.isTracked(modifiedAt) && !t.hasDescription(described)
+}
+
+// recordPlaceholder takes a record that is about to be published. Listings are shared, so it counts for every caller.
+func (t *descriptionTable) recordPlaceholder(record *client.Record) {
+	if record.Damage != client.CodeOK {
+		t.addDescription(description{etag: getPlaceholderETag(&record.Info)})
 	}
-	hash := maphash.Comparable(descriptionSeed, described)
+}
+
+// hadPlaceholder reports whether a caller may have cached a placeholder for this version.
+func (t *descriptionTable) hadPlaceholder(info *client.Info) bool {
+	return t.hasDescription(description{etag: getPlaceholderETag(info)})
+}
+
+func (t *descriptionTable) addDescription(described description) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, isCurrent := t.current[hash]
-	_, isPrevious := t.previous[hash]
-	return !isCurrent && !isPrevious
+	t.hashes.setValue(maphash.Comparable(descriptionSeed, described), struct{}{}, descriptionGenerationSize)
+}
+
+func (t *descriptionTable) hasDescription(described description) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, exists := t.hashes.findValue(maphash.Comparable(descriptionSeed, described))
+	return exists
 }

@@ -71,7 +71,7 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	if query.Delimiter == "/" {
 		for entry, err := range b.client.ListDirectory(ctx, prefix) {
 			if err == nil {
-				err = builder.Add(newListingEntry(&entry.Record))
+				err = builder.Add(b.newListingEntry(&entry.Record))
 			}
 			if err != nil {
 				return err
@@ -81,7 +81,7 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	}
 	for record, err := range b.client.List(ctx, client.ListOptions{Prefix: prefix}) {
 		if err == nil {
-			err = builder.Add(newListingEntry(&record))
+			err = builder.Add(b.newListingEntry(&record))
 		}
 		if err != nil {
 			return err
@@ -90,7 +90,8 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 	return nil
 }
 
-func newListingEntry(record *client.Record) listing.Entry {
+func (b *backend) newListingEntry(record *client.Record) listing.Entry {
+	b.descriptions.recordPlaceholder(record)
 	_, key, _ := strings.Cut(record.Name, "/")
 	info := getPublishedInfo(record)
 	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli()}

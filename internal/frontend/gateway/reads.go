@@ -21,8 +21,11 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
-	if current.operation == headObject && b.unverifiedStores.takeStore(current.caller, &record.Info) && !client.IsLoss(record.Damage) {
-		record.Damage = client.CodeOK // The holder has confirmed its copy by the store.
+	if current.operation == headObject {
+		b.unverifiedStores.recordVerification(current.caller, &record)
+		b.descriptions.recordPlaceholder(&record)
+	} else {
+		current.hasPlaceholderSource = b.descriptions.hadPlaceholder(&record.Info)
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)

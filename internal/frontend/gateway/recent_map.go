@@ -1,0 +1,24 @@
+package gateway
+
+// recentMap retains its latest entries in two generations. The zero value is ready for use. It is not safe for concurrent use.
+type recentMap[K comparable, V any] struct{ current, previous map[K]V }
+
+// setValue drops the previous generation once the current one has generationSize entries.
+func (m *recentMap[K, V]) setValue(key K, value V, generationSize int) {
+	if m.current == nil || len(m.current) >= generationSize {
+		m.previous, m.current = m.current, map[K]V{}
+	}
+	m.current[key] = value
+}
+
+func (m *recentMap[K, V]) findValue(key K) (value V, exists bool) {
+	if value, exists = m.current[key]; !exists {
+		value, exists = m.previous[key]
+	}
+	return value, exists
+}
+
+func (m *recentMap[K, V]) deleteKey(key K) {
+	delete(m.current, key)
+	delete(m.previous, key)
+}

@@ -1,0 +1,49 @@
+package test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"custody/test/testcluster"
+)
+
+func TestGatewayRefusesADeleteThatItsPlaceholderCaused(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	verifyAndDelete := func(path string, hasTrueETag bool, expectedStatus int, expectedCode string) {
+		t.Helper()
+		header := gateway.repeatRequest(http.MethodHead, path, "", rcloneUserAgent).expectResult(t, http.StatusOK, "").header
+		if etag := header.Get("ETag"); (etag == helloETag) != hasTrueETag {
+			t.Errorf("ETag of %s is %s, and the true one is %s; expected equal: %t", path, etag, helloETag, hasTrueETag)
+		}
+		gateway.repeatRequest(http.MethodDelete, path, "", rcloneUserAgent).expectResult(t, expectedStatus, expectedCode)
+	}
+	copyObject := func(path string) {
+		t.Helper()
+		gateway.storeObject(t, path, "", rcloneUserAgent, "X-Amz-Copy-Source: /bucket/source")
+	}
+	gateway.storeObject(t, "/bucket/source", "hello", rcloneUserAgent)
+	copyObject("/bucket/early")
+	verifyAndDelete("/bucket/early", true, http.StatusNoContent, "")
+
+	holder := cluster.GetHolder("bucket/source")
+	holder.Kill()
+	verifyAndDelete("/bucket/source", false, http.StatusConflict, "OperationAborted")
+	cluster.StartPeer(holder)
+	cluster.WaitUntil("the source is readable", func(ctx context.Context) error {
+		record, err := cluster.Client.Stat(ctx, "bucket/source")
+		if err != nil {
+			return err
+		}
+		return record.CheckDamage()
+	})
+
+	// rclone may have cached the source's placeholder, and compares it with the true ETag of the copy.
+	copyObject("/bucket/late")
+	verifyAndDelete("/bucket/late", true, http.StatusConflict, "OperationAborted")
+	cluster.ExpectDocuments(testcluster.Documents{"bucket/source": []byte("hello"), "bucket/late": []byte("hello")})
+
+	gateway.storeObject(t, "/bucket/late", "hello", rcloneUserAgent)
+	verifyAndDelete("/bucket/late", true, http.StatusNoContent, "")
+}
