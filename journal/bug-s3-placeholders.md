@@ -4,7 +4,7 @@
 - **Symptom:** While a holder restarted, rclone deleted and overwrote its documents. `rclone copy --update` repaired no lost document, and `move --update` deleted its original. `If-None-Match` got 304 for a lost document.
 - **Cause:** S3 cannot mark a key as unreadable. The listing gave all such documents one ETag, the date 1970 and a wrong size, and HEAD failed, which rclone takes for the time "now".
 - **Fix:** The true date, a false ETag for each version, and HEAD 200 with `mtime` 3 s early, so that rclone compares digests. A known loss also changes the size, and dates a missing `mtime` to 1970. A 304 needs the holder.
-- **Cost:** Beside an unreachable holder, tools that compare only size and date see no difference. `rclone delete --min-age` can remove the record of a lost document without `mtime`.
+- **Cost:** Beside an unreachable holder, tools that compare only size and date see no difference.
 - **Test:** `TestRcloneFindsAndRepairsLostDocuments`, `TestAWSCLIKeepsOriginalsAndRepairsLostDocuments`, `TestRcloneMovesNoOriginalOntoAnUnreadableDocument`, `TestRcloneUpdatesALostDocumentThatHasNoModificationTime`.
 
 ## Trials

@@ -23,7 +23,7 @@ func TestGatewayRefusesADeleteThatItsPlaceholderCaused(t *testing.T) {
 		t.Helper()
 		gateway.storeObject(t, path, "", rcloneUserAgent, "X-Amz-Copy-Source: /bucket/source")
 	}
-	gateway.storeObject(t, "/bucket/source", "hello", rcloneUserAgent)
+	gateway.storeObject(t, "/bucket/source", "hello")
 	copyObject("/bucket/early")
 	verifyAndDelete("/bucket/early", true, http.StatusNoContent, "")
 

@@ -65,7 +65,7 @@ type backend struct {
 	failedListings   failedListingTable
 	downloads        downloadTable
 	descriptions     descriptionTable
-	unverifiedStores unverifiedStoreTable
+	falseComparisons falseComparisonTable
 	// forgetUpload makes gofakes3 discard its own record of an upload.
 	forgetUpload func(*staging.Upload)
 }

@@ -22,7 +22,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
 	if current.operation == headObject {
-		b.unverifiedStores.recordVerification(current.caller, &record)
+		b.falseComparisons.recordLookup(current.caller, &record)
 		b.descriptions.recordPlaceholder(&record)
 	} else {
 		current.hasPlaceholderSource = b.descriptions.hadPlaceholder(&record.Info)

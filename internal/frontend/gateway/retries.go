@@ -153,7 +153,7 @@ func (b *backend) resolveAttempts(ctx context.Context) (info client.Info, isAppl
 	}
 	info, isApplied, err = b.client.ResolvePut(ctx, current.getName(), current.getToken())
 	if current.mayBeApplied = isApplied || err != nil; isApplied {
-		b.unverifiedStores.recordStore(current, &info)
+		b.falseComparisons.recordStore(current, &info)
 	}
 	return info, isApplied, err
 }

@@ -78,7 +78,7 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 	info, err = b.client.Put(ctx, name, spooled, options)
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {
-		b.unverifiedStores.recordStore(current, &info)
+		b.falseComparisons.recordStore(current, &info)
 	} else if errors.Is(err, client.ErrPreconditionFailed) {
 		err = b.explainConflict(ctx, name, err)
 	}
@@ -104,9 +104,9 @@ func (r *spooledReader) Read(buffer []byte) (int, error) {
 // DeleteObject succeeds for an absent object, as S3 does.
 func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes3.ObjectDeleteResult, error) {
 	current := getCall(ctx)
-	if b.unverifiedStores.isCleanup(current.caller, joinName(bucket, key)) {
+	if b.falseComparisons.isMisled(current.caller, joinName(bucket, key)) {
 		return gofakes3.ObjectDeleteResult{}, current.convertError(gofakes3.ErrorMessagef(errOperationAborted,
-			"this client has just stored the object, and may have compared the false ETag of an unreadable document: repeat the delete after %s", cleanupTimeout))
+			"this client may have compared the placeholder of an unreadable document in the last %s: use \"custody rm\" to delete it", falseComparisonLifetime))
 	}
 	err := b.client.Delete(ctx, joinName(bucket, key), client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true})
 	failure := current.convertError(err)

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"custody/client"
+)
+
+// rclone deletes an object right after a HeadObject if it seems corrupt after a store, or older than the destination of a move.
+// A placeholder for the object, or for the source of its copy, falsifies that comparison. The gateway therefore refuses the delete.
+
+const (
+	// falseComparisonLifetime exceeds the time from the HeadObject's response until the last attempt of the delete.
+	falseComparisonLifetime = 2 * time.Minute
+	// comparisonGenerationSize is the least number of recent entries that a falseComparisonTable retains.
+	comparisonGenerationSize = 1 << 15
+)
+
+// falseComparisonTable has the objects that rclone has compared, or will compare, by a placeholder. The zero value is ready for use.
+type falseComparisonTable struct {
+	mutex       sync.Mutex
+	comparisons recentMap[comparedObject, falseComparison]
+}
+
+type comparedObject struct {
+	caller callerID
+	name   string
+}
+
+type falseComparison struct {
+	version    client.Version
+	comparedAt time.Time // Zero between a copy and its HeadObject.
+}
+
+// recordStore takes the result of the call's store.
+func (t *falseComparisonTable) recordStore(current *call, info *client.Info) {
+	if !current.caller.isRclone() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	object := comparedObject{current.caller, current.getName()}
+	if current.hasPlaceholderSource {
+		t.comparisons.setValue(object, falseComparison{version: info.Version}, comparisonGenerationSize)
+	} else if known, _ := t.comparisons.findValue(object); known.version != info.Version { // A retry has the same version.
+		t.comparisons.deleteKey(object)
+	}
+}
+
+// recordLookup takes the result of a HeadObject by caller.
+func (t *falseComparisonTable) recordLookup(caller callerID, record *client.Record) {
+	if !caller.isRclone() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	object := comparedObject{caller, record.Name}
+	if known, _ := t.comparisons.findValue(object); record.Damage != client.CodeOK || known == (falseComparison{version: record.Version}) {
+		t.comparisons.setValue(object, falseComparison{record.Version, time.Now()}, comparisonGenerationSize)
+	}
+}
+
+// isMisled reports whether a placeholder may have caused a delete of name by caller.
+func (t *falseComparisonTable) isMisled(caller callerID, name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known, _ := t.comparisons.findValue(comparedObject{caller, name})
+	return time.Since(known.comparedAt) <= falseComparisonLifetime
+}
