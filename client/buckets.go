@@ -101,6 +101,42 @@ func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 	return slices.SortedFunc(maps.Values(buckets), func(a, b Bucket) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
+// RepairBuckets stores each bucket marker again whose copy is lost. Until then, the marker counts as a copy of its holder.
+func (c *Client) RepairBuckets(ctx context.Context) error {
+	for query := (protocol.ListRecords{Shallow: true}); ; {
+		page, err := callGroup[*protocol.RecordPage](ctx, c, 0, new(query), markerTimeout) // The markers are the first records of group 0.
+		if err != nil {
+			return wrapError("repair buckets", "", err)
+		}
+		page.Records = slices.DeleteFunc(page.Records, func(record protocol.Record) bool { return !sealing.IsBucketMarker(record.Label.Object) })
+		for index := range page.Records {
+			if err := c.repairMarker(ctx, &page.Records[index]); err != nil {
+				return wrapError("repair buckets", "", err)
+			}
+		}
+		if query.Start = page.Next; !page.HasMore || !sealing.IsBucketMarker(page.Next) {
+			return nil
+		}
+	}
+}
+
+func (c *Client) repairMarker(ctx context.Context, sealed *protocol.Record) error {
+	if sealed.Damage != CodeMissing && sealed.Damage != CodeCorrupt && !c.IsPeerRetired(sealed.GetHolder()) {
+		return nil
+	}
+	marker, isListed, _ := c.newScan(ListOptions{}, true).openListedRecord(sealed) // A listing reports an unreadable record.
+	if !isListed {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	_, err := c.putObject(ctx, marker.Name, strings.NewReader(""), &PutOptions{Precondition: RequireVersion(marker.Version), ModifiedAt: marker.ModifiedAt})
+	if GetCode(err) == CodePreconditionFailed {
+		return nil
+	}
+	return err
+}
+
 func (c *Client) putMarker(ctx context.Context, bucket string) (Info, error) {
 	return c.putObject(ctx, bucket, strings.NewReader(""), &PutOptions{Precondition: RequireAbsence()})
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"custody/client"
 	"custody/internal/access/profile"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
@@ -21,8 +22,7 @@ import (
 )
 
 // expectAgreedDamage compares the lost and stranded documents of status, audit, ls --stranded and /metrics.
-func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount int64) {
-	const strandedCount int64 = 0
+func expectAgreedDamage(t *testing.T, cluster *testcluster.Cluster, lostCount, strandedCount int64) {
 	t.Helper()
 	status := runReportCommand[admin.Status](t, cluster, 0, "status", "--reply-timeout", "2s")
 	audit := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--json", "--reply-timeout", "1s"))
@@ -58,6 +58,18 @@ func scrapeArchiveMetrics(t *testing.T, cluster *testcluster.Cluster) (metrics s
 	return metrics
 }
 
+func TestReportsAgreeOnStrandedAndLostDocuments(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 20)
+	holder := cluster.GetHolder("papers/0")
+	heldCount := int64(len(listNamesOnPeer(cluster, documents, holder)))
+	holder.Kill()
+	expectAgreedDamage(t, cluster, 0, heldCount)
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	expectAgreedDamage(t, cluster, heldCount, 0)
+}
+
 func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
@@ -66,9 +78,9 @@ func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	holder := cluster.GetPeer(status.Holders[0].Holder)
 	holder.Kill()
-	expectAgreedDamage(t, cluster, 0)
+	expectAgreedDamage(t, cluster, 0, 0)
 	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
-	expectAgreedDamage(t, cluster, 0)
+	expectAgreedDamage(t, cluster, 0, 0)
 	testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters"))
 }
 
@@ -85,9 +97,9 @@ func TestStatusCountsACorruptCopyThatStatHasSeen(t *testing.T) {
 		cluster.RunCommand("stat", "papers/0")
 		return survey.Status.LostCount == 1
 	})
-	expectAgreedDamage(t, cluster, 1)
+	expectAgreedDamage(t, cluster, 1, 0)
 	holder.Kill()
-	expectAgreedDamage(t, cluster, 1)
+	expectAgreedDamage(t, cluster, 1, 0)
 }
 
 func TestStatusCountsACopyWithAReadErrorUntilItIsReadable(t *testing.T) {
@@ -164,5 +176,42 @@ func TestConcurrentRostersGiveEachNameOneID(t *testing.T) {
 	commands.Wait()
 	if count := strings.Count(cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, "volunteer"); count != nameCount {
 		t.Errorf("%d names have %d IDs, expected one each", nameCount, count)
+	}
+}
+
+func TestLostBucketMarkerBlocksNoEvacuation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), "letters"))
+	expected := testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters"))
+	getLoad := func() (load protocol.HolderLoad) {
+		cluster.WaitUntil("the group answers", func(ctx context.Context) error {
+			_, status, err := cluster.Admin.GetGroupStatus(ctx, 0, protocol.GetGroupStatus{IncludeHolders: true})
+			if err == nil {
+				load = status.Holders[0]
+			}
+			return err
+		})
+		return load
+	}
+	emptied := cluster.GetPeer(getLoad().Holder)
+	emptied.Kill()
+	cluster.EmptyDisk(emptied)
+	cluster.StartPeer(emptied)
+	cluster.RunCommand("revoke", emptied.ID.String(), "--drain").ExpectExitCode(0)
+
+	seized := cluster.GetPeer(getLoad().Holder)
+	destroyPeers(cluster, seized)
+	original := writeInputFile(t, "letter", "Dear Ada")
+	cluster.WaitUntil("import stores the marker again", func(ctx context.Context) error {
+		cluster.RunCommand("import", filepath.Dir(original), "letters").ExpectExitCode(0)
+		testassert.RequireNoError(t, cluster.Client.Delete(ctx, "letters/letter", client.DeleteOptions{}))
+		if getLoad().Holder == seized.ID {
+			return errors.New("the revoked peer holds it")
+		}
+		return nil
+	})
+	if actual := testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters")); !actual.CreatedAt.Equal(expected.CreatedAt) {
+		t.Errorf("the bucket is %+v, expected %+v", actual, expected)
 	}
 }

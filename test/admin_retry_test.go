@@ -110,3 +110,31 @@ func TestStatusCountsUnpolledPeersSeparately(t *testing.T) {
 		t.Errorf("status is %+v, expected 1 unreachable peer with stranded objects, and no unpolled peer or warning", status)
 	}
 }
+
+func TestAuditFollowsDocumentsThatLeaveASilentHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 20)
+	holder := cluster.GetHolder("papers/0")
+	auditor := openAdmin(t, cluster, admin.Options{ReplyTimeout: 2 * admin.DefaultReplyTimeout})
+	holder.Kill()
+
+	// The audit lists the records, and then pings the holder for five reply timeouts.
+	waitForReport := startAudit(t, auditor)
+	cluster.WaitUntil("the audit has repeated its ping of the holder", func(context.Context) error {
+		if auditor.GetSession().GetStatistics().FailedDialCount < 2 {
+			return errors.New("fewer than 2 dials have failed")
+		}
+		return nil
+	})
+	cluster.PutDocuments(documents)
+	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
+	for _, peer := range cluster.GetPeers() {
+		if peer != holder {
+			testassert.RequireNoError(t, auditor.GetSession().Synchronize(t.Context(), peer.ID))
+		}
+	}
+	if report := waitForReport(); len(report.Findings) > 0 || report.CheckedCount != 20 || !report.IsComplete() {
+		t.Errorf("the audit reported %+v, expected a complete one of 20 records without a finding", report)
+	}
+}

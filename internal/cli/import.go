@@ -28,7 +28,11 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 			}
 			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored"), unfinishedExit: exitOutcomeUnknown}
 			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
-				return filetree.Import(ctx, archive, options, tracker)
+				err := filetree.Import(ctx, archive, options, tracker)
+				if err == nil {
+					_ = archive.RepairBuckets(ctx) // No document depends on it, and a depositor may not replace a marker.
+				}
+				return err
 			})
 		},
 	}

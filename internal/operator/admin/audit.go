@@ -83,6 +83,10 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		}); err != nil {
 		return nil, err
 	}
+	run.initiallyDownPeers = map[protocol.PeerID]bool{}
+	for _, id := range peerRetrier.listDownTargets() {
+		run.initiallyDownPeers[id] = a.isRetiredPeer(id)
+	}
 	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
@@ -99,6 +103,8 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 type audit struct {
 	admin   *Admin
 	options AuditOptions
+	// initiallyDownPeers has the peers that were down before the first listing, and whether each was retired then.
+	initiallyDownPeers map[protocol.PeerID]bool
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
@@ -131,9 +137,6 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 }
 
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
-	if kind == FindingStranded && r.admin.isRetiredPeer(peer) {
-		kind = FindingLost
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, ref := range copies {
@@ -166,7 +169,7 @@ func (r *audit) finishReport() *AuditReport {
 	report.DuplicateCount, report.OverdueCount = r.counts[FindingDuplicate], r.counts[FindingOverdue]
 	report.LostCount = r.counts[FindingLost]
 	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
-	report.UnreachablePeers, report.IncompleteGroups = r.unlistedPeers.listSorted(), r.incompleteGroups.listSorted()
+	report.UnreachablePeers, report.IncompleteGroups = slices.DeleteFunc(r.unlistedPeers.listSorted(), r.admin.isRetiredPeer), r.incompleteGroups.listSorted()
 	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)
 	slices.SortFunc(report.Findings, func(left, right Finding) int {
 		return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Name, right.Name))

@@ -88,7 +88,7 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 	case record.Damage == protocol.CodeCorrupt:
 		r.addFindings(FindingCorrupt, group, holder, ref)
 	case record.Damage == protocol.CodeUnrecovered && isRecovering:
-		r.addFindings(FindingStranded, group, holder, ref)
+		r.addFindings(classifyUnansweredCopy(r.admin.isRetiredPeer(holder), false), group, holder, ref)
 	case record.Damage == protocol.CodeUnrecovered:
 		r.addFindings(FindingMissing, group, holder, ref)
 	default:
@@ -119,11 +119,6 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 		isUnanswered := map[protocol.CopyRef]bool{}
 		for _, ref := range probe.unanswered {
 			isUnanswered[ref] = true
-			if expected.isMarkedMissing[ref] && !r.admin.isRetiredPeer(holder) {
-				r.addFindings(FindingMissing, group, holder, ref)
-			} else {
-				r.addFindings(FindingStranded, group, holder, ref)
-			}
 		}
 		if overdue := slices.DeleteFunc(expected.overdue, func(ref protocol.CopyRef) bool { return isUnanswered[ref] }); len(overdue) > 0 {
 			if status, err := r.admin.GetPeerStatus(ctx, holder, protocol.GetPeerStatus{}); err == nil && r.admin.GetSettings().deniesOverdue(status) {
@@ -131,17 +126,36 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 			}
 			r.addFindings(FindingOverdue, group, holder, overdue...)
 		}
-		return r.followAbsentCopies(ctx, group, holder, probe, maxFollowCount)
+		// A holder that was down before the listing has handed nothing off since, so its records need no second read.
+		wasRetired, wasDown := r.initiallyDownPeers[holder]
+		if !wasDown || wasRetired != r.admin.isRetiredPeer(holder) {
+			return r.followAbsentCopies(ctx, group, holder, probe, maxFollowCount)
+		}
+		for _, ref := range probe.unanswered {
+			r.addFindings(classifyUnansweredCopy(wasRetired, expected.isMarkedMissing[ref]), group, holder, ref)
+		}
+		return nil
 	})
 }
 
-// followAbsentCopies rereads the records of copies that were current and then absent from holder's disk.
+func classifyUnansweredCopy(isHolderRetired, isMarkedMissing bool) FindingKind {
+	switch {
+	case isHolderRetired:
+		return FindingLost
+	case isMarkedMissing:
+		return FindingMissing
+	}
+	return FindingStranded
+}
+
+// followAbsentCopies rereads the records of copies that were current and then absent from holder's disk, or unanswered.
 // A copy that is still current was current throughout, because no copy becomes current twice, and so it is missing or corrupt.
 // For the others it checks the copy that replaced them.
 func (r *audit) followAbsentCopies(
 	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, probe copyProbe, remainingFollowCount int,
 ) error {
-	absent := probe.absent
+	absent := slices.Concat(probe.absent, probe.unanswered)
+	isRetired := r.admin.isRetiredPeer(holder) // A record proves a loss only if it is read after the retirement.
 	records := make([]*protocol.Record, len(absent))
 	err := concurrency.VisitItems(ctx, absent, holderConcurrency, func(ctx context.Context, index int, ref protocol.CopyRef) (err error) {
 		records[index], err = r.findRecord(ctx, group, ref.Object)
@@ -154,6 +168,8 @@ func (r *audit) followAbsentCopies(
 	for index, record := range records {
 		switch {
 		case record == nil:
+		case record.Label.Transfer == absent[index].Transfer && index >= len(probe.absent):
+			r.addFindings(classifyUnansweredCopy(isRetired, record.Damage == protocol.CodeMissing), group, holder, absent[index])
 		case record.Label.Transfer == absent[index].Transfer && slices.Contains(probe.corrupt, absent[index]):
 			r.addFindings(FindingCorrupt, group, holder, absent[index])
 		case record.Label.Transfer == absent[index].Transfer:
@@ -164,7 +180,6 @@ func (r *audit) followAbsentCopies(
 	}
 	for successor, copies := range successors {
 		probe := r.probeCopies(ctx, successor, copies)
-		r.addFindings(FindingStranded, group, successor, probe.unanswered...)
 		if err := r.followAbsentCopies(ctx, group, successor, probe, remainingFollowCount-1); err != nil {
 			return err
 		}

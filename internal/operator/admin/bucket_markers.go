@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"custody/client"
 	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
@@ -40,4 +41,24 @@ func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, maxHol
 	decrementCounts(isDamaged, &s.totals.DamagedCount, &load.damagedCount)
 	decrementCounts(isDamaged && !group.IsRecovering, &load.lostCount)
 	s.loads[record.GetHolder()] = load
+}
+
+// repairBucketMarkers keeps a lost marker, which can never move, from blocking an evacuation. After a failure its holder still counts as not empty.
+func (a *Admin) repairBucketMarkers(ctx context.Context) {
+	if writer, err := client.NewFromSession(a.session, a.profile.SealingKey, client.Options{}); err == nil {
+		defer writer.Close()
+		_ = writer.RepairBuckets(ctx)
+	}
+}
+
+// collectEvacuationStatuses is collectPeerStatuses, followed by repairBucketMarkers if a peer reports damage.
+func (a *Admin) collectEvacuationStatuses(ctx context.Context, ids []protocol.PeerID) (map[protocol.PeerID]*protocol.PeerStatus, error) {
+	statuses, err := a.collectPeerStatuses(ctx, ids)
+	for _, status := range statuses {
+		if status.Holder.DamagedCount > 0 {
+			a.repairBucketMarkers(ctx)
+			break
+		}
+	}
+	return statuses, err
 }

@@ -116,7 +116,7 @@ func (a *Admin) sweepPeerUse(ctx context.Context) (*groupSweep, error) {
 // describePeerUse returns one reason why the peers cannot be revoked without harm, or the empty string.
 // It asks the groups last, because a peer that does not answer may have received objects until then.
 func (a *Admin) describePeerUse(ctx context.Context, peers revokedPeers, requiresEmptyDisk bool) (string, error) {
-	statuses, err := a.collectPeerStatuses(ctx, peers.ids)
+	statuses, err := a.collectEvacuationStatuses(ctx, peers.ids)
 	if err != nil {
 		return "", err
 	}

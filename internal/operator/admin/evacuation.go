@@ -66,6 +66,9 @@ type evacuationPoller struct {
 // WaitUntilEmpty polls the peers in scope until each has reported a disk without copies and custody logs. It fails
 // if the alert on one of them ends. It calls observe after each round, and returns the last complete round's progress even if ctx ends.
 func (a *Admin) WaitUntilEmpty(ctx context.Context, scope AlertScope, observe func(Evacuation)) (Evacuation, error) {
+	if len(a.listPeersInScope(scope).revoked) > 0 {
+		a.repairBucketMarkers(ctx)
+	}
 	peers := a.listPeersInScope(scope).active
 	poller := &evacuationPoller{
 		admin: a, scope: scope, progress: Evacuation{Peers: peers, RemainingPeers: peers},
@@ -109,7 +112,7 @@ func (p *evacuationPoller) trackAlerts() error {
 // pollPeers updates progress. A final one cannot change by waiting, and rests on a directory and on records that are newer than the peers' reports.
 func (p *evacuationPoller) pollPeers(ctx context.Context) (isFinal bool, err error) {
 	awaited := subtractIDs(p.progress.RemainingPeers, p.progress.RevokedPeers)
-	statuses, err := p.admin.collectPeerStatuses(ctx, awaited)
+	statuses, err := p.admin.collectEvacuationStatuses(ctx, awaited)
 	if err != nil {
 		return false, err
 	}

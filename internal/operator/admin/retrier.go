@@ -94,6 +94,20 @@ func (r *retrier[ID]) markDown(target ID, err error) {
 	r.outages[target] = final
 }
 
+// listDownTargets omits the targets that are still being pinged.
+func (r *retrier[ID]) listDownTargets() (targets []ID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for target, current := range r.outages {
+		select {
+		case <-current.decided:
+			targets = append(targets, target)
+		default:
+		}
+	}
+	return targets
+}
+
 // waitForTarget returns nil unless target is down or ctx ends.
 func (r *retrier[ID]) waitForTarget(ctx context.Context, target ID) error {
 	r.mutex.Lock()

@@ -49,6 +49,7 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 
 // countRemainingRecords asks every group, because the peer's own report omits each copy whose label it cannot read.
 func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult) error {
+	a.repairBucketMarkers(ctx)
 	sweep, err := a.sweepPeerUse(ctx)
 	if err != nil {
 		return err
