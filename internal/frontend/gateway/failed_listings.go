@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
 	"strings"
 	"sync"
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// After failedListingIdleTimeout a failure is no longer final, and may be evicted from a full table.
+	// After failedListingIdleTimeout a failure may be evicted from a full table.
 	failedListingIdleTimeout = 10 * time.Minute
 	maxFailedListingCount    = 4096
 	maxLaterLookupCount      = 1 << 16
@@ -36,10 +37,7 @@ func (l lookup) coversName(caller callerID, name string) bool {
 		(l.depth == allNames || l.depth == directoryNames && !strings.Contains(rest, "/") || rest == "")
 }
 
-type failedLookup struct {
-	failedAt, usedAt time.Time
-	isFinal          bool // No later success ends it.
-}
+type failedLookup struct{ failedAt, usedAt time.Time }
 
 // failedListingTable has the prefixes that a caller has failed to list. rclone takes such a prefix for empty, and would
 // overwrite every document in it, even with --ignore-existing. It, s3fs and restic likewise take a failed HeadObject for an
@@ -53,23 +51,18 @@ type failedListingTable struct {
 // recordLookup follows each call. Only a listing knows whether it is complete, so ListBucket records its own success.
 func (t *failedListingTable) recordLookup(current *call, status int) {
 	isAnswered := status < http.StatusBadRequest || status == http.StatusNotFound
-	// s3fs asks for a directory once it has given up on the file. It may then open the file as empty, whatever it learns later.
-	if name, isDirectory := strings.CutSuffix(current.getName(), "/"); isDirectory && current.operation == headObject &&
-		current.caller.isS3fs() && t.isBlind(current.caller, name) {
-		t.recordFailure(lookup{current.caller, name, exactName}, true)
-	}
 	switch object := (lookup{current.caller, current.getName(), exactName}); {
 	case current.caller.isBotocore(): // It reports every failure to its user.
 	case current.operation == listObjects && !isAnswered:
-		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, false)
+		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames})
 	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
-		t.recordFailure(object, false)
-	case current.operation == headObject && status == http.StatusOK:
+		t.recordFailure(object)
+	case current.operation == headObject && isAnswered:
 		t.recordSuccess(object)
 	}
 }
 
-func (t *failedListingTable) recordFailure(failure lookup, isFinal bool) {
+func (t *failedListingTable) recordFailure(failure lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.expireFailures(len(t.failures) >= maxFailedListingCount)
@@ -78,17 +71,14 @@ func (t *failedListingTable) recordFailure(failure lookup, isFinal bool) {
 	} else if len(t.failures) >= maxFailedListingCount {
 		failure = lookup{}
 	}
-	t.failures[failure] = failedLookup{time.Now(), time.Now(), isFinal || t.failures[failure].isFinal}
+	t.failures[failure] = failedLookup{time.Now(), time.Now()}
 }
 
 // recordSuccess lets the caller overwrite the names that success covers, until it fails again.
 func (t *failedListingTable) recordSuccess(success lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.failures[success].isFinal {
-		delete(t.failures, success)
-	}
-	if len(t.failures) == 0 {
+	if delete(t.failures, success); len(t.failures) == 0 {
 		return
 	}
 	if t.succeededAt == nil || len(t.succeededAt) >= maxLaterLookupCount {
@@ -106,11 +96,18 @@ func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool
 	}
 	succeededAt := t.findLatestSuccess(caller, name)
 	for failure, times := range t.failures {
-		if failure.coversName(caller, name) && (times.isFinal || !succeededAt.After(times.failedAt)) {
-			t.failures[failure], isBlind = failedLookup{times.failedAt, time.Now(), times.isFinal}, true
+		if failure.coversName(caller, name) && !succeededAt.After(times.failedAt) {
+			t.failures[failure], isBlind = failedLookup{times.failedAt, time.Now()}, true
 		}
 	}
 	return isBlind
+}
+
+// isFallbackLookup reports whether s3fs asks for a directory after its lookup of the file with that name has failed.
+// It believes the last answer, so after a 404 it would open the file as empty.
+func (t *failedListingTable) isFallbackLookup(caller callerID, name string) bool {
+	fileName := strings.TrimSuffix(strings.TrimSuffix(name, "/"), "_$folder$")
+	return caller.isS3fs() && fileName != name && t.isBlind(caller, fileName)
 }
 
 func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {
@@ -126,16 +123,9 @@ func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (la
 
 // expireFailures removes the idle failure that covers every caller, or every idle one if isFull.
 func (t *failedListingTable) expireFailures(isFull bool) {
-	now := time.Now()
-	for failure, times := range t.failures {
-		switch {
-		case now.Sub(times.usedAt) <= failedListingIdleTimeout:
-		case isFull || failure == lookup{}:
-			delete(t.failures, failure)
-		case times.isFinal:
-			t.failures[failure] = failedLookup{times.failedAt, times.usedAt, false}
-		}
-	}
+	maps.DeleteFunc(t.failures, func(failure lookup, times failedLookup) bool {
+		return (isFull || failure == lookup{}) && time.Since(times.usedAt) > failedListingIdleTimeout
+	})
 	if len(t.failures) == 0 {
 		t.succeededAt = nil
 	}

@@ -46,12 +46,17 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 		recordCall(s3fs, headObject, "log", http.StatusOK)
 		expectBlind(s3fs, map[string]bool{"b/log": false})
 		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
-		recordCall(s3fs, headObject, "log/", http.StatusNotFound)
-		recordCall(s3fs, headObject, "log", http.StatusOK)
-		expectBlind(s3fs, map[string]bool{"b/log": true})
+		for _, expected := range []bool{true, false} {
+			for _, name := range []string{"b/log/", "b/log_$folder$"} {
+				if table.isFallbackLookup(s3fs, name) != expected {
+					t.Errorf("isFallbackLookup(%s) is %t, expected %t", name, !expected, expected)
+				}
+			}
+			recordCall(s3fs, headObject, "log", http.StatusNotFound)
+			expectBlind(s3fs, map[string]bool{"b/log": false})
+		}
 		time.Sleep(failedListingIdleTimeout + time.Second)
 		expectBlind(rclone, map[string]bool{"b/key": true})
-		expectBlind(s3fs, map[string]bool{"b/log": false})
 	})
 }
 
@@ -81,13 +86,13 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		var table failedListingTable
 		rclone, other := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "other"}
 		for index := range maxFailedListingCount + 1 {
-			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName}, false)
+			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName})
 		}
 		if !table.isBlind(other, "c/key") {
 			t.Error("a failure beyond maxFailedListingCount guards nothing")
 		}
 		time.Sleep(failedListingIdleTimeout + time.Second)
-		table.recordFailure(lookup{rclone, "b/last", exactName}, false)
+		table.recordFailure(lookup{rclone, "b/last", exactName})
 		if table.isBlind(other, "c/key") || !table.isBlind(rclone, "b/last") {
 			t.Error("idle failures have made no room for a new one")
 		}

@@ -14,6 +14,9 @@ import (
 // HeadObject also precedes a copy, whose source it checks.
 func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3.Object, error) {
 	current := getCall(ctx)
+	if b.failedListings.isFallbackLookup(current.caller, joinName(bucket, key)) {
+		return nil, current.convertError(gofakes3.ErrorMessage(errServiceUnavailable, "this client's last HeadObject of the file with that name failed; repeat it"))
+	}
 	record, err := b.client.Stat(ctx, joinName(bucket, key))
 	if err == nil && current.operation != headObject {
 		err = record.CheckDamage()
