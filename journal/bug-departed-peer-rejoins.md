@@ -1,6 +1,6 @@
 # The invitation of a peer that had left could be used again
 
-- **Found by:** A reading of the code. An independent tester then defeated the first fix by keeping the first start offline for 4 s.
+- **Found by:** A reading of the code. An independent tester then defeated the first fix by keeping the first start offline for 4 s, and another with `host --rejoin`.
 - **Symptom:** A reused invitation or a restored backup revived an ID that clients and witnesses treat as retired for good.
 - **Cause:** Only the state file of the first data directory refused a start. The revision of a later start replaced the record `left`.
 - **Fix:** A peer without a record of its own asks its contacts, and refuses to start if they know it as left. A departure also has a revision above that of any start, so the record stays until

@@ -104,7 +104,7 @@ churn_pid=$!
 run_everywhere run_step switch-off "$end" &
 sleep_until "$alert_at"
 awk 'NR % 6 == 0' "$directory/peers" >"$directory/alerted"
-run_admin alert --peers "$directory/alerted" >"$directory/alert.log" 2>&1 || violations+=("the alert failed")
+run_admin alert --peers "$directory/alerted" >"$directory/alert.log" 2>&1 || grep -q "the alert is in force" "$directory/alert.log" || violations+=("the alert failed")
 report "the alert is sent"
 
 sleep_until "$split_at"

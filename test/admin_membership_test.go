@@ -73,6 +73,7 @@ func TestAlertWaitFailsForUnreachablePeer(t *testing.T) {
 	holder := cluster.GetHolder("papers/0")
 	holder.Kill()
 	listPath := writeInputFile(t, "peers.txt", holder.ID.String())
+	expectOutputText(t, cluster.RunCommand("alert", "--peers", listPath).ExpectExitCode(4).Stderr, holder.ID.String())
 	report := runReportCommand[struct{ Evacuation admin.Evacuation }](t, cluster, 4, "alert", "--peers", listPath, "--wait", "--timeout", "10s")
 	if !slices.Equal(report.Evacuation.RemainingPeers, []protocol.PeerID{holder.ID}) {
 		t.Fatalf("the alert reported %+v, expected %s to remain", report, holder.ID)

@@ -121,7 +121,7 @@ func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
 		return err
 	})
 	endangered.Kill()
-	cluster.RunCommand("alert", "--peers", writeInputFile(t, "peers.txt", endangered.ID.String())).ExpectExitCode(0)
+	cluster.RunCommand("alert", "--peers", writeInputFile(t, "peers.txt", endangered.ID.String())).ExpectExitCode(4)
 	page.waitForText("#status", "n alert has put 1 peer in danger")
 	page.waitForText("#evacuations .unknown", "nothing recorded")
 }

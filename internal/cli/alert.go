@@ -37,7 +37,7 @@ func newAlertCommand(app *application) *cobra.Command {
 Each line of FILE starts with a peer's ID or its host:port. An alert on a domain also covers peers that join
 it later. Only 'custody alert --clear' ends an alert. With --wait the exit code is 0 once every alerted
 peer has reported an empty disk, and 4 after --timeout (default 30m), or if a peer cannot be checked because it
-is revoked or its domain has expired.`,
+is revoked or its domain has expired. Without --wait it is 4 if an alerted peer has not confirmed the alert.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -69,10 +69,14 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 		app.printNotice("Peer %s did not confirm: it is unreachable, or cannot write to its disk. It gets the order when it next reaches any other peer.", peer)
 	}
 	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
-	if !options.isWaiting {
-		return app.printResult(report, summary, formatPeerCount(report.PeerCount))
+	if options.isWaiting {
+		return waitForAlertedPeers(ctx, app, archive, scope, report)
 	}
-	return waitForAlertedPeers(ctx, app, archive, scope, report)
+	// A peer that lacks the clearing only stays empty for longer.
+	if err := app.printResult(report, summary, formatPeerCount(report.PeerCount)); err != nil || options.isClearing || len(result.UnreachablePeers) == 0 {
+		return err
+	}
+	return newExitError(exitRefused, errorIncomplete, "the alert is in force, but %s did not confirm it, and may not be evacuating", formatPeerCount(len(result.UnreachablePeers)))
 }
 
 func formatPeerCount(count int) string { return english.Plural(count, "peer", "") }

@@ -17,13 +17,13 @@ func newSalvageCommand(app *application) *cobra.Command {
 		Short: "Rescue the current documents of a revoked peer that is in safe hands",
 		Long: `Let a revoked peer hand the copies that are still current to one receiver, and wait until it has.
 
-Run it only once you know that the peer is in safe hands, because it learns the receiver's address. The peer must be running.
+Run it only once you know that the peer is in safe hands, because it learns each receiver's address. The peer must be running.
 Digests are checked, and no later write is replaced. The peer never votes, serves or receives again.
 The exit code is 1 if it keeps copies that are damaged, or if a record still names it.
 After a finished recovery, a copy without a record is kept and not served: see 'custody recover-group'.`,
 		Args: cobra.ExactArgs(1),
 	}
-	receiverText := command.Flags().String("receiver", "", "`ID` of the peer that gets the copies (default: a random one)")
+	receiverText := command.Flags().String("receiver", "", "`ID` of the peer that gets the copies (default: one with enough storage and uplink, which is replaced if it fails)")
 	return app.setAdminAction(command, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
 		var receiver protocol.PeerID
 		source, err := protocol.ParsePeerID(arguments[0])

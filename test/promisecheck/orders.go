@@ -68,7 +68,7 @@ func (e *experiment) revokeUnusedID(ctx context.Context) error {
 // raiseAlert records nothing if other faults make the command fail.
 func (e *experiment) raiseAlert(ctx context.Context, peers []*testbed.Peer, listPath string) error {
 	result := e.runCommand(ctx, nil, "alert", "--peers", listPath, "--reply-timeout", "1s")
-	if result.exitCode != 0 {
+	if result.exitCode != 0 && len(result.stdout) == 0 { // An alert that some peers have not confirmed has a report.
 		return nil
 	}
 	var report struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
@@ -12,7 +13,7 @@ import (
 // SalvageResult reports a completed SalvagePeer.
 type SalvageResult struct {
 	ID            protocol.PeerID `json:"id"`
-	Receiver      protocol.PeerID `json:"receiver"`
+	Receiver      protocol.PeerID `json:"receiver"` // The last one.
 	SalvagedCount uint64          `json:"salvaged_count"`
 	// AdoptedCount of the salvaged copies had no record. They have no name until their groups' recovery runs again.
 	AdoptedCount int `json:"adopted_count"`
@@ -31,14 +32,15 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	if !readTable(a, func(table *directory.Table) bool { return table.IsRevoked(source) }) {
 		return result, protocol.NewError(protocol.CodeInvalid, "%s is not revoked, expected the ID of a revoked peer", source)
 	}
-	if receiver, err = a.chooseSalvageReceiver(ctx, receiver); err != nil {
+	mayReplaceReceiver := receiver == 0
+	if receiver, err = a.chooseSalvageReceiver(ctx, source, receiver, nil); err != nil {
 		return result, err
 	}
 	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, receiver}}); err != nil {
 		return result, err
 	}
 	result = SalvageResult{ID: source, Receiver: receiver}
-	if err := a.awaitSalvage(ctx, &result); err != nil {
+	if err := a.awaitSalvage(ctx, &result, mayReplaceReceiver); err != nil {
 		return result, err
 	}
 	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}}); err != nil {
@@ -62,30 +64,39 @@ func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult
 	return nil
 }
 
-// chooseSalvageReceiver returns a dialable peer that accepts transfers. Unless requested is zero, only that peer qualifies.
-func (a *Admin) chooseSalvageReceiver(ctx context.Context, requested protocol.PeerID) (protocol.PeerID, error) {
-	for _, peer := range a.listShuffledPeers() {
-		if requested != 0 && peer.ID != requested || !peer.IsDialable {
-			continue
-		}
-		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil && status.RefusalReason == protocol.RefusalNone {
-			return peer.ID, nil
-		}
-	}
-	if requested != 0 {
-		return 0, protocol.NewError(protocol.CodeNoReceiver, "receiver %s is not a dialable peer that answers and accepts documents: see 'custody peers'", requested)
-	}
-	return 0, protocol.NewError(protocol.CodeNoReceiver, "no dialable peer answers and accepts documents: see 'custody peers'")
-}
-
-func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult) error {
-	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
+func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayReplaceReceiver bool) error {
+	getSerial := func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial }
+	serial, progressTime, receiverFault := readTable(a, getSerial), time.Now(), ""
+	var formerReceivers []protocol.PeerID
 	obstacle, isAdopted := "has not reported to the receiver, so check that it runs", map[protocol.CopyRef]bool{}
 	var lastSentCount uint64
+	checkReceiver := func() error {
+		if receiverFault = a.describeReceiverFault(ctx, result.ID, result.Receiver); receiverFault == "" || !mayReplaceReceiver {
+			return nil
+		}
+		// Without a successor, the salvage waits for the receiver to recover.
+		successor, _ := a.chooseSalvageReceiver(ctx, result.ID, 0, append(formerReceivers, result.Receiver))
+		if successor == 0 {
+			return nil
+		}
+		err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{result.ID, successor}})
+		formerReceivers = append(formerReceivers, result.Receiver)
+		result.Receiver, serial, lastSentCount, receiverFault = successor, readTable(a, getSerial), 0, ""
+		return err
+	}
 	err := pollUntil(ctx, func() (isDone bool, _ error) {
+		if time.Since(progressTime) >= salvageStallTimeout {
+			if err := checkReceiver(); err != nil {
+				return false, err
+			}
+			progressTime = time.Now()
+		}
 		report, _ := callPeer[*protocol.SalvageReport](ctx, a, result.Receiver, &protocol.GetSalvageReport{Source: result.ID})
 		if report == nil || report.Serial < serial {
 			return false, nil
+		}
+		if report.SentCount != lastSentCount {
+			progressTime, receiverFault = time.Now(), ""
 		}
 		if report.SentCount < lastSentCount { // The peer has restarted.
 			lastSentCount = 0
@@ -100,7 +111,9 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult) error {
 		}
 		return report.PendingCount == 0, nil
 	})
-	if errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, context.DeadlineExceeded) && receiverFault != "" {
+		return protocol.NewError(protocol.CodeNoReceiver, "%s, and peer %s %s: repeat the command for another receiver", receiverFault, result.ID, obstacle)
+	} else if errors.Is(err, context.DeadlineExceeded) {
 		return protocol.NewError(protocol.CodeUnreachable, "peer %s %s: the salvage continues, and repeating the command is safe", result.ID, obstacle)
 	}
 	return err

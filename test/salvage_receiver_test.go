@@ -1,0 +1,89 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/core/directory"
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// startWithRevokedHolder returns a stopped and revoked peer with at least 4 MB of documents, and the other peers, which have none.
+func startWithRevokedHolder(t *testing.T) (cluster *testcluster.Cluster, source *testcluster.Peer, others []*testcluster.Peer, held []string) {
+	cluster = testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("papers", 160, 100_000)
+	cluster.PutDocuments(documents)
+	source, held = findLargestHolder(cluster, documents)
+	for name := range documents {
+		if !slices.Contains(held, name) {
+			testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), name, client.DeleteOptions{}))
+		}
+	}
+	killAndRevokePeers(cluster, source)
+	return cluster, source, slices.DeleteFunc(cluster.GetPeers(), func(peer *testcluster.Peer) bool { return peer == source }), held
+}
+
+func waitForAcceptingPeers(cluster *testcluster.Cluster, peers []*testcluster.Peer) {
+	cluster.WaitForSurvey("the peers accept, and the group answers", func(survey *admin.Survey) bool {
+		return survey.Status.GroupsWithoutMajority == 0 &&
+			!slices.ContainsFunc(peers, func(peer *testcluster.Peer) bool { return !findSurveyedPeer(survey, peer.ID).IsAccepting })
+	})
+}
+
+func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) {
+	t.Parallel()
+	cluster, source, others, held := startWithRevokedHolder(t)
+	limited, unlimited := others[:4], others[4:]
+	for index, peer := range limited {
+		restartWithArguments(cluster, peer, []string{"--max-upload=200kbit/s", "--max-storage=1MB"}[index%2])
+	}
+	waitForAcceptingPeers(cluster, others)
+	for _, peer := range limited[:2] {
+		expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--receiver", peer.ID.String()).ExpectExitCode(4).Stderr, "omit --receiver")
+	}
+
+	command := cluster.NewCommand("salvage", source.ID.String(), "--json")
+	testassert.RequireNoError(t, command.Start())
+	var first protocol.PeerID
+	cluster.WaitUntil("the order names a receiver", func(ctx context.Context) error {
+		err := cluster.Admin.RefreshDirectory(ctx)
+		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { first = table.GetSalvage(source.ID).Receiver }); first == 0 {
+			return errors.Join(err, errors.New("there is no order"))
+		}
+		return nil
+	})
+	if !slices.Contains(unlimited, cluster.GetPeer(first)) {
+		t.Errorf("the receiver is the limited peer %s", first)
+	}
+	cluster.GetPeer(first).Kill()
+	cluster.StartPeer(source)
+	if result := testcluster.ParseJSON[admin.SalvageResult](command.WaitForOutput().ExpectExitCode(0)); result.SalvagedCount != uint64(len(held)) {
+		t.Errorf("the result is %+v, expected %d documents", result, len(held))
+	}
+}
+
+func TestKnownIssueSalvageOverloadsItsOnlyReceiver(t *testing.T) {
+	t.Parallel()
+	const uplinkRate = 25_000
+	cluster, source, others, _ := startWithRevokedHolder(t)
+	for _, peer := range others {
+		restartWithArguments(cluster, peer, fmt.Sprintf("--max-upload=%dbit/s", 8*uplinkRate))
+	}
+	waitForAcceptingPeers(cluster, others)
+	cluster.StartPeer(source)
+	result := runReportCommand[admin.SalvageResult](t, cluster, 0, "salvage", source.ID.String())
+	status := testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), result.Receiver, protocol.GetPeerStatus{}))
+	var violation error
+	if duration := time.Duration(status.Holder.ByteCount/uplinkRate) * time.Second; duration > cluster.Admin.GetSettings().GetEpoch()+protocol.GracePeriod {
+		violation = fmt.Errorf("the receiver needs %s to hand off its documents", duration)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
