@@ -6,4 +6,4 @@
 - **Fix:** Only a full file system still skipped the backup ([fixed later](bug-full-disk-wipe-skips-backup.md)). The holder retains all unlabelled space for 10 s after its start, and for as long as a group names a copy that it lacks. A label that reads as zeros throughout those 10 s, while its group is unreachable, still looks like a free slot: no disk has other evidence.
 - **Cost:** A peer at its quota cannot reuse the idle space of its previous run for 10 s.
 - **Test:** `TestWipeRewritesNoSharedPageIfItsBackupCannotBeAllocated`, `TestBytesOfALabelThatReadsAsZerosStayWhileTheyAreRetained`, `TestDiskWhoseLabelsReadAsZerosIsNotSafe`.
-- **Open:** No group notifies a revoked peer. Keeping all its unlabelled space was tried, and then no revoked peer with a gap between its copies became safe. It therefore keeps that space only if it found no label at all. `TestKnownIssueLabelThatReadsAsZerosLosesItsBytesOnARevokedPeer` shows the rest.
+- **Left at that time:** A revoked peer, and one that its group cannot reach: see [bug-zeroed-label-loses-its-bytes.md](bug-zeroed-label-loses-its-bytes.md).

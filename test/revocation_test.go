@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"custody/client"
 	"custody/internal/core/directory"
@@ -314,26 +312,27 @@ func TestSalvageFailsWhileRecordsNameThePeer(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
-// No group notifies a revoked peer, and the space of one misread label looks like the gap of a wiped copy.
-func TestKnownIssueLabelThatReadsAsZerosLosesItsBytesOnARevokedPeer(t *testing.T) {
+func TestRevokedPeerKeepsTheBytesOfOneLabelThatReadsAsZeros(t *testing.T) {
 	t.Parallel()
 	const labelSize = 128
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 3})
 	cluster.PauseRotation()
-	revoked, _ := findLargestHolder(cluster, storeGeneratedDocuments(cluster, 10))
+	documents := storeGeneratedDocuments(cluster, 10)
+	revoked, _ := findLargestHolder(cluster, documents)
 	killAndRevokePeers(cluster, revoked)
-	labelPath, objectPath := filepath.Join(revoked.DataDirectory, "copies", "labels.v1"), filepath.Join(revoked.DataDirectory, "copies", "objects.v1")
-	labels := testassert.RequireValue(os.ReadFile(labelPath))
-	offset := slices.IndexFunc(labels, func(value byte) bool { return value != 0 }) / labelSize * labelSize
-	clear(labels[offset : offset+labelSize])
-	testassert.RequireNoError(t, os.WriteFile(labelPath, labels, 0o600))
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(revoked)))
+	offset := bytes.Index(labels, listPeerCopies(t, revoked)[0].Label.Object[:])
+	labelFile := testassert.RequireValue(os.OpenFile(getLabelsPath(revoked), os.O_WRONLY, 0))
+	defer labelFile.Close()
+	testassert.RequireValue(labelFile.WriteAt(make([]byte, labelSize), int64(offset)))
 	cluster.StartPeer(revoked)
 	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(1)
-	var violation error
-	for deadline := time.Now().Add(testcluster.Timeout); violation == nil && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if testassert.RequireValue(os.Stat(objectPath)).Size() == 0 {
-			violation = errors.New("the peer has erased the bytes of a copy that a record names")
-		}
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	// A peer without such a label releases its unlabelled bytes after 10 s.
+	expectOutputText(t, runOnPeerDirectory(cluster, revoked, "danger", "--wait", "--timeout", "30s").ExpectExitCode(4).Stderr, "without a label", "--discard-damaged")
+
+	testassert.RequireValue(labelFile.WriteAt(labels[offset:][:labelSize], int64(offset)))
+	cluster.RestartPeer(revoked)
+	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+	runOnPeerDirectory(cluster, revoked, "danger", "--wait").ExpectExitCode(0) // The gaps that the first salvage left do not prevent it.
 }

@@ -183,6 +183,8 @@ func (s copyStore) ReloadLabels(done func([]holder.StoredBatch)) {
 
 func (s copyStore) HasUnlabelledBytes() bool { return s.peer.disk.store.GetUsage().HasUnlabelledBytes }
 
+func (s copyStore) HasUnverifiedSlots() bool { return s.peer.disk.store.GetUsage().HasUnverifiedSlots }
+
 func (s copyStore) RetainUnlabelledSpace(isRetained bool) {
 	s.peer.disk.store.RetainUnlabelledSpace(isRetained)
 }

@@ -602,17 +602,18 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, (z.Copies[za0001].Object)[:])
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.AwaitedTransfer))
+	o = msgp.AppendBool(o, z.RequestsNotification)
 	return
 }
 
@@ -637,65 +638,31 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copies = make([]CopyRef, zb0002)
 		}
 		for za0001 := range z.Copies {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Copies[za0001].Object)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "Object")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Transfer")
-						return
-					}
-					z.Copies[za0001].Transfer = TransferID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Version")
-						return
-					}
-					z.Copies[za0001].Version = Version(zb0005)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AwaitedTransfer")
 				return
 			}
-			z.AwaitedTransfer = TransferID(zb0006)
+			z.AwaitedTransfer = TransferID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsNotification, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsNotification")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -714,7 +681,11 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CheckCopies) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1711,8 +1682,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -1721,6 +1692,7 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.MarkedIndexes {
 		o = msgp.AppendInt(o, z.MarkedIndexes[za0002])
 	}
+	o = msgp.AppendBool(o, z.IsNotificationDue)
 	return
 }
 
@@ -1779,6 +1751,14 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNotificationDue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNotificationDue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1793,7 +1773,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize
 	return
 }
 

@@ -108,6 +108,8 @@ type CheckCopies struct {
 	Copies []CopyRef
 	// AwaitedTransfer, if not zero, delays the reply while that transfer is pending, for at most 1 s.
 	AwaitedTransfer TransferID
+	// RequestsNotification asks for a CopyNotification of every copy that the group records on the caller. Copies must be empty.
+	RequestsNotification bool
 }
 
 // CopyStatus is the status of one copy in a committed state of the ledger.
@@ -136,6 +138,8 @@ type CopyStatuses struct {
 	CopyStatuses []CopyStatus
 	// MarkedIndexes are those of the current copies whose record says that they are missing or corrupt.
 	MarkedIndexes []int
+	// IsNotificationDue answers RequestsNotification: the group records a copy on the caller.
+	IsNotificationDue bool
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

@@ -101,7 +101,7 @@ func xorFileBytes(path string, offset int64, mask []byte) error {
 func drawDamageMask(random *rand.Rand, kind damageKind, contents []byte) (offset int, mask []byte) {
 	var usedOffsets []int
 	for start := 0; start < len(contents); start += labelSize {
-		if len(bytes.Trim(contents[start:min(start+labelSize, len(contents))], "\x00")) > 0 {
+		if len(bytes.Trim(contents[start:min(start+labelSize, len(contents))], "\x00")) > 1 { // A free slot has a marker of one byte.
 			usedOffsets = append(usedOffsets, start)
 		}
 	}

@@ -18,6 +18,9 @@ type diskDamage struct {
 	// The running peer has not been able to read the labels of these copies. It knows only of those in setAside.
 	setAside, readAsFree []copyKey
 	damageRecord         holder.DamageRecord
+
+	zeroedLabels           []copyKey // They read as zeros every time.
+	retainsUnlabelledSpace bool
 }
 
 // drawFault draws no random number for a probability of 0.
@@ -45,6 +48,8 @@ func (d *disk) readLabels(keys []copyKey) []holder.StoredBatch {
 	return d.groupCopies(slices.DeleteFunc(keys, func(key copyKey) bool {
 		isDamaged := d.copies[key].hasDamagedLabel
 		switch {
+		case slices.Contains(d.zeroedLabels, key):
+			d.readAsFree = append(d.readAsFree, key)
 		case !isDamaged && !d.drawFault(d.readErrorProbability):
 			return false
 		case isDamaged || d.drawFault(0.5):
@@ -96,14 +101,21 @@ func (d *disk) ReloadLabels(done func([]holder.StoredBatch)) {
 	d.host.process.Post(0, func() { done(d.readLabels(slices.Concat(d.setAside, d.readAsFree))) })
 }
 
-// HasUnlabelledBytes implements holder.Store. A simulated disk has no bytes without a label.
-func (d *disk) HasUnlabelledBytes() bool { return false }
+// HasUnlabelledBytes implements holder.Store. A simulated disk has no other bytes without a label than those of zeroedLabels.
+func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 }
+
+// HasUnverifiedSlots implements holder.Store.
+func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 }
 
 // RetainUnlabelledSpace implements holder.Store.
-func (d *disk) RetainUnlabelledSpace(bool) {}
+func (d *disk) RetainUnlabelledSpace(isRetained bool) { d.retainsUnlabelledSpace = isRetained }
 
 // ReleaseUnlabelledSpace implements holder.Store.
-func (d *disk) ReleaseUnlabelledSpace() {}
+func (d *disk) ReleaseUnlabelledSpace() {
+	if !d.retainsUnlabelledSpace && len(d.zeroedLabels) > 0 {
+		d.host.cluster.failRun("peer %s has released the bytes of %d labels that read as zeros", d.host, len(d.zeroedLabels))
+	}
+}
 
 // LoadDamageRecord implements holder.Store.
 func (d *disk) LoadDamageRecord() holder.DamageRecord { return d.damageRecord }

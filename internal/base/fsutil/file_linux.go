@@ -45,6 +45,12 @@ func PunchHole(file *os.File, offset, length int64) error {
 	})
 }
 
+// IsHole reports whether the file system's metadata shows that a range of file has no written block. It moves the file's offset.
+func IsHole(file *os.File, offset, length int64) bool {
+	dataOffset, err := file.Seek(offset, unix.SEEK_DATA)
+	return errors.Is(err, unix.ENXIO) || err == nil && dataOffset >= offset+length
+}
+
 // dropCachedRange evicts the clean pages within a range of file from the page cache. A length of 0 means up to its end.
 func dropCachedRange(file *os.File, offset, length int64) error {
 	return callWithDescriptor(file, "fadvise", func(descriptor int) error {

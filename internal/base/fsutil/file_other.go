@@ -22,6 +22,9 @@ func AllocateRange(*os.File, int64, int64) error { return errors.ErrUnsupported 
 // PunchHole returns errors.ErrUnsupported on this platform.
 func PunchHole(*os.File, int64, int64) error { return errors.ErrUnsupported }
 
+// IsHole returns false on this platform.
+func IsHole(*os.File, int64, int64) bool { return false }
+
 // dropCachedRange does nothing on this platform.
 func dropCachedRange(*os.File, int64, int64) error { return nil }
 

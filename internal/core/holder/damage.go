@@ -37,46 +37,78 @@ type damageState struct {
 	isVerifying bool
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
 	trustsFreeSlots     bool
-	awaitsNotifications bool // For startNotificationDelay.
+	awaitsNotifications bool                      // For startNotificationDelay.
+	notifiedGroups      map[protocol.GroupID]bool // Those that have listed their copies meanwhile.
 }
 
 func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	h.damage = damageState{
 		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
+		notifiedGroups: map[protocol.GroupID]bool{},
 	}
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.awaitsNotifications = true
 	h.updateUnlabelledSpace()
-	switch {
-	case !h.store.HasUnlabelledBytes():
-		h.awaitNotifications(nil, true)
-	case len(stored) > 0: // Gaps between copies are normal, so one answer shows that the peer is connected.
-		h.awaitNotifications([]protocol.GroupID{stored[0].Group}, true)
-	default: // An emptied store has no bytes, so all of its labels may have been misread.
-		h.awaitNotifications(h.table.GetArchive().ListGroupIDs(), false)
+	check := &startCheck{}
+	if len(stored) > 0 {
+		check.heldGroups = []protocol.GroupID{stored[0].Group}
+	}
+	if h.mayHaveMisreadLabels(check) {
+		check.pending = h.table.GetArchive().ListGroupIDs()
+	} else if h.store.HasUnlabelledBytes() {
+		check.pending = check.heldGroups // Gaps between copies are normal, so one answer shows that the peer is connected.
+	}
+	h.awaitNotifications(check)
+}
+
+// startCheck has the groups that a peer must hear from before it releases the bytes that had no label at its start.
+type startCheck struct {
+	heldGroups          []protocol.GroupID // One group of which the disk had a copy, or none.
+	pending, unresolved []protocol.GroupID // To be asked in this pass, and in the next.
+	passCount           int
+}
+
+// mayHaveMisreadLabels also holds if the peer found bytes but no label, because an emptied store has no bytes.
+func (h *Holder) mayHaveMisreadLabels(check *startCheck) bool {
+	return h.store.HasUnlabelledBytes() && (len(check.heldGroups) == 0 || h.store.HasUnverifiedSlots())
+}
+
+// queryPendingGroups asks the next groups of check for the copies that they record on this peer.
+func (h *Holder) queryPendingGroups(check *startCheck) {
+	queried := check.pending[:min(len(check.pending), maxStartQueryCount)]
+	check.pending = check.pending[len(queried):]
+	pendingCount, hasFailed := len(queried), false
+	for _, id := range queried {
+		query := &protocol.CheckCopies{RequestsNotification: h.mayHaveMisreadLabels(check) && !h.damage.notifiedGroups[id]}
+		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
+			// No group notifies a revoked peer, so it keeps the bytes until it has read their labels.
+			isUnanswered := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check)
+			if hasFailed = hasFailed || isUnanswered; isUnanswered || reply.IsNotificationDue {
+				check.unresolved = append(check.unresolved, id)
+			}
+			if pendingCount--; pendingCount == 0 && hasFailed {
+				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(check) })
+			} else if pendingCount == 0 {
+				h.awaitNotifications(check)
+			}
+		})
 	}
 }
 
-// awaitNotifications takes the silence of the groups as evidence only from the moment at which each of groups has answered.
-// hasFoundLabels tells that the disk had copies at the start.
-func (h *Holder) awaitNotifications(groups []protocol.GroupID, hasFoundLabels bool) {
-	if len(groups) > 0 {
-		queried := groups[:min(len(groups), maxStartQueryCount)]
-		remaining, pendingCount, hasFailed := slices.Clone(groups[len(queried):]), len(queried), false
-		for _, id := range queried {
-			routing.Call(h.router, id, &protocol.CheckCopies{}, h.router.ScaleTimeout(id, queryTimeout), func(_ *protocol.CopyStatuses, err error) {
-				// No group notifies a revoked peer, so one that found no label at all keeps its bytes.
-				if err != nil || !hasFoundLabels && h.table.IsRevoked(h.reactor.Self) {
-					remaining, hasFailed = append(remaining, id), true
-				}
-				if pendingCount--; pendingCount == 0 && hasFailed {
-					h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(remaining, hasFoundLabels) })
-				} else if pendingCount == 0 {
-					h.awaitNotifications(remaining, hasFoundLabels)
-				}
-			})
-		}
+// awaitNotifications takes the silence of the groups as evidence only once each group of check has answered, and has listed its copies if it has any.
+func (h *Holder) awaitNotifications(check *startCheck) {
+	if len(check.unresolved) > 0 && !h.mayHaveMisreadLabels(check) { // A later read may have verified the slots.
+		check.pending, check.unresolved = check.heldGroups, nil
+	}
+	if len(check.pending) > 0 {
+		h.queryPendingGroups(check)
+		return
+	}
+	if len(check.unresolved) > 0 {
+		delay := reactor.Backoff{Min: recheckInterval, Max: startNotificationDelay}.GetDelay(check.passCount)
+		check.pending, check.unresolved, check.passCount = check.unresolved, nil, check.passCount+1
+		h.reactor.RunAfter(delay, func() { h.queryPendingGroups(check) })
 		return
 	}
 	h.reactor.RunAfter(startNotificationDelay, func() {

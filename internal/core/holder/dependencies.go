@@ -26,7 +26,9 @@ type Store interface {
 	ReloadLabels(done func(found []StoredBatch))
 	// HasUnlabelledBytes reports whether the store still has space that had no label when the peer started.
 	HasUnlabelledBytes() bool
-	// RetainUnlabelledSpace prevents or permits the release of that space.
+	// HasUnverifiedSlots reports whether a label may refer to that space, because a slot is neither valid nor marked as free.
+	HasUnverifiedSlots() bool
+	// RetainUnlabelledSpace prevents or permits the release of that space. Without unverified slots, a transfer that needs it still gets it.
 	RetainUnlabelledSpace(isRetained bool)
 	// ReleaseUnlabelledSpace frees that space, unless it is retained or has a label now.
 	ReleaseUnlabelledSpace()

@@ -107,7 +107,11 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
-		l.checker.checkCopies(request, reply)
+		if request.RequestsNotification && l.notifier.requestNotification(caller.ID) {
+			reply(&protocol.CopyStatuses{IsNotificationDue: true})
+		} else {
+			l.checker.checkCopies(request, reply)
+		}
 	case *protocol.GetPlacementHints:
 		reply(selectReply(l.placer.getHints(), cmp.Or(l.supervisor.recordTransferReport(request.ReceivedTransfer), l.leader.GetLedger().CheckStream(caller.ID, request))))
 	case *protocol.GetEvents:

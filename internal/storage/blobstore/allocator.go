@@ -29,11 +29,14 @@ type allocator struct {
 	labels  fileSpace
 	objects fileSpace
 	ballast ballastFile
+	// unverifiedSlots are set aside, have a disk block, and have been read neither as a label nor as marked.
+	unverifiedSlots extentSet
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
 	damagedLabelCount    atomic.Int64
 	hasUnlabelledBytes   atomic.Bool
+	hasUnverifiedSlots   atomic.Bool
 	releasableBytes      atomic.Int64                         // The part of idleBytes that is set aside.
 	freeSpace            atomic.Pointer[freeSpaceMeasurement] // Never nil.
 	isMeasuring          atomic.Bool
@@ -47,6 +50,7 @@ type freeSpaceMeasurement struct {
 // reservation is the space of one batch.
 type reservation struct {
 	slots, bytes extent
+	hasNewSlots  bool // Some pages of slots had no disk block, and therefore have no markers.
 }
 
 // getUsageLimit subtracts the ballast and an allowance for directory and extent-tree blocks from a quota.
@@ -67,6 +71,7 @@ func (a *allocator) publishUsage() (usedBytes int64) {
 	}
 	a.releasableBytes.Store(releasableBytes)
 	a.hasUnlabelledBytes.Store(len(a.objects.setAside) > 0)
+	a.hasUnverifiedSlots.Store(len(a.unverifiedSlots) > 0)
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)
 	return busyBytes + idleBytes
@@ -124,7 +129,7 @@ func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, e
 		return reservation{}, fmt.Errorf("%w: %w", ErrFull, errors.Join(err, a.releaseIdlePages()))
 	}
 	a.resizeBallast()
-	return reservation{slots: slots.extent, bytes: bytes.extent}, nil
+	return reservation{slots: slots.extent, bytes: bytes.extent, hasNewSlots: slots.growthBytes > 0}, nil
 }
 
 // planReservation releases the idle pages if the reservation does not fit beside them.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
 	"custody/test/testassert"
 )
 
@@ -220,14 +221,71 @@ func TestWipeFreesTheBytesOfCopiesThatHaveABackup(t *testing.T) {
 	requireEqual(t, "HasUnlabelledBytes", scanContents(t, directory).HasUnlabelledBytes, false)
 }
 
+// createStoreWithIdleSpace returns a closed store with one small copy in each of the label pages 0 and 4, and idleBytes of wiped bytes.
+// Page 1 is a hole, page 2 is that of the wiped copy, and page 3 that of an interrupted transfer.
+func createStoreWithIdleSpace(t *testing.T, idleBytes int64) (directory string, labels []protocol.Label) {
+	directory = t.TempDir()
+	store, _ := openTestStore(t, directory, Options{})
+	labels = storeObjects(t, store, 1, 100)
+	released, wiped := storeObjects(t, store, 2, 100), storeObjects(t, store, 3, idleBytes)
+	testassert.RequireValue(writeBytes(store, createLabels(4, 100)))
+	labels = append(labels, storeObjects(t, store, 5, 100)...)
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(released...)))
+	testassert.RequireNoError(t, store.allocator.releaseIdlePages())
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(wiped...)))
+	testassert.RequireNoError(t, store.Close())
+	return directory, labels
+}
+
 // A holder retains the space for as long as a group names a copy that it lacks.
-func TestKnownIssueMissingCopyRetainsAllUnlabelledSpace(t *testing.T) {
+func TestMissingCopyDoesNotRetainTheSpaceOfWipedCopies(t *testing.T) {
 	const quotaBytes = 4 << 20
-	store, _ := openTestStore(t, createDirectory(t, nil, make([]byte, quotaBytes/2)), Options{QuotaBytes: quotaBytes})
+	directory, labels := createStoreWithIdleSpace(t, quotaBytes/2)
+	store, _ := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+	store.RetainUnlabelledSpace(true)
+	requireEqual(t, "availability of the wiped space", store.GetAvailableBytes() > quotaBytes*3/4, true)
+	requireReadable(t, store, append(labels, storeObjects(t, store, 6, store.GetAvailableBytes())...)...)
+}
+
+func TestNoBatchTakesTheBytesOfALabelThatReadsAsFree(t *testing.T) {
+	const quotaBytes = 4 << 20
+	for name, alterLabels := range map[string]func(labelFile []byte){
+		"slot of zeros":     func(labelFile []byte) { clear(labelFile[:slotSize]) },
+		"page of zeros":     func(labelFile []byte) { clear(labelFile[:fsutil.PageSize]) },
+		"another free page": func(labelFile []byte) { copy(labelFile, labelFile[2*fsutil.PageSize:3*fsutil.PageSize]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, labels := createStoreWithIdleSpace(t, quotaBytes/2)
+			intact, altered := readFile(t, directory, labelFileName), readFile(t, directory, labelFileName)
+			alterLabels(altered)
+			writeFirstLabelPage(t, directory, altered)
+			store, _ := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+			store.RetainUnlabelledSpace(true)
+			requireEqual(t, "HasUnverifiedSlots", store.GetUsage().HasUnverifiedSlots, true)
+			testassert.RequireErrorIs(t, writeBatch(store, createLabels(6, quotaBytes*3/4)), ErrFull)
+			writeFirstLabelPage(t, directory, intact)
+			store.ReloadLabels()
+			requireReadable(t, store, append(labels, storeObjects(t, store, 6, quotaBytes*3/4)...)...)
+		})
+	}
+}
+
+func writeFirstLabelPage(t *testing.T, directory string, labelFile []byte) {
+	file := testassert.RequireValue(os.OpenFile(filepath.Join(directory, labelFileName), os.O_WRONLY, 0))
+	_, err := file.Write(labelFile[:fsutil.PageSize])
+	testassert.RequireNoError(t, errors.Join(err, file.Close()))
+}
+
+// Nothing but its label tells where the bytes of a copy are.
+func TestKnownIssueLabelThatReadsAsZerosRetainsTheSpaceOfWipedCopies(t *testing.T) {
+	const quotaBytes = 4 << 20
+	directory, _ := createStoreWithIdleSpace(t, quotaBytes/2)
+	writeFirstLabelPage(t, directory, make([]byte, fsutil.PageSize))
+	store, _ := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
 	store.RetainUnlabelledSpace(true)
 	var violation error
 	if availableBytes := store.GetAvailableBytes(); availableBytes < quotaBytes/2 {
-		violation = fmt.Errorf("a store without a copy has %d of %d bytes available", availableBytes, quotaBytes)
+		violation = fmt.Errorf("a store with two small copies has %d of %d bytes available", availableBytes, quotaBytes)
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -14,7 +14,8 @@ import (
 
 // Format version 1. The version is part of the file names, so no header exists whose damage could hide every copy.
 //
-// The label file is an array of slots, which never straddle a sector. A free slot is all zeros.
+// The label file is an array of slots, which never straddle a sector. A free slot is zeros, except for the
+// marker in its last byte, which distinguishes it from a label that reads as zeros. Earlier releases wrote no marker.
 // Integers are little-endian.
 //
 //	object ID [16], transfer u64, version u64, size u64, digest [32],
@@ -35,6 +36,7 @@ const (
 	checksumOffset = 92
 	keyOffset      = 96
 	keySize        = 32
+	markerOffset   = slotSize - 1
 
 	chunkSize       = 64 << 10
 	tagSize         = 16

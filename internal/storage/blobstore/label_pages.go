@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"bytes"
 	"hash/crc32"
 	"slices"
 )
@@ -15,8 +14,13 @@ type labelPages struct {
 	contents []byte
 }
 
+// newLabelPages returns pages of free slots.
 func newLabelPages(pages extent) labelPages {
-	return labelPages{pages, make([]byte, pages.getLength())}
+	contents := make([]byte, pages.getLength())
+	for offset := pages.start; offset < pages.end; offset += slotSize {
+		contents[offset-pages.start+markerOffset] = getFreeMarker(offset)
+	}
+	return labelPages{pages, contents}
 }
 
 // encodeSlots returns pages that begin with slots, and are otherwise free.
@@ -28,7 +32,14 @@ func encodeSlots(within extent, slots []slot) labelPages {
 	return pages
 }
 
-func (p labelPages) hasSlots() bool { return bytes.Count(p.contents, []byte{0}) < len(p.contents) }
+func (p labelPages) hasSlots() bool {
+	for encoded := range slices.Chunk(p.contents, slotSize) {
+		if !isFreeSlot((*[slotSize]byte)(encoded)) {
+			return true
+		}
+	}
+	return false
+}
 
 // encodeRemainingSlots returns the contents of pages without the erased slots and without the copies whose wipe has begun.
 // It also returns the remaining copies whose newest slot is in pages. It requires wipeMutex.

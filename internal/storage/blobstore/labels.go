@@ -15,6 +15,7 @@ const maxLabelReadCount = 3
 type slotListing struct {
 	valid        []slot    // In file order, including repaired ones.
 	damaged      extentSet // Slots that are unreadable, or neither free nor valid.
+	marked       extentSet // Free slots that have their marker.
 	hasReadError bool
 }
 
@@ -55,6 +56,9 @@ func listSlots(labels, objects io.ReaderAt, within extent) (listing slotListing)
 		encoded := [slotSize]byte(contents[offset-within.start:])
 		_, isUnreadable := slices.BinarySearch(unreadableOffsets, fsutil.AlignDown(offset, fsutil.PageSize))
 		if !isUnreadable && isFreeSlot(&encoded) {
+			if encoded[markerOffset] == getFreeMarker(offset) {
+				listing.marked.addExtent(extent{offset, offset + slotSize})
+			}
 			continue
 		}
 		decoded, isValid := decodeSlot(&encoded, offset)
@@ -71,7 +75,10 @@ func listSlots(labels, objects io.ReaderAt, within extent) (listing slotListing)
 	return listing
 }
 
-// isFreeSlot tolerates one damaged byte, which is no key.
+// isFreeSlot ignores the marker, and tolerates one damaged byte, which is no key.
 func isFreeSlot(encoded *[slotSize]byte) bool {
-	return bytes.Count(encoded[:], []byte{0}) >= slotSize-1
+	return bytes.Count(encoded[:markerOffset], []byte{0}) >= markerOffset-1
 }
+
+// getFreeMarker is never zero. It depends on the page, so that a read of the wrong sector rarely matches it.
+func getFreeMarker(slotOffset int64) byte { return byte(1 + slotOffset/fsutil.PageSize%255) }

@@ -65,7 +65,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		directory:              directory,
 		limitBytes:             getUsageLimit(options.QuotaBytes),
 		reserveBytes:           options.ReserveBytes,
-		releaseUnlabelledSpace: s.releaseUnlabelledSpace,
+		releaseUnlabelledSpace: s.reclaimUnlabelledSpace,
 		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
 		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
 		ballast:                newBallastFile(directory, options.QuotaBytes),
@@ -83,6 +83,7 @@ func (s *Store) loadCopies() ([]Batch, error) {
 	if err := s.loadAllocations(listing.valid); err != nil {
 		return nil, err
 	}
+	s.allocator.loadUnverifiedSlots(listing.marked)
 	return s.loadBatches(listing.valid), nil
 }
 

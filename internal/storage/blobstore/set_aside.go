@@ -3,10 +3,31 @@ package blobstore
 import (
 	"fmt"
 	"slices"
+
+	"custody/internal/base/fsutil"
 )
 
 // Open sets aside all space that no valid label refers to, because it may belong to a label that is damaged
 // or was read wrongly. That space is neither reused nor released until a later read finds all of its slots free.
+
+// loadUnverifiedSlots takes the marked slots of the first read of the label file.
+func (a *allocator) loadUnverifiedSlots(marked extentSet) {
+	for page := range a.labels.setAside.getOuterPages().iterateParts(fsutil.PageSize) {
+		unverified := a.labels.setAside.getIntersection(page)
+		for _, element := range marked.getIntersection(page) {
+			unverified.removeExtent(element)
+		}
+		if len(unverified) > 0 && !fsutil.IsHole(a.labels.file, page.start, page.getLength()) {
+			for _, element := range unverified {
+				a.unverifiedSlots.addExtent(element)
+			}
+		}
+	}
+	if a.labels.busyBytes == 0 && len(a.objects.setAside) > 0 { // The label file was lost, and may be put back.
+		a.unverifiedSlots.addExtent(extent{0, slotSize})
+	}
+	a.publishUsage()
+}
 
 // listSetAsideSlots requires allocator.mutex.
 func (s *Store) listSetAsideSlots() slotListing {
@@ -18,6 +39,9 @@ func (s *Store) listSetAsideSlots() slotListing {
 	listing.valid = slices.DeleteFunc(listing.valid, func(found slot) bool { return setAside.getOverlapLength(found.getSlotExtent()) == 0 })
 	for index := range setAside[1:] {
 		listing.damaged.removeExtent(extent{setAside[index].end, setAside[index+1].start})
+	}
+	for _, element := range listing.marked {
+		s.allocator.unverifiedSlots.removeExtent(element)
 	}
 	s.allocator.damagedLabelCount.Store(int64(listing.countDamaged()))
 	return listing
@@ -37,6 +61,7 @@ func (s *Store) ReloadLabels() []Batch {
 	found := s.listSetAsideSlots().valid
 	for i := range found {
 		s.allocator.labels.allocateSetAside(found[i].getSlotExtent())
+		s.allocator.unverifiedSlots.removeExtent(found[i].getSlotExtent())
 		found[i].isOverlapped = !s.allocator.objects.allocateSetAside(found[i].getExtent())
 	}
 	return s.loadBatches(found)
@@ -44,6 +69,7 @@ func (s *Store) ReloadLabels() []Batch {
 
 // RetainUnlabelledSpace prevents or permits the release of the space that is set aside, except by DiscardDamagedLabels.
 // The caller retains it while a group may expect a copy whose label reads as zeros. It does not block.
+// A batch that needs the space still gets it, unless Usage.HasUnverifiedSlots is set.
 func (s *Store) RetainUnlabelledSpace(isRetained bool) { s.retainsUnlabelledSpace.Store(isRetained) }
 
 // ReleaseUnlabelledSpace frees the space that is set aside, unless it is retained, or one of its slots is in use or damaged.
@@ -60,6 +86,17 @@ func (s *Store) releaseUnlabelledSpace() {
 	}
 }
 
+func (s *Store) mayReclaimUnlabelledSpace() bool {
+	return !s.retainsUnlabelledSpace.Load() || !s.allocator.hasUnverifiedSlots.Load()
+}
+
+// reclaimUnlabelledSpace is releaseUnlabelledSpace for a batch that does not fit otherwise. It requires allocator.mutex.
+func (s *Store) reclaimUnlabelledSpace() {
+	if s.mayReclaimUnlabelledSpace() && !s.isDiscardingLabels {
+		s.freeSetAsideSpace()
+	}
+}
+
 // freeSetAsideSpace requires allocator.mutex.
 func (s *Store) freeSetAsideSpace() {
 	a := &s.allocator
@@ -69,6 +106,7 @@ func (s *Store) freeSetAsideSpace() {
 	if listing := s.listSetAsideSlots(); len(listing.valid)+len(listing.damaged) == 0 {
 		a.labels.freeSetAside()
 		a.objects.freeSetAside()
+		a.unverifiedSlots = nil
 		// Releasing the free pages makes the accounting exact, because some of them are already holes.
 		// A full file system may refuse; the pages then stay counted.
 		_ = a.releaseIdlePages()

@@ -7,7 +7,7 @@
 //
 //  1. A copy exists if and only if its slot is valid.
 //  2. A slot is written only after the copy's bytes are durable. Both are read back from the device.
-//  3. A slot and its bytes are reused only after the slot is durably zero.
+//  3. A slot and its bytes are reused only after the slot is durably erased.
 //  4. A write touches no 4 KiB sector with the bytes or the only slot of another copy.
 //
 // All methods block. A Store is safe for concurrent use and has no background activity.
@@ -50,6 +50,8 @@ type Usage struct {
 	DamagedLabelCount int
 	// HasUnlabelledBytes tells that bytes are set aside. They may belong to a label that was misread as free.
 	HasUnlabelledBytes bool
+	// HasUnverifiedSlots tells that such a label may exist, because a slot is neither valid nor marked as free.
+	HasUnverifiedSlots bool
 }
 
 type batchID struct {
@@ -108,7 +110,7 @@ type Store struct {
 func (s *Store) GetAvailableBytes() int64 {
 	const smallObjectSize = 4096
 	diskBytes := max(s.allocator.getAvailableBytes()-2*fsutil.PageSize, 0)
-	if s.retainsUnlabelledSpace.Load() {
+	if !s.mayReclaimUnlabelledSpace() {
 		diskBytes = max(diskBytes-s.allocator.releasableBytes.Load(), 0)
 	}
 	return diskBytes / (smallObjectSize + tagSize + slotSize) * smallObjectSize
@@ -123,6 +125,7 @@ func (s *Store) GetUsage() Usage {
 		DiskBytes:          s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
 		DamagedLabelCount:  int(s.allocator.damagedLabelCount.Load()),
 		HasUnlabelledBytes: s.allocator.hasUnlabelledBytes.Load(),
+		HasUnverifiedSlots: s.allocator.hasUnverifiedSlots.Load(),
 	}
 }
 

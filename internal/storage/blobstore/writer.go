@@ -70,6 +70,9 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 		s.publishCopies(batch, nil)
 		return nil, err
 	}
+	if reserved.hasNewSlots {
+		_ = s.writePages(newLabelPages(reserved.slots)) // Without the markers, an interrupted transfer only leaves unverified slots.
+	}
 	writer := &BatchWriter{
 		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
 		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)),
