@@ -147,6 +147,11 @@ func (h *host) crashPeer(closesConnections bool) {
 	h.disk.interruptWrites()
 }
 
+func (h *host) restartPeer() {
+	h.crashPeer(true)
+	h.startPeer()
+}
+
 // cutPower ends the peer's process, and erases the memory of the machine.
 func (h *host) cutPower() {
 	h.crashPeer(false)

@@ -226,8 +226,3 @@ func (h *host) restartOnImage(image diskImage) {
 	h.disk.restoreImage(image)
 	h.startPeer()
 }
-
-func (h *host) restartPeer() {
-	h.crashPeer(true)
-	h.startPeer()
-}
