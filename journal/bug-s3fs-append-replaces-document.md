@@ -1,10 +1,11 @@
 # An append through s3fs replaced a document whose group had no majority
 
 - **Found by:** An independent tester of the S3 gateway's fixes, on real processes.
-- **Symptom:** The file opened as empty, and the document had only the appended line after the close.
+- **Symptom:** The file opened as empty, and the document had only the appended line after the close. Reads failed with ENOENT.
 - **Cause:** s3fs 1.90 takes a failed HEAD for absence if `KEY/` and `KEY_$folder$`, which are in other groups, are absent.
 - **Failed attempts:** Refusing the write after a failed HEAD did nothing, because s3fs sends a successful HEAD just before it flushes.
   Refusing it until s3fs had been idle for 10 minutes blocked a periodic writer for good, as a further tester showed, and the shell ignored each failed close.
-- **Fix:** Those two lookups get 503 while the last one of `KEY` has failed. The open then fails with EIO, and works again as soon as the group answers.
-- **Cost:** None measured.
-- **Test:** `TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten`.
+  Refusing those two lookups while the last one of `KEY` had failed lost the document again, if another process's `stat` succeeded in between.
+- **Fix:** s3fs gets 404 for those two names only if `KEY` is absent too. That needs no state. The open fails with EIO, and works again as soon as the group answers.
+- **Cost:** Two more lookups for each absent path. s3fs cannot list a directory that has no marker and shares its name with a file.
+- **Test:** `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`.

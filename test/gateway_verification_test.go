@@ -47,3 +47,15 @@ func TestGatewayRefusesADeleteThatItsPlaceholderCaused(t *testing.T) {
 	gateway.storeObject(t, "/bucket/late", "hello", rcloneUserAgent)
 	verifyAndDelete("/bucket/late", true, http.StatusNoContent, "")
 }
+
+func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
+	t.Parallel()
+	const s3fsUserAgent = "User-Agent: s3fs/1.90"
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	gateway.storeObject(t, "/bucket/log", "hello")
+	for _, suffix := range []string{"/", "_$folder$"} {
+		gateway.sendRequest(http.MethodHead, "/bucket/log"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "")
+		gateway.repeatRequest(http.MethodHead, "/bucket/log"+suffix, "").expectResult(t, http.StatusNotFound, "")
+		gateway.repeatRequest(http.MethodHead, "/bucket/absent"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
+	}
+}

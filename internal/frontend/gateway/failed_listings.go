@@ -103,13 +103,6 @@ func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool
 	return isBlind
 }
 
-// isFallbackLookup reports whether s3fs asks for a directory after its lookup of the file with that name has failed.
-// It believes the last answer, so after a 404 it would open the file as empty.
-func (t *failedListingTable) isFallbackLookup(caller callerID, name string) bool {
-	fileName := strings.TrimSuffix(strings.TrimSuffix(name, "/"), "_$folder$")
-	return caller.isS3fs() && fileName != name && t.isBlind(caller, fileName)
-}
-
 func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {
 	for size := range len(name) + 1 {
 		for _, depth := range []scopeDepth{allNames, directoryNames, exactName} {

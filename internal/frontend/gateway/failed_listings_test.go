@@ -46,15 +46,8 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 		recordCall(s3fs, headObject, "log", http.StatusOK)
 		expectBlind(s3fs, map[string]bool{"b/log": false})
 		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
-		for _, expected := range []bool{true, false} {
-			for _, name := range []string{"b/log/", "b/log_$folder$"} {
-				if table.isFallbackLookup(s3fs, name) != expected {
-					t.Errorf("isFallbackLookup(%s) is %t, expected %t", name, !expected, expected)
-				}
-			}
-			recordCall(s3fs, headObject, "log", http.StatusNotFound)
-			expectBlind(s3fs, map[string]bool{"b/log": false})
-		}
+		recordCall(s3fs, headObject, "log", http.StatusNotFound)
+		expectBlind(s3fs, map[string]bool{"b/log": false})
 		time.Sleep(failedListingIdleTimeout + time.Second)
 		expectBlind(rclone, map[string]bool{"b/key": true})
 	})

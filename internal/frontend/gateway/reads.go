@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/rclone/gofakes3"
@@ -14,12 +16,12 @@ import (
 // HeadObject also precedes a copy, whose source it checks.
 func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3.Object, error) {
 	current := getCall(ctx)
-	if b.failedListings.isFallbackLookup(current.caller, joinName(bucket, key)) {
-		return nil, current.convertError(gofakes3.ErrorMessage(errServiceUnavailable, "this client's last HeadObject of the file with that name failed; repeat it"))
-	}
 	record, err := b.client.Stat(ctx, joinName(bucket, key))
 	if err == nil && current.operation != headObject {
 		err = record.CheckDamage()
+	}
+	if errors.Is(err, client.ErrNotFound) && current.caller.isS3fs() {
+		err = cmp.Or(b.checkFallbackLookup(ctx, bucket, key), err)
 	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
@@ -33,6 +35,20 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)
 	return current.checkRecord(key, &record)
+}
+
+// checkFallbackLookup returns an error if key names a directory, and a file with that name may exist. s3fs asks for
+// the directory after its lookup of the file has failed, and believes the last answer. After a 404 it would open the file as empty.
+func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) error {
+	fileKey := strings.TrimSuffix(strings.TrimSuffix(key, "/"), "_$folder$")
+	if fileKey == key || fileKey == "" {
+		return nil
+	}
+	_, err := b.client.StatRecord(ctx, joinName(bucket, fileKey))
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, gofakes3.ErrorMessage(errServiceUnavailable, "a file has the name of this directory; repeat its HeadObject"))
 }
 
 // checkRecord returns an object without contents, or the error of a read condition.
