@@ -380,7 +380,10 @@ func TestKnownIssueManyFailingReceiversUseUpTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.peerCount = 50
-	testassert.ExpectKnownIssue(t, findLateRotation(t, size, func(c *cluster) { c.failAllReceiversButOne(largeObjectSize) }))
+	// The smaller document is late only if the working receiver happens to be among the last that are tried.
+	testassert.ExpectKnownIssue(t, cmp.Or(
+		findLateRotation(t, size, func(c *cluster) { c.failAllReceiversButOne(largeObjectSize) }),
+		findLateRotation(t, size, func(c *cluster) { c.failAllReceiversButOne(5 * largeObjectSize) })))
 }
 
 func TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate(t *testing.T) {

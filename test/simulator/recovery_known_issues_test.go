@@ -97,28 +97,6 @@ func TestKnownIssuePeerOnAnOldDiskGrantsAGenerationTwice(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-// journal/bug-unprepared-stream.md has the fix, and the reason why it is not shipped.
-func TestKnownIssueModifiedWriterLeavesACopyThatBlocksAnEvacuation(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, spareShape, func(c *cluster) {
-		c.setRotationPaused(true)
-		c.loadObjects(smallObjectSize)
-		writer, receiver, label := c.clients[0], c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
-		label.Transfer, label.Version = 1<<39, 1<<39
-		header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
-		writer.process.Run(func() {
-			c.openStream(writer.process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {})
-		})
-		c.RunFor(5 * time.Second)
-		receiver.setState(protocol.PeerDanger)
-		if !c.RunUntil(2*time.Minute, receiver.node.Holder.IsEmpty) {
-			violation = fmt.Errorf("peer %s still has the copy %+v", receiver, label.GetRef())
-		}
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
 func TestKnownIssueRecoveryWithoutAnAbsentHolderAnswersNotFound(t *testing.T) {
 	t.Parallel()
 	var violation error

@@ -273,6 +273,25 @@ func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
 	})
 }
 
+// The leader has just offered the receiver a store, which says nothing about this stream.
+func TestUnpreparedStreamOfAWriterBlocksNoEvacuation(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		writer, receiver, label := c.clients[0], c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
+		label.Transfer, label.Version = 1<<39, 1<<39
+		header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
+		writer.process.Run(func() {
+			c.openStream(writer.process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {})
+		})
+		c.RunFor(5 * time.Second)
+		receiver.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "the receiver is empty", receiver.node.Holder.IsEmpty)
+		c.assertTrue(c.oracle.durableCopies[getCopyKey(label.GetRef())] == nil, "a peer has written the copy %+v", label)
+	})
+}
+
 func TestKeptCopyRotates(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
