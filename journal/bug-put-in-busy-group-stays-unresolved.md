@@ -1,7 +1,10 @@
-# An interrupted put in a busy group stays unresolved (open)
+# An interrupted put in a busy group stayed unresolved
 
 - **Found by:** A lead of an independent tester of the Go package, then reproduced on real processes.
-- **Symptom:** If a stream breaks after its group has recorded 4,096 later writes, the put and every repetition with its token give "outcome unknown". Nothing is lost, and the answer is true.
-- **Cause:** The group has discarded the outcomes since the position in the token, so it cannot exclude that the put was applied.
-- **Considered, not built:** The ledger could answer for a transfer that is still pending, but replicas of different releases would then apply one entry differently, and a broken stream is soon aborted anyway. The record decides only if the name has an older version: an absent name may have been stored and deleted. Repeating PrepareStore during the stream would advance the position, but costs a log entry each time, and two attempts with one key would cancel each other.
-- **Test:** `TestKnownIssueInterruptedPutInABusyGroupStaysUnresolved`.
+- **Symptom:** If a stream broke after its group had recorded 4,096 later writes, the put and every repetition with its token gave "outcome unknown". Nothing was lost, and the answer was true.
+- **Cause:** The group had discarded the outcomes since the position in the token, so it could not exclude that the put was applied.
+- **Fix:** A request has no outcome while its transfer is pending. Each replica remembers where its last 4,096 uncommitted stores ended, and the leader advances the token of a retry to that position before it proposes the entry. `Apply` is unchanged, so replicas of earlier releases reach the same state.
+- **Rejected:** Answering for a pending transfer inside `Apply`, where releases would differ. Repeating PrepareStore during the stream, which costs an entry each time.
+- **Cost:** Up to 4,096 request IDs for each replica, in memory only.
+- **Still open:** A repetition that comes 4,096 writes after the end of the stream. No bounded state decides every retry: a put that was applied and deleted leaves the same records as one that was aborted. The writes still count from the start of the put for another client, which has another request ID; after the leader has loaded a later snapshot; and for a batch with a key that was refused or cancelled, since another request may have applied it.
+- **Test:** `TestInterruptedPutThatOutlastsTheRetainedOutcomesIsResolved`, `TestRetryAfterDiscardedOutcomesIsAcceptedOnlyIfNothingWasApplied` and `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved`.

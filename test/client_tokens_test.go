@@ -131,29 +131,47 @@ func TestEmptyPutsNeedNoForceToReplaceEmptyContents(t *testing.T) {
 	cluster.ExpectDocuments(testcluster.Documents{"bucket/letter": []byte("hello")})
 }
 
-func TestKnownIssueInterruptedPutInABusyGroupStaysUnresolved(t *testing.T) {
-	t.Parallel()
+// displaceOutcomes makes the only group of cluster discard every outcome that it has.
+func displaceOutcomes(t *testing.T, cluster *testcluster.Cluster) {
 	const retainedOutcomeCount, workerCount = 4096, 64
-	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	var writes sync.WaitGroup
+	for range workerCount {
+		writes.Go(func() {
+			for range retainedOutcomeCount/workerCount + 2 {
+				_ = cluster.Client.Delete(t.Context(), "bucket/other", client.DeleteOptions{Token: client.NewToken()}) // The group records each failure.
+			}
+		})
+	}
+	writes.Wait()
+}
+
+// interruptPut runs duringUpload while a put of "bucket/key" is streaming, and then cancels that put.
+func interruptPut(t *testing.T, cluster *testcluster.Cluster, duringUpload func()) (*client.Client, *client.Token) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	token, returned := client.NewToken(), make(chan struct{})
 	interrupt := sync.OnceFunc(func() {
-		var writes sync.WaitGroup
-		for range workerCount {
-			writes.Go(func() {
-				for range retainedOutcomeCount/workerCount + 2 {
-					_ = cluster.Client.Delete(ctx, "bucket/other", client.DeleteOptions{Token: client.NewToken()}) // The group records each failure.
-				}
-			})
-		}
-		writes.Wait()
+		duringUpload()
 		cancel()
 	})
 	slow := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: testcluster.Timeout})
 	_, err := putText(ctx, slow, "bucket/key", "hello", client.PutOptions{Token: token, OnSent: func(int64) { interrupt(); <-returned }})
 	close(returned)
 	testassert.RequireErrorIs(t, err, client.ErrOutcomeUnknown)
-	_, _, err = slow.ResolvePut(t.Context(), "bucket/key", token)
-	testassert.ExpectKnownIssue(t, err)
+	return slow, token
+}
+
+func TestInterruptedPutThatOutlastsTheRetainedOutcomesIsResolved(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	slow, token := interruptPut(t, cluster, func() { displaceOutcomes(t, cluster) })
+	_, isApplied, err := slow.ResolvePut(t.Context(), "bucket/key", token)
+	testassert.RequireNoError(t, err)
+	if _, err := slow.Stat(t.Context(), "bucket/key"); isApplied {
+		testassert.RequireNoError(t, err)
+	} else {
+		testassert.RequireErrorIs(t, err, client.ErrNotFound)
+	}
+	_, err = putText(t.Context(), slow, "bucket/key", "hello", client.PutOptions{Token: token})
+	testassert.RequireNoError(t, err)
 }

@@ -53,6 +53,7 @@ type Ledger struct {
 	lastOutcome    protocol.Position
 	entryTime      protocol.Timestamp
 	droppedWipes   map[protocol.PeerID]DroppedWipe
+	abortedStores  outcomeWindow // Has only requests and positions.
 }
 
 // DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.

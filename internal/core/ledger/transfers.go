@@ -66,7 +66,7 @@ func (l *Ledger) cancelObject(pending *transfer, index int) {
 	l.markOutcome(pending)
 	pending.Codes[index] = protocol.CodeSuperseded
 	if !slices.Contains(pending.Codes[index:], protocol.CodeOK) && !slices.Contains(pending.Codes, protocol.CodeOK) {
-		l.closeTransfer(pending)
+		l.closeUncommittedTransfer(pending)
 	}
 }
 
@@ -254,6 +254,6 @@ func (l *Ledger) abortTransfer(caller protocol.PeerID, command *protocol.Abort) 
 	if !l.route.HasPeer(caller) && caller != pending.Sender && caller != pending.Receiver {
 		return protocol.NewError(protocol.CodeDenied, "%s is not a party to transfer %d", caller, pending.ID)
 	}
-	l.closeTransfer(pending)
+	l.closeUncommittedTransfer(pending)
 	return &protocol.Done{}
 }

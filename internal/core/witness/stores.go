@@ -67,8 +67,8 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 			return
 		}
 		placed := *request
-		placed.Receiver = receiver
-		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(request.Token)), reply)
+		placed.Receiver, placed.Token = receiver, p.leader.GetLedger().RenewToken(request.Token)
+		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(placed.Token)), reply)
 	})
 }
 
