@@ -78,6 +78,18 @@ var mutations = []mutation{
 		original: "incoming.groupCheck.storeLabels = header.Labels", replacement: "",
 	},
 	{
+		name: "recovery finds the copy of an unprepared stream", file: "core/witness/leadership.go", tests: "UnpreparedStreamSeeds",
+		original: ", l.leader.GetLedger().CheckStream(caller.ID, request)", replacement: "",
+	},
+	{
+		name: "diverged histories are not compared", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
+		original: "l.compareHistories(history)", replacement: "_ = history",
+	},
+	{
+		name: "copy is wiped before the other history is merged", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
+		original: "return l.IsAwaitingWitness() &&", replacement: "return false &&",
+	},
+	{
 		name: "displaced wipe notice is not repeated", file: "core/witness/supervision.go", tests: "BulkWriteDisplaced",
 		original: "ChecksAll: true", replacement: "ChecksAll: false",
 	},

@@ -45,6 +45,8 @@ type oracle struct {
 	acceptsStale bool
 	// verifiedCopies holds the copies that their own generation has listed as intact.
 	verifiedCopies map[copyKey]bool
+	// hasForked is set once a rollback has given a log two histories. No state is then the committed one, and the test must judge.
+	hasForked bool
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -104,11 +106,14 @@ func newOracle(c *cluster) *oracle {
 func (o *oracle) watchReplicas(h *host) {
 	service := h.node.Witness
 	for group := range protocol.GroupID(len(o.groups)) {
-		if restored := service.GetLedger(group); restored != nil {
+		if restored := service.GetLedger(group); restored != nil && !o.hasForked {
 			o.advanceGroup(h, o.groups[group], restored)
 		}
 	}
 	service.ObserveApplied(func(group protocol.GroupID, position protocol.Position, term uint64) {
+		if o.hasForked {
+			return
+		}
 		state, applied, actual := o.groups[group], service.GetLedger(group), appliedState{term: term}
 		if position%stateCheckInterval == 0 {
 			actual.stateChecksum = crc32.ChecksumIEEE(applied.EncodeSnapshot())
@@ -277,7 +282,7 @@ func (h *host) isUninformed() bool {
 
 // checkWipe checks that a copy is neither current nor pending, and can never become either.
 func (o *oracle) checkWipe(h *host, ref protocol.CopyRef) {
-	if h.isUninformed() {
+	if o.hasForked || h.isUninformed() {
 		return
 	}
 	if _, exists := h.disk.copies[getCopyKey(ref)]; !exists && (len(h.disk.writes) == 0 || o.lostCopies[getCopyKey(ref)]) {
@@ -315,7 +320,7 @@ func includesObject(transfer *protocol.PendingTransfer, object protocol.ObjectID
 
 // checkStream checks that a committed entry permits every object of a handoff stream to leave.
 func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
-	if h.isUninformed() {
+	if o.hasForked || h.isUninformed() {
 		return
 	}
 	prepared := o.groups[outgoing.Header.Group].prepared[outgoing.Header.Transfer]

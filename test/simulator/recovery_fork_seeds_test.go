@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+// runEveryFifthSeed is runSeeds for a scenario that has few variants.
+func runEveryFifthSeed(t *testing.T, drawShape func(*simnet.World) shape, scenario func(*cluster)) {
+	runSeeds(t, func(seed uint64) Result {
+		if (seed-*firstSeed)%5 != 0 {
+			return Result{}
+		}
+		return runScenario(seed, getTraceOutput(), drawShape, scenario)
+	})
+}
+
+func TestDivergedHistorySeeds(t *testing.T) {
+	t.Parallel()
+	runEveryFifthSeed(t, func(world *simnet.World) shape {
+		size := threeVoterShape
+		size.peerCount, size.objectCount = 20, 2+world.Random.IntN(10)
+		return size
+	}, runDivergedHistories)
+}
+
+// runDivergedHistories resumes two of three witnesses from snapshots of their machines, and lets them acknowledge a second history.
+// The recovery of both histories must leave a copy of each version that one of them has stored, and has not ended.
+func runDivergedHistories(c *cluster) {
+	c.setRotationPaused(true)
+	c.loadObjects(smallObjectSize)
+	c.RunFor(2 * time.Second)
+	c.waitForTrustedReplicas()
+	backups := c.backUpWitnesses()
+	c.Random.Shuffle(len(backups), func(left, right int) { backups[left], backups[right] = backups[right], backups[left] })
+	intact, restored := backups[0].host, backups[1:]
+	watermarks := []watermarkMap{maps.Clone(restored[0].host.watermarks), maps.Clone(restored[1].host.watermarks)}
+	stored := c.writeHistory(intact)
+
+	c.oracle.hasForked = true
+	intact.cutPower()
+	for _, record := range stored {
+		c.hostsByID[record.GetHolder()].cutPower() // The second history would call its copy obsolete.
+	}
+	for _, backup := range restored {
+		backup.host.cutPower()
+	}
+	c.clients[0].process.Crash(true)
+	c.RunFor(time.Minute)
+	for index, backup := range restored {
+		backup.host.disk.restoreImage(backup.image)
+		backup.host.watermarks = watermarks[index]
+		backup.host.startPeer()
+	}
+	c.clients[0] = c.startClient(protocol.RoleWriter)
+	c.RunFor(10 * time.Second)
+	if second := c.writeHistory(restored[0].host); len(second) > 0 && len(stored) > 0 {
+		c.recordEvent("stores in two histories")
+		stored = append(stored, second...)
+	}
+
+	for _, h := range c.hosts {
+		h.cutPower()
+	}
+	restored[1].host.disk.restoreImage(diskImage{})
+	c.startPeersExcept()
+	c.RunFor(c.DrawDuration(0, 10*time.Second))
+	for deadline := c.GetNow() + recoveryTimeout; !c.startRecovery(intact, recovery.Options{}).finishRun(); c.RunFor(time.Second) {
+		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished after %s", recoveryTimeout)
+	}
+	c.RunFor(4 * time.Minute) // Every holder sweeps its copies.
+	for _, record := range stored {
+		isCopy := func(found storedCopy) bool {
+			return found.label.Object == record.Label.Object && found.label.Digest == record.Label.Digest
+		}
+		holders := c.listHosts(func(h *host) bool { return slices.ContainsFunc(slices.Collect(maps.Values(h.disk.copies)), isCopy) })
+		c.assertTrue(len(holders) > 0, "the acknowledged store %+v has no copy", record.Label.GetRef())
+	}
+}
+
+// writeHistory runs random stores and deletes, and returns the records of witness that they have created.
+func (c *cluster) writeHistory(witness *host) (stored []protocol.Record) {
+	start := witness.node.Witness.GetLedger(0).GetApplied()
+	for range 1 + c.Random.IntN(8) {
+		object := c.objects[c.Random.IntN(len(c.objects))]
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			if c.DrawChance(0.2) {
+				cl.deleteObject(object, false, done)
+			} else {
+				cl.storeObjects([]protocol.ObjectID{object}, smallObjectSize, false, done)
+			}
+		})
+	}
+	c.RunFor(2 * time.Second)
+	for record := range witness.node.Witness.GetLedger(0).IterateRecords() {
+		if protocol.Position(record.Label.Version) > start {
+			stored = append(stored, *record)
+		}
+	}
+	return stored
+}
+
+// TestUnpreparedStreamSeeds runs interrupted recoveries beside clients that send labels which no group has prepared.
+func TestUnpreparedStreamSeeds(t *testing.T) {
+	t.Parallel()
+	runEveryFifthSeed(t, drawSleepingWitnessShape, func(c *cluster) {
+		for range 10 {
+			sender := c.startClient([]protocol.Role{protocol.RoleWriter, protocol.RoleDepositor}[c.Random.IntN(2)])
+			c.Schedule(c.DrawDuration(0, 30*time.Second), func() { c.sendUnpreparedStream(sender) })
+		}
+		runInterruptedScenario(c)
+	})
+}
+
+func (c *cluster) sendUnpreparedStream(sender *client) {
+	object, receiver := c.oracle.objects[c.objects[c.Random.IntN(len(c.objects))]], c.hosts[c.Random.IntN(len(c.hosts))]
+	if object == nil {
+		return
+	}
+	label := object.record.Label
+	label.Transfer, label.Digest = label.Transfer+1<<c.Random.IntN(39), value(1<<30).getDigest()
+	if c.DrawChance(0.5) {
+		label.Version = protocol.Version(label.Transfer)
+	}
+	c.recordEvent("unprepared stream", "copy", label.GetRef(), "receiver", receiver)
+	sender.table.MergePeer(receiver.record)
+	header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
+	sender.process.Run(func() {
+		c.openStream(sender.process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {})
+	})
+}
