@@ -11912,8 +11912,8 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
@@ -11932,6 +11932,7 @@ func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.MayBeForked)
 	return
 }
 
@@ -12010,6 +12011,14 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeForked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeForked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12032,6 +12041,7 @@ func (z *RecoverGroup) Msgsize() (s int) {
 	for za0002 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

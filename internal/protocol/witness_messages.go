@@ -186,4 +186,6 @@ type RecoverGroup struct {
 	LostMembers []Member // Unused.
 	// AwaitedWitnesses are the other survivors, and the lost members that are unreachable and not revoked.
 	AwaitedWitnesses []Member
+	// MayBeForked means that the survivors may have continued a restored log, at positions that another history has used.
+	MayBeForked bool
 }

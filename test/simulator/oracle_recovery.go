@@ -193,7 +193,7 @@ func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
 // except on the copies of a recorded or kept version, which are all alike.
 func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	survivor := h.node.Witness.GetLedger(0)
-	if survivor == nil {
+	if survivor == nil || o.hasForked {
 		return func() {}
 	}
 	previous, err := ledger.DecodeSnapshot(survivor.EncodeSnapshot())

@@ -8,6 +8,7 @@ import (
 
 	clientcore "custody/internal/core/operation"
 	"custody/internal/core/reactor"
+	"custody/internal/core/recovery"
 	"custody/internal/core/witness"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -259,5 +260,80 @@ func TestRestoredMajorityThatRunsOfflineChangesNoRoute(t *testing.T) {
 			return !slices.ContainsFunc(restored, func(h *host) bool { return !h.node.Witness.IsEmpty() })
 		})
 		c.assertTrue(c.oracle.groups[0].route.Position == route.Position, "the route has changed")
+	})
+}
+
+// restoreBeforeReplacement restores all witnesses to before the stores of all objects and the replacement of one witness.
+// They commit entryCount entries of their own, and then learn of the newer route. The replacement stays off.
+func (c *cluster) restoreBeforeReplacement(entryCount int) (restored []*host, replacement *host) {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	backups := c.backUpWitnesses()
+	for _, object := range c.objects {
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			cl.storeObjects([]protocol.ObjectID{object}, smallObjectSize, false, done)
+		})
+	}
+	backups[0].host.setState(protocol.PeerDanger)
+	c.waitForCondition(time.Minute, "the former witness is empty", backups[0].host.node.IsEmpty)
+	c.RunFor(5 * time.Second)
+	witnesses := c.listWitnesses()
+	c.oracle.hasForked = true
+	restored = c.restoreWitnesses(backups)
+	replacement = slices.DeleteFunc(witnesses, func(h *host) bool { return slices.Contains(restored, h) })[0]
+	replacement.crashPeer(false)
+	c.cutOffFromPeers(restored)
+	c.waitForCondition(time.Minute, "a restored witness leads", func() bool { return slices.ContainsFunc(restored, isLeader) })
+	for range entryCount {
+		c.proposeEntry(c.listHosts(isLeader)[0])
+	}
+	c.RunFor(time.Second)
+	c.cuts = nil
+	c.RunFor(40 * time.Second)
+	return restored, replacement
+}
+
+func TestRecoveryOfRestoredWitnessesAdoptsTheStoresThatTheyLack(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.objectCount = 20
+	for name, entryCount := range map[string]int{"before the route's position": 5, "beyond it": 60} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, size, func(c *cluster) {
+				restored, replacement := c.restoreBeforeReplacement(entryCount)
+				c.startRecovery(restored[1], recovery.Options{AcceptsStale: true}).requireThrough(recovery.StepFinish)
+				c.RunFor(4 * time.Minute) // Every holder sweeps its copies.
+				replacement.startPeer()
+				c.RunFor(time.Minute)
+				rebuilt := c.listHosts(isLeader)[0].node.Witness.GetLedger(0)
+				for _, object := range c.objects {
+					expected := c.oracle.objects[object].record.Label
+					actual, err := rebuilt.GetRecord(object)
+					c.assertTrue(len(c.listIntactCopies(expected)) == 1, "the copies of %+v are %v, expected one", expected.GetRef(), c.listIntactCopies(expected))
+					c.assertTrue(err == nil && actual.Label.Version == expected.Version, "the record is %+v with error %v, expected %+v", actual.Label.GetRef(), err, expected.GetRef())
+				}
+			})
+		})
+	}
+}
+
+// A caller of an earlier release believes any majority of reports without a conflict.
+func TestRestoredFollowerReportsAKnownRouteAsAConflict(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.objectCount = 20
+	runScript(t, size, func(c *cluster) {
+		restored, _ := c.restoreBeforeReplacement(0)
+		request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ReadReplica{Objects: c.objects[:1]}}}
+		for _, h := range restored {
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				reactor.Call(cl.process.Reactor, h.record.ID, request, 5*time.Second, func(response *protocol.GroupResponse, err error) {
+					c.assertNoError(err)
+					report, isReport := response.Body.Message.(*protocol.ReplicaReport)
+					c.assertTrue(!isReport || report.Objects[0].LastConflict > report.Applied, "peer %s reports %+v, expected a conflict", h, report)
+					done()
+				})
+			})
+		}
 	})
 }

@@ -255,7 +255,9 @@ func (r *Run) claimGenerations(done func()) {
 
 func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
-		request := &protocol.RecoverGroup{Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses}
+		request := &protocol.RecoverGroup{
+			Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
+		}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
 			if err != nil {
 				g.Err = fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", g.Generation, g.plan.bootstrapMember, err)

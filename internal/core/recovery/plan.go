@@ -42,7 +42,30 @@ func (p *groupPoll) isAlive(member protocol.Member) bool {
 	})
 }
 
-// checkMajorityIsLost returns an error if a majority of the voters answered. It matches ErrGroupIsAlive
+// hasRouteEntry reports whether found may vote, and its log reaches the entry that created the route.
+// Every majority of the voters includes such a log, unless it was restored from backups.
+func (p *groupPoll) hasRouteEntry(found survivor) bool {
+	_, isMember := p.route.FindReplica(found.Replica)
+	return isMember && !found.IsRetired && found.LastIndex >= p.route.Position.GetIndex()
+}
+
+// mayBeForked reports whether a survivor has committed another entry at the position of the route,
+// or a majority of the voters has lost writes, and so may have committed entries of its own.
+func (p *groupPoll) mayBeForked() bool {
+	rolledBackCount := 0
+	for _, found := range p.survivors {
+		committed := protocol.NewPosition(found.Route.Position.GetGeneration(), found.CommitIndex)
+		if found.IsRetired && found.Route.Position < p.route.Position && p.route.Position <= committed {
+			return true
+		}
+		if member, isMember := p.route.FindReplica(found.Replica); isMember && !member.IsLearner && !p.hasRouteEntry(found) {
+			rolledBackCount++
+		}
+	}
+	return rolledBackCount > p.route.CountVoters()/2
+}
+
+// checkMajorityIsLost returns an error if a majority of the voters answered, and can elect a leader that knows the route. It matches ErrGroupIsAlive
 // only in generation 0, because a poll does not show whether the recovery of a later generation has finished.
 func (p *groupPoll) checkMajorityIsLost() error {
 	liveCount := 0
@@ -51,7 +74,7 @@ func (p *groupPoll) checkMajorityIsLost() error {
 			liveCount++
 		}
 	}
-	if liveCount <= p.route.CountVoters()/2 {
+	if liveCount <= p.route.CountVoters()/2 || !slices.ContainsFunc(p.survivors, p.hasRouteEntry) {
 		return nil
 	}
 	if generation := p.route.Position.GetGeneration(); generation > 0 {

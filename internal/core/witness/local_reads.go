@@ -47,6 +47,10 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 		if !isKnown {
 			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetRoute().Group)
 		}
+		// A restored log lacks the change of a known route. Callers of earlier releases compare no routes.
+		if known := s.table.GetRoute(state.GetRoute().Group).Position; known > report.Applied {
+			conflict = max(conflict, known)
+		}
 		location, refusal := locateObject(state, id)
 		report.Objects[index] = protocol.ObjectReport{Location: location, LastConflict: conflict}
 		if refusal != nil {
