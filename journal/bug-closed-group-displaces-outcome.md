@@ -7,7 +7,7 @@ After the merge, the next retry deleted the newer version.
 
 **Cause.** The closed group recorded its refusal under the request's ID, and the merge kept that instead of the witness's outcome. The client had also moved on to the next ID of its key's sequence.
 
-**Fix.** Any outcome of a survivor replaces a refusal as `unrecovered`. After such a refusal, a client's next attempt asks about that ID again.
+**Fix.** Any outcome of a survivor replaces a refusal as `unrecovered`. After such a refusal, a client's next attempt asks about that ID again. [That half was incomplete](bug-interrupted-retry-deletes-twice.md).
 
 **Cost.** Each further attempt adds one log entry for each earlier refusal.
 

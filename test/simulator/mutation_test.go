@@ -78,8 +78,8 @@ var mutations = []mutation{
 		original: "incoming.groupCheck.storeLabels = header.Labels", replacement: "",
 	},
 	{
-		name: "recovery finds the copy of an unprepared stream", file: "core/witness/leadership.go", tests: "UnpreparedStreamSeeds",
-		original: ", l.leader.GetLedger().CheckStream(caller.ID, request)", replacement: "",
+		name: "recovery finds the copy of an unprepared stream", file: "core/holder/group_check.go", tests: "UnpreparedStreamSeeds",
+		original: "check.isRunning = true", replacement: "if check.storeLabels != nil { return }\ncheck.isRunning = true",
 	},
 	{
 		name: "diverged histories are not compared", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",

@@ -370,6 +370,16 @@ func TestKnownIssueRebuiltGroupStaysClosedBesideAnAbsentPeer(t *testing.T) {
 
 func TestDeleteThatAClosedGroupRefusedDoesNotApplyTwice(t *testing.T) {
 	t.Parallel()
+	checkDeleteRetriesInAClosedGroup(t, false)
+}
+
+func TestInterruptedDeleteInAClosedGroupDoesNotApplyTwice(t *testing.T) {
+	t.Parallel()
+	checkDeleteRetriesInAClosedGroup(t, true)
+}
+
+// With delaysLaterIDs, each request but the first of the key's sequence arrives only after the group has opened.
+func checkDeleteRetriesInAClosedGroup(t *testing.T, delaysLaterIDs bool) {
 	runScript(t, mergeShape, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
@@ -391,11 +401,20 @@ func TestDeleteThatAClosedGroupRefusedDoesNotApplyTwice(t *testing.T) {
 		awaited.crashPeer(false)
 		c.destroyWitnesses(awaited)
 		c.startGenerationWithout(awaited)
+		deliverDelayed := c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			if request, isRequest := message.(*protocol.GroupRequest); isRequest && delaysLaterIDs {
+				command, isDelete := request.Body.Message.(*protocol.Delete)
+				return isDelete && command.Token.Request != first.Key
+			}
+			return false
+		})
 		for range 2 {
 			c.assertTrue(runDeletion(&retry) != nil, "the closed group has accepted a delete")
 		}
 		awaited.startPeer()
 		c.waitUntilOpen()
+		c.passMessages()
+		deliverDelayed()
 		c.assertNoError(runDeletion(&retry))
 		c.assertFirstObjectIs(stored.value)
 	})

@@ -14,10 +14,14 @@ func isUndecidedOutcome(outcome *protocol.Outcome) bool {
 	return outcome.Transfer == 0 && slices.Equal(outcome.Codes, []protocol.Code{protocol.CodeOutcomeUnknown})
 }
 
+func isUnrecoveredOutcome(outcome *protocol.Outcome) bool {
+	return outcome.Transfer == 0 && slices.Equal(outcome.Codes, []protocol.Code{protocol.CodeUnrecovered})
+}
+
 // rankOutcome orders the outcomes of one request. A closed group refuses it without knowing what an awaited witness has recorded.
 func rankOutcome(outcome *protocol.Outcome) int {
 	switch {
-	case outcome.Transfer == 0 && slices.Equal(outcome.Codes, []protocol.Code{protocol.CodeUnrecovered}):
+	case isUnrecoveredOutcome(outcome):
 		return 0
 	case isUndecidedOutcome(outcome):
 		return 1

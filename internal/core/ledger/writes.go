@@ -105,7 +105,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		return reply
 	case *protocol.Outcome:
 		repeated := *reply
-		repeated.IsRepeated = true
+		repeated.IsRepeated = !l.recovery.isClosed || !isUnrecoveredOutcome(reply) // A merge may still replace that refusal.
 		return &repeated
 	}
 	target := l.findObject(command.Object)

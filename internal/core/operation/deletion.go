@@ -23,9 +23,6 @@ type Deletion struct {
 
 	command   *protocol.Delete // Nil until it is sent, and again once it has failed.
 	isApplied bool
-	// unrecoveredKey is the first request ID of the last run that a rebuilt group refused, or zero.
-	// The ledger of an awaited witness may yet show that it was applied, so the next run starts from it again.
-	unrecoveredKey protocol.RequestID
 }
 
 // IsSent reports whether the command may have reached the group.
@@ -45,9 +42,10 @@ func (d *Deletion) GetResult(cause error) error {
 
 func (d *Deletion) isKeyed() bool { return d.Key != protocol.RequestID{} }
 
-// discardCommand follows the recorded failure of the command.
-func (d *Deletion) discardCommand() {
-	if d.command = nil; d.isKeyed() {
+// discardCommand follows the recorded failure of the command. The ledger of an awaited witness
+// may yet replace a refusal with CodeUnrecovered, so the sequence passes one only once an open group has repeated it.
+func (d *Deletion) discardCommand(failure *protocol.Outcome) {
+	if d.command = nil; d.isKeyed() && (failure.Codes[0] != protocol.CodeUnrecovered || failure.IsRepeated) {
 		digest := sha256.Sum256(d.Key[:])
 		copy(d.Key[:], digest[:])
 	}
@@ -74,7 +72,6 @@ func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(err
 	case d.command != nil:
 		r.sendCommand()
 	default:
-		d.Key, d.unrecoveredKey = cmp.Or(d.unrecoveredKey, d.Key), protocol.RequestID{}
 		r.readRecord()
 	}
 	return func() {
@@ -133,10 +130,7 @@ func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
 		r.endRun(nil)
 		return
 	}
-	if code == protocol.CodeUnrecovered {
-		r.unrecoveredKey = cmp.Or(r.unrecoveredKey, r.Key)
-	}
-	if r.discardCommand(); !r.ownsCommand || outcome.IsRepeated && r.isKeyed() {
+	if r.discardCommand(outcome); !r.ownsCommand || outcome.IsRepeated && r.isKeyed() {
 		r.readRecord()
 	} else {
 		r.endRun(newWriteError(code, r.Precondition))
