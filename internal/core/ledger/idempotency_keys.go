@@ -16,7 +16,7 @@ func (l *Ledger) findEarlierVersions(command *protocol.PrepareStore) (versions [
 	for index := range command.Items {
 		key := command.Items[index].Key
 		// A pending key was not applied, however many keys the group has discarded since.
-		if key == (protocol.RequestID{}) || earlier.hasPendingKey(index, key) {
+		if key == (protocol.RequestID{}) || earlier.hasPendingKey(index, key) || l.isKeyUndecided(key) {
 			continue
 		}
 		switch reply := l.keys.findReply(protocol.WriteToken{Request: key, Since: command.Token.Since}).(type) {
@@ -30,6 +30,12 @@ func (l *Ledger) findEarlierVersions(command *protocol.PrepareStore) (versions [
 		}
 	}
 	return versions, nil
+}
+
+// isKeyUndecided reports whether a lost majority may have applied key.
+func (l *Ledger) isKeyUndecided(key protocol.RequestID) bool {
+	recorded := l.keys.byRequest[key]
+	return recorded != nil && isUndecidedOutcome(&recorded.Outcome)
 }
 
 // hasPendingKey reports whether the item at index of the transfer, which may be nil, is pending and has key.

@@ -70,3 +70,13 @@ func TestRepeatedKeyIsInvalid(t *testing.T) {
 		t.Error("a store with one key in two items is valid, expected code invalid")
 	}
 }
+
+func TestUndecidedKeyFailsOnlyItsOwnItem(t *testing.T) {
+	f := newFixture(t)
+	f.prepareStore(f.newKeyedStore(peerA, "a"))
+	f.beginGeneration()
+	f.openGroup()
+	prepared := f.applyCommand(writer, f.newKeyedStore(peerB, "a", "b"))
+	f.expectCodes(prepared, protocol.CodeOutcomeUnknown, protocol.CodeOK)
+	f.expectCodes(f.commitObjects(peerB, prepared.(*protocol.Prepared).Transfer, "a", "b"), protocol.CodeOutcomeUnknown, protocol.CodeOK)
+}

@@ -128,11 +128,11 @@ func newInvalidError(format string, arguments ...any) *protocol.Error {
 }
 
 // CheckStream returns an error unless the stream that receiver describes in query is that of a prepared transfer.
-// A leader that has not applied the transfer answers CodeNoMajority, so that the receiver repeats the query until its timeout.
+// The ledger must have applied that transfer's position, or every entry that was committed before the query.
 func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.GetPlacementHints) *protocol.Error {
 	id := query.ReceivedTransfer
 	if protocol.Position(id) > l.applied {
-		return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least that of transfer %d", l.route.Group, l.applied, id)
+		return protocol.NewError(protocol.CodeDenied, "the leader of group %d has applied position %d, expected at least that of transfer %d", l.route.Group, l.applied, id)
 	}
 	if len(query.StoreLabels) == 0 {
 		return nil

@@ -34,9 +34,12 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, restrictItems(entry.Caller.Role, command.Items), earlierVersions
 	for index, item := range opened.Items {
 		opened.Objects[index] = item.Object
-		if earlierVersions != nil && earlierVersions[index] != 0 {
+		switch {
+		case earlierVersions != nil && earlierVersions[index] != 0:
 			opened.Codes[index] = protocol.CodeAlreadyApplied
-		} else if item.Precondition.Condition != protocol.ConditionNone || l.recovery.isClosed {
+		case l.isKeyUndecided(item.Key):
+			opened.Codes[index] = protocol.CodeOutcomeUnknown
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.isClosed:
 			opened.Codes[index] = l.checkPrecondition(item.Object, l.findObject(item.Object), item.Precondition)
 		}
 	}

@@ -38,6 +38,8 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
+	case code == protocol.CodeOutcomeUnknown:
+		return protocol.NewError(code, "a write with the same token was in progress when the group lost its majority, and may have been applied: check the document, and use a new token")
 	case code == protocol.CodeUnrecovered:
 		return protocol.NewError(code, "the group is being rebuilt and cannot yet confirm the state of the name")
 	default:

@@ -170,7 +170,7 @@ func (s *store) handlePrepareError(err error) {
 func (s *store) handlePrepared(prepared *protocol.Prepared) {
 	refusals := &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}
 	for index, w := range s.writes {
-		if w.doubtingStore = nil; prepared.Codes[index] == protocol.CodeAlreadyApplied {
+		if w.doubtingStore = nil; prepared.Codes[index] == protocol.CodeAlreadyApplied || prepared.Codes[index] == protocol.CodeOutcomeUnknown {
 			w.recordResult(refusals, index)
 		}
 	}

@@ -113,7 +113,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 			l.checker.checkCopies(request, reply)
 		}
 	case *protocol.GetPlacementHints:
-		reply(selectReply(l.placer.getHints(), cmp.Or(l.supervisor.recordTransferReport(request.ReceivedTransfer), l.leader.GetLedger().CheckStream(caller.ID, request))))
+		l.checkStream(caller.ID, request, reply)
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:

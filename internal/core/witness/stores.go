@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -181,4 +182,16 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	}
 	search.Offer.IsAssigned = isLarge && search.ChoiceCount == 1
 	return search, 0
+}
+
+// checkStream replies with the placement hints, unless query describes a stream that the group has not prepared or has ended.
+func (l *leadership) checkStream(receiver protocol.PeerID, query *protocol.GetPlacementHints, reply replyFunc) {
+	evaluate := func() protocol.Message {
+		return selectReply(l.placer.getHints(), cmp.Or(l.supervisor.recordTransferReport(query.ReceivedTransfer), l.leader.GetLedger().CheckStream(receiver, query)))
+	}
+	if protocol.Position(query.ReceivedTransfer) > l.leader.GetLedger().GetApplied() {
+		l.reader.answerConfirmed(reply, evaluate) // A new or deposed leader may lack a prepared transfer.
+	} else {
+		reply(evaluate())
+	}
 }

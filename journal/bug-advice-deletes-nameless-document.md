@@ -1,0 +1,7 @@
+# The advice for a nameless record deleted an intact document
+
+- **Found by:** An independent tester of [the fix for incomplete listings](bug-listing-omits-nameless.md), on real processes.
+- **Symptom:** After `recover-group --accept-stale --accept-loss`, a healthy holder returned, and every listing failed. The changelog advised `rm --object-id`, which deleted the only copy.
+- **Cause:** The leader adopts the copies of a returning peer, but has no sealing key for their names. The error message named `recover-group` first, whereas two documents named only the delete.
+- **Fix:** They advise `recover-group`. The refusal stays: no peer may read a name, and a listing without it would be wrong.
+- **Test:** None for the wording. `TestListingsAreIncompleteWhileARecordHasNoName` covers the refusal.
