@@ -66,7 +66,7 @@ type Location struct {
 	// The following fields are hints in the reply to Locate. A witness that lacks a leader names no holder.
 	IsHolderAbsent bool
 	LacksLeader    bool
-	// RoutePosition is that of the route with which a holder began to confirm the Location, or zero if it is unknown.
+	// RoutePosition is that of the route with which a holder confirmed the Location, or zero if it is unknown.
 	RoutePosition Position
 }
 

@@ -335,7 +335,7 @@ func (o *oracle) checkStream(h *host, outgoing holder.OutgoingStream) {
 // checkServedCopy checks that a copy was current at some time since its read request arrived.
 func (o *oracle) checkServedCopy(h *host, ref protocol.CopyRef, arrivedAt time.Duration) {
 	key, object := getCopyKey(ref), o.objects[ref.Object]
-	if isCurrent := object != nil && object.exists && object.getCopyKey() == key; !isCurrent && o.replacedAt[key] < arrivedAt && !h.isUninformed() {
+	if isCurrent := object != nil && object.exists && object.getCopyKey() == key; !isCurrent && o.replacedAt[key] < arrivedAt && !o.hasForked && !h.isUninformed() {
 		o.cluster.failRun("I4: peer %s serves %+v, which was not current when the request arrived at %s or later", h, ref, arrivedAt)
 	}
 }

@@ -337,3 +337,37 @@ func TestRestoredFollowerReportsAKnownRouteAsAConflict(t *testing.T) {
 		}
 	})
 }
+
+// Most peers are on the side of the restored witnesses, which therefore count as connected.
+func TestClientThatKnowsANewerRouteBelievesNoRestoredWitness(t *testing.T) {
+	t.Parallel()
+	for name, entryCount := range map[string]int{"before the route's position": 0, "beyond it": 20} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, restoreShape, func(c *cluster) {
+				c.setRotationPaused(true)
+				c.assertResult(c.storeFirstObject(), resultOK)
+				c.RunFor(5 * time.Second)
+				var backups []hostBackup
+				for _, h := range c.hosts {
+					backups = append(backups, hostBackup{h, h.disk.takeImage(), h.table.Encode()})
+				}
+				former := c.listWitnesses()[0]
+				former.setState(protocol.PeerDanger)
+				c.waitForCondition(time.Minute, "the former witness is empty", former.node.IsEmpty)
+				c.assertResult(c.storeFirstObject(), resultOK)
+				c.oracle.hasForked = true
+				for _, h := range c.hosts {
+					h.cutPower()
+				}
+				c.RunFor(time.Minute)
+				c.restoreWitnesses(backups)
+				c.RunFor(time.Minute)
+				for range entryCount {
+					c.proposeEntry(c.listHosts(isLeader)[0])
+				}
+				c.assertResult(c.readFirstObject(), resultRefused)
+				c.assertResult(c.storeFirstObject(), resultRefused)
+			})
+		})
+	}
+}

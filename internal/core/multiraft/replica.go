@@ -180,7 +180,15 @@ func (r *Replica) IsOutdated() bool {
 // isOutdatedLeader reports whether the replica leads although its log lacks the configuration change of a known route.
 // It has then been deposed, or its whole majority was restored from backups.
 func (r *Replica) isOutdatedLeader() bool {
-	known := r.host.table.GetRoute(r.group).Position
+	return r.leadsWithoutRoute(r.host.table.GetRoute(r.group).Position)
+}
+
+// ContradictsRoute reports whether a route at known would show the replica to be forked or an outdated leader.
+func (r *Replica) ContradictsRoute(known protocol.Position) bool {
+	return r.hasSkippedRoute(known) || r.leadsWithoutRoute(known)
+}
+
+func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
 	if r.leadership == nil || known <= r.getRoute().Position {
 		return false
 	}
@@ -190,8 +198,9 @@ func (r *Replica) isOutdatedLeader() bool {
 
 // isForked reports whether the replica has applied another entry at the position of a known route.
 // Its log then contradicts that of other witnesses, so it counts as disqualified.
-func (r *Replica) isForked() bool {
-	known := r.host.table.GetRoute(r.group).Position
+func (r *Replica) isForked() bool { return r.hasSkippedRoute(r.host.table.GetRoute(r.group).Position) }
+
+func (r *Replica) hasSkippedRoute(known protocol.Position) bool {
 	return r.ledger != nil && known > r.getRoute().Position && known <= r.ledger.GetApplied()
 }
 

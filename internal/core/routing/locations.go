@@ -12,7 +12,7 @@ func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Locati
 		return protocol.NewError(protocol.CodeNotWitness, "no recent comparison of views shows the generation of group %d", group)
 	}
 	r.mergeContacts(location.Contacts)
-	if location.IsIsolated && location.RoutePosition != 0 {
+	if location.RoutePosition != 0 {
 		return r.checkRoute(group, location.RoutePosition, location.Generation)
 	}
 	return r.checkGeneration(group, location.Generation)
@@ -23,7 +23,7 @@ func (r *Router) NeedsComparison(group protocol.GroupID, location protocol.Locat
 	return !r.viewer.isViewFresh(r.viewer.getRequiredStart(group, location.IsIsolated, requestedAt))
 }
 
-// checkRoute is checkGeneration for an isolated answer, whose witnesses had reached position. It also returns an error if a later route is known.
+// checkRoute is checkGeneration for an answer whose witnesses had reached position. It also returns an error if a later route is known.
 func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, generation protocol.Generation) error {
 	newest := r.table.GetRoute(group).Position
 	if r.viewer != nil {

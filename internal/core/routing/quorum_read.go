@@ -100,6 +100,8 @@ func (q *quorumRead) finishRead(location protocol.Location, err error) {
 		q.fallbackTimer.Stop()
 		if location.IsIsolated {
 			location.RoutePosition = q.routePosition
+		} else { // The confirmation has told it of each route that was committed before.
+			location.RoutePosition = q.router.table.GetRoute(q.group).Position
 		}
 		done(location, err)
 	}

@@ -21,7 +21,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		request.Reply(response)
 	}
 	caller, isForwarded := request.Caller, message.Origin != protocol.Caller{}
-	if replica == nil || !replica.IsActive() || replica.IsOutdated() {
+	if replica == nil || !replica.IsActive() || replica.IsOutdated() || replica.ContradictsRoute(message.KnownRoute) {
 		reply(protocol.NewError(protocol.CodeNotWitness, "peer %s has no active replica of group %d", s.reactor.Self, message.Group))
 		return
 	}
