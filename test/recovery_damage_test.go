@@ -161,6 +161,18 @@ func TestUnrecordedCopyThatReturnsAfterRecoveryIsKept(t *testing.T) {
 	cluster.WaitForSingleCopies(0, destroyed...)
 }
 
+func TestKeptCopyIsSavedAfterItsHandoff(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	holder := recoverWithUnmountedHolder(t, cluster, cluster.GetWitnesses(0))
+	expectOrphanedCopy(t, cluster, holder, documents["papers/0"])
+	listed := testassert.RequireValue(cluster.Admin.ListKeptCopies(t.Context(), 0))[0]
+	waitForExitCode(t, cluster, 0, "danger", "--wait", "--data-dir", holder.DataDirectory)
+	if name, err := cluster.Admin.SaveKeptCopy(t.Context(), listed, filepath.Join(t.TempDir(), "saved")); err != nil || name != "papers/0" {
+		t.Fatalf("saved the name %q with error %v, expected papers/0", name, err)
+	}
+}
+
 func TestRecoverGroupKeepsTheLastReadableVersion(t *testing.T) {
 	t.Parallel()
 	cluster, documents := startPausedGroup(t, 1)

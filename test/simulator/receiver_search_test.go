@@ -70,17 +70,23 @@ func TestSearchesAmongFullPeersStayWithinTheirBudget(t *testing.T) {
 func TestSlowUploadsBlockNeitherRotationNorEvacuation(t *testing.T) {
 	t.Parallel()
 	runScript(t, minimalShape, func(c *cluster) {
+		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
+		cl, item := c.clients[0], protocol.StoreItem{Object: protocol.ObjectID{15: 0xff}, Name: []byte("name"), Size: 1 << 20}
+		uploadCounts, requestCount := map[protocol.PeerID]int{}, 0
 		for _, receiver := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) }) {
-			for index := range 100 {
-				transfer := protocol.TransferID(1000 + index)
-				header := protocol.StreamHeader{
-					Transfer: transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{{Object: c.objects[0], Transfer: transfer, Size: 1 << 20}},
-				}
-				c.openStream(c.clients[0].process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {}).SetRate(2000)
+			for ; uploadCounts[receiver.record.ID] < 100; requestCount++ {
+				token := protocol.WriteToken{Request: protocol.RequestID{1, byte(requestCount), byte(requestCount >> 8)}}
+				prepared, err := requestGroup[*protocol.Prepared](c, cl, &protocol.PrepareStore{Token: token, Items: []protocol.StoreItem{item}})
+				c.assertNoError(err)
+				uploadCounts[prepared.Receiver]++
+				label := protocol.Label{Object: item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: item.Size}
+				header := protocol.StreamHeader{Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
+				c.openStream(cl.process, prepared.Receiver, header, func(int) bool { return true }, func(protocol.Message, error) {}).SetRate(2000)
 			}
 		}
-		c.RunFor(time.Second)
+		c.waitForCondition(10*time.Second, "every upload runs", func() bool { return len(c.links.flows) >= requestCount })
+		c.setRotationPaused(false)
 		c.waitForRotation()
 		c.evacuateHolder(5 * time.Second)
 		c.assertTrue(len(c.links.flows) >= 100, "%d uploads run, expected at least 100", len(c.links.flows))

@@ -98,3 +98,27 @@ func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
 		})
 	})
 }
+
+func TestKeptCopyOfARevokedHolderIsReplacedByItsPredecessor(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		sender.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		sender.setState(protocol.PeerDanger)
+		receiver := c.waitForStep(stepCommitSent)
+		sender.setState(protocol.PeerActive)
+		removeCut := c.isolateHosts(sender)
+		c.RunFor(5 * time.Second)
+		receiver.destroyHost()
+		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{receiver.record.ID}})
+		c.RunFor(5 * time.Second)
+		removeCut()
+		c.waitForCondition(2*time.Minute, "another peer holds the kept version", func() bool {
+			return c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder() != receiver.record.ID
+		})
+	})
+}

@@ -153,3 +153,14 @@ func (l *Ledger) LocateKeptVersion(id protocol.ObjectID, version protocol.Versio
 	}
 	return &protocol.Location{Holder: kept.Record.GetHolder(), Copy: kept.Record.Label.GetRef()}, nil
 }
+
+// FindListedCopy is FindRecordedCopy for one version, which may also be a kept one.
+func (l *Ledger) FindListedCopy(id protocol.ObjectID, version protocol.Version) (listed protocol.CopyRef, holder protocol.PeerID) {
+	if listed, holder = l.FindRecordedCopy(id); listed.Version == version {
+		return listed, holder
+	}
+	if kept := findVersion(l.recovery.kept[id], version); kept != nil && kept.Verdict != protocol.VerdictObsolete {
+		return kept.Record.Label.GetRef(), kept.Record.GetHolder()
+	}
+	return protocol.CopyRef{}, 0
+}

@@ -13,7 +13,7 @@ func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []pro
 		if statuses[index] != protocol.CopyStatusObsolete {
 			continue
 		}
-		if recorded, holder := c.leader.GetLedger().FindRecordedCopy(ref.Object); holder != 0 && recorded.Version == ref.Version && c.table.IsRevoked(holder) {
+		if recorded, holder := c.leader.GetLedger().FindListedCopy(ref.Object, ref.Version); holder != 0 && c.table.IsRevoked(holder) {
 			statuses[index] = protocol.CopyStatusSpare
 			lost[holder] = append(lost[holder], recorded)
 		}

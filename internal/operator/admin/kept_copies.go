@@ -13,6 +13,9 @@ import (
 	"custody/internal/protocol"
 )
 
+// maxSaveAttemptCount bounds the handoffs that SaveKeptCopy follows.
+const maxSaveAttemptCount = 8
+
 // RecordedCopy describes a current or a kept copy.
 type RecordedCopy struct {
 	ID         string          `json:"id"`   // The object ID, a dot and the version.
@@ -76,11 +79,21 @@ func (a *Admin) SaveKeptCopy(ctx context.Context, kept RecordedCopy, path string
 		return "", err
 	}
 	defer reader.Close()
-	err = fsutil.ReplaceFile(path, 0o600, func(file io.Writer) (err error) {
-		name, err = reader.CopyKeptVersion(ctx, kept.ref.Object, kept.ref.Version, kept.Holder, file)
-		return err
-	})
-	return name, err
+	for attemptCount := 1; ; attemptCount++ {
+		err = fsutil.ReplaceFile(path, 0o600, func(file io.Writer) (err error) {
+			name, err = reader.CopyKeptVersion(ctx, kept.ref.Object, kept.ref.Version, kept.Holder, file)
+			return err
+		})
+		if err == nil || attemptCount == maxSaveAttemptCount {
+			return name, err
+		}
+		query := &protocol.ConfirmRead{Object: kept.ref.Object, KeptVersion: kept.ref.Version}
+		location, locationErr := callGroup[*protocol.Location](ctx, a, kept.ref.Object.GetGroup(a.GetArchive().GroupCount), query)
+		if locationErr != nil || location.Copy == kept.ref {
+			return "", err
+		}
+		kept.Holder, kept.ref = location.Holder, location.Copy
+	}
 }
 
 // DiscardKeptCopies makes kept copies of a group obsolete, so that their holders wipe them.
