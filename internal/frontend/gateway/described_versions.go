@@ -55,9 +55,9 @@ func (t *descriptionTable) recordPlaceholder(record *client.Record) {
 	}
 }
 
-// hadPlaceholder reports whether a caller may have cached a placeholder for this version.
-func (t *descriptionTable) hadPlaceholder(info *client.Info) bool {
-	return t.hasDescription(description{etag: getPlaceholderETag(info)})
+// hasPlaceholder reports whether etag has been published as a placeholder, so that a caller may have cached it.
+func (t *descriptionTable) hasPlaceholder(etag string) bool {
+	return t.hasDescription(description{etag: etag})
 }
 
 func (t *descriptionTable) addDescription(described description) {

@@ -7,11 +7,11 @@ import (
 	"custody/client"
 )
 
-// rclone deletes an object right after a HeadObject if it seems corrupt after a store, or older than the destination of a move.
+// rclone deletes an object after a HeadObject if it seems corrupt after a store, or older than the destination of a move.
 // A placeholder for the object, or for the source of its copy, falsifies that comparison. The gateway therefore refuses the delete.
 
 const (
-	// falseComparisonLifetime exceeds the time from the HeadObject's response until the last attempt of the delete.
+	// falseComparisonLifetime is how long a comparison counts even if the caller gets the true values, which may go to another of its threads.
 	falseComparisonLifetime = 2 * time.Minute
 	// comparisonGenerationSize is the least number of recent entries that a falseComparisonTable retains.
 	comparisonGenerationSize = 1 << 15
@@ -29,8 +29,9 @@ type comparedObject struct {
 }
 
 type falseComparison struct {
-	version    client.Version
-	comparedAt time.Time // Zero between a copy and its HeadObject.
+	version     client.Version
+	comparedAt  time.Time // Zero between a copy and its HeadObject.
+	isCorrected bool      // The caller has got true values since. Until then it may defer its delete for any time.
 }
 
 // recordStore takes the result of the call's store.
@@ -57,7 +58,23 @@ func (t *falseComparisonTable) recordLookup(caller callerID, record *client.Reco
 	defer t.mutex.Unlock()
 	object := comparedObject{caller, record.Name}
 	if known, _ := t.comparisons.findValue(object); record.Damage != client.CodeOK || known == (falseComparison{version: record.Version}) {
-		t.comparisons.setValue(object, falseComparison{record.Version, time.Now()}, comparisonGenerationSize)
+		t.comparisons.setValue(object, falseComparison{version: record.Version, comparedAt: time.Now()}, comparisonGenerationSize)
+	} else {
+		t.correctComparison(object)
+	}
+}
+
+// recordTrueEntry takes a name that caller has listed without a placeholder.
+func (t *falseComparisonTable) recordTrueEntry(caller callerID, name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.correctComparison(comparedObject{caller, name})
+}
+
+func (t *falseComparisonTable) correctComparison(object comparedObject) {
+	if known, _ := t.comparisons.findValue(object); !known.comparedAt.IsZero() && !known.isCorrected {
+		known.isCorrected = true
+		t.comparisons.setValue(object, known, comparisonGenerationSize)
 	}
 }
 
@@ -66,5 +83,5 @@ func (t *falseComparisonTable) isMisled(caller callerID, name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	known, _ := t.comparisons.findValue(comparedObject{caller, name})
-	return time.Since(known.comparedAt) <= falseComparisonLifetime
+	return !known.comparedAt.IsZero() && (!known.isCorrected || time.Since(known.comparedAt) <= falseComparisonLifetime)
 }

@@ -57,6 +57,9 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			continue
 		}
 		b.descriptions.recordDescription(description{current.caller, joinName(bucket, entry.Key), entry.ETag}, time.UnixMilli(entry.ModifiedAt))
+		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
+			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
+		}
 		result.Add(&gofakes3.Content{
 			Key: entry.Key, ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: gofakes3.StorageStandard,
 			LastModified: gofakes3.NewContentTime(time.UnixMilli(entry.ModifiedAt)),

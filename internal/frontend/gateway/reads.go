@@ -30,7 +30,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		b.falseComparisons.recordLookup(current.caller, &record)
 		b.descriptions.recordPlaceholder(&record)
 	} else {
-		current.hasPlaceholderSource = b.descriptions.hadPlaceholder(&record.Info)
+		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)

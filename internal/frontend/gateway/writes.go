@@ -106,7 +106,7 @@ func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes
 	current := getCall(ctx)
 	if b.falseComparisons.isMisled(current.caller, joinName(bucket, key)) {
 		return gofakes3.ObjectDeleteResult{}, current.convertError(gofakes3.ErrorMessagef(errOperationAborted,
-			"this client may have compared the placeholder of an unreadable document in the last %s: use \"custody rm\" to delete it", falseComparisonLifetime))
+			"this client may have compared the placeholder of an unreadable document: look it up again when it has been readable for %s, or use \"custody rm\"", falseComparisonLifetime))
 	}
 	err := b.client.Delete(ctx, joinName(bucket, key), client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true})
 	failure := current.convertError(err)
