@@ -45,6 +45,26 @@ func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
 	})
 }
 
+func TestDeposedLeaderOrdersNoWipeOfTheLastIntactCopy(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, _ := c.handOffWithoutWipe()
+		leader, _ := c.getRoles()
+		leader.process.Pause()
+		removeCut := c.isolateHosts(leader, sender)
+		c.RunFor(10 * time.Second)
+		c.corruptFirstObject()
+		sender.startPeer()
+		c.RunFor(time.Second)
+		leader.process.Resume()
+		c.RunFor(10 * time.Second)
+		c.assertTrue(len(sender.disk.copies) > 0, "the sender has wiped the last intact copy")
+		removeCut()
+		c.waitUntilEmpty(sender)
+		c.assertFirstObjectIs(1)
+	})
+}
+
 func TestSpareCopyIsRescuedInAnArchiveOfTheMinimumSize(t *testing.T) {
 	t.Parallel()
 	runScript(t, minimalShape, func(c *cluster) {

@@ -34,6 +34,7 @@ type Leader struct {
 	proposals      map[uint64]*proposal
 	proposalsByKey map[proposalKey]*proposal
 	lastProposal   uint64
+	lastApplied    uint64 // The last proposal of this term that has been applied.
 	reads          readQueue
 
 	followers          map[protocol.ReplicaID]*followerState
@@ -158,6 +159,9 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 }
 
 func (l *Leader) handleApplied(applied appliedEntry, previous protocol.Route) {
+	if l.proposals[applied.proposal] != nil {
+		l.lastApplied = applied.proposal
+	}
 	l.finishProposal(applied.proposal, applied.reply)
 	if applied.change != nil {
 		l.releaseRemovedMembers(previous)

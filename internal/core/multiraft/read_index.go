@@ -44,6 +44,15 @@ func (l *Leader) ConfirmRead(done func(*protocol.Error)) {
 	l.replica.host.markDirty(l.replica)
 }
 
+// ReadMark is an instant in a leader's term.
+type ReadMark struct{ lastProposal uint64 }
+
+// GetReadMark returns the current instant.
+func (l *Leader) GetReadMark() ReadMark { return ReadMark{l.lastProposal} }
+
+// IsConfirmedSince reports whether a proposal after mark has been applied. That proves what a ConfirmRead at mark would have.
+func (l *Leader) IsConfirmedSince(mark ReadMark) bool { return l.lastApplied > mark.lastProposal }
+
 func (l *Leader) startReadRound() {
 	queue := &l.reads
 	// A replica that has just stepped down would forward the ReadIndex request to its successor.

@@ -3,6 +3,7 @@ package witness
 import (
 	"slices"
 
+	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -16,6 +17,7 @@ const maxWaitingCheckCount = 256
 type waitingCheck struct {
 	request   *protocol.CheckCopies
 	reply     replyFunc
+	arrivedAt multiraft.ReadMark
 	expiresAt reactor.Instant // Noticed at the next tick.
 }
 
@@ -26,14 +28,31 @@ type copyChecker struct {
 }
 
 func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc) {
+	check := waitingCheck{request, reply, c.leader.GetReadMark(), c.reactor.GetNow() + timing.TickInterval}
 	switch {
 	case len(request.Copies) > protocol.MaxCopyRefCount:
 		reply(protocol.NewError(protocol.CodeInvalid, "check names %d copies, expected at most %d", len(request.Copies), protocol.MaxCopyRefCount))
 	case c.leader.GetLedger().IsPending(request.AwaitedTransfer) && len(c.checks) < maxWaitingCheckCount:
-		c.checks = append(c.checks, waitingCheck{request, reply, c.reactor.GetNow() + timing.TickInterval})
+		c.checks = append(c.checks, check)
 	default:
-		reply(c.getCopyStatuses(request.Copies))
+		c.answerCheck(check)
 	}
+}
+
+// answerCheck orders no wipe without a majority's confirmation. A stale ledger may lack the damage that makes a copy the last intact one.
+func (c *copyChecker) answerCheck(check waitingCheck) {
+	statuses := c.getCopyStatuses(check.request.Copies)
+	if c.leader.IsConfirmedSince(check.arrivedAt) || !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
+		check.reply(statuses)
+		return
+	}
+	c.leader.ConfirmRead(func(err *protocol.Error) {
+		if err != nil {
+			check.reply(err)
+		} else {
+			check.reply(c.getCopyStatuses(check.request.Copies))
+		}
+	})
 }
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
@@ -56,7 +75,7 @@ func (c *copyChecker) finishChecks() {
 		if c.leader.GetLedger().IsPending(check.request.AwaitedTransfer) && c.reactor.GetNow() < check.expiresAt {
 			return false
 		}
-		check.reply(c.getCopyStatuses(check.request.Copies))
+		c.answerCheck(check)
 		return true
 	})
 }
