@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"path/filepath"
 	"slices"
@@ -127,10 +126,7 @@ func (r *rawCaller) sendRequest(peer *testcluster.Peer, path requestPath, reques
 	case groupPath:
 		testcluster.WaitUntil(r.t, "the group has a leader", func(context.Context) error {
 			reply, err = r.callPeer(peer, &protocol.GroupRequest{Body: protocol.Operation{Message: request}})
-			// CodeNoMajority is also a leader's answer about a transfer beyond its log.
-			query, isQuery := request.(*protocol.GetPlacementHints)
-			isBeyondLog := isQuery && query.ReceivedTransfer == math.MaxUint64
-			if code := getReplyCode(reply); code == protocol.CodeNoMajority && !isBeyondLog || code == protocol.CodeNotWitness {
+			if code := getReplyCode(reply); code == protocol.CodeNoMajority || code == protocol.CodeNotWitness {
 				return reply.(error)
 			}
 			return nil
