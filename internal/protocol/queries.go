@@ -115,7 +115,7 @@ type CheckCopies struct {
 // CopyStatus is the status of one copy in a committed state of the ledger.
 type CopyStatus uint8
 
-// The copy statuses. Only CopyStatusObsolete permits a wipe; it is final within its generation, so it needs no ReadIndex round.
+// The copy statuses. Only CopyStatusObsolete permits a wipe; such a copy never becomes current within its generation.
 const (
 	CopyStatusUnknown  CopyStatus = iota // The state has not reached the transfer, or recovery has not decided.
 	CopyStatusPending                    // The transfer that created the copy may still commit.

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +47,24 @@ func TestStoreThatIsSuspendedBeyondItsDeadlineLearnsItsOutcome(t *testing.T) {
 		removeCut()
 		process.Resume()
 		c.assertResult(awaitResult(), resultOK)
+	})
+}
+
+func TestStoreThatStartsAtItsDeadlineBlamesNoReceiver(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		cl, isDone := c.clients[0], false
+		item := protocol.StoreItem{Object: c.objects[0], Name: protocol.SealedName{}.AppendSegment(c.objects[0][:]), Size: smallObjectSize}
+		write := clientcore.NewWrite(item, &bytes.Reader{}, func() { isDone = true })
+		c.addCut(func(from, to protocol.PeerID) bool { return from == cl.process.Caller.ID && !c.isWitness(c.hostsByID[to], 0) })
+		deliverHeld := c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == nil })
+		cl.process.Run(func() { cl.operations.SubmitWrite(write) })
+		c.RunFor(operationTimeout - 3*time.Second)
+		c.passMessages()
+		deliverHeld()
+		c.waitForCondition(time.Minute, "the store has ended", func() bool { return isDone })
+		_, err := write.GetResult()
+		c.assertTrue(err != nil && strings.Contains(err.Error(), "no progress for its timeout"), "the store ended with %v, expected its timeout", err)
 	})
 }
 

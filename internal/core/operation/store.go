@@ -62,6 +62,8 @@ type store struct {
 	upload       Upload                // Nil unless a stream is running.
 	streamErr    error                 // Of the latest stream that failed.
 	failureCount int                   // Of streams.
+	// hasStartedLate means that the latest stream began too close to the deadline for a stall to tell anything about its receiver.
+	hasStartedLate bool
 }
 
 // startStore runs onStream before each stream. The store outlives abandoned writes for as long as the result of a stream is open.
@@ -237,6 +239,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 			}
 		})
 	})
+	s.hasStartedLate = s.retrier.getRemaining() < min(probeTimeouts.Min, s.client.writeTimeout/2)
 	m = s.client.startMonitor(prepared.Receiver, s.upload, s.failureCount, s.retrier.getRemaining())
 	m.onBlocked = func() { s.leaveHungReceiver(m) }
 }
@@ -274,7 +277,8 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 		s.maxWriteCount = (len(s.writes) + 1) / 2
 	}
 	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
-	if s.retrier.getRemaining() < -s.getResolutionTimeout() {
+	isCutShort := s.hasStartedLate && s.retrier.isExpired() && protocol.GetCode(cause) == protocol.CodeUnreachable
+	if isCutShort || s.retrier.getRemaining() < -s.getResolutionTimeout() {
 		s.streamErr = ClassifyError(protocol.CodeUnreachable, cause, "the store made no progress for its timeout of %s", s.client.writeTimeout)
 	}
 	s.recordFailure(s.streamErr)

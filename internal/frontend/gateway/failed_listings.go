@@ -45,7 +45,7 @@ type failedLookup struct{ failedAt, usedAt time.Time }
 type failedListingTable struct {
 	mutex       sync.Mutex
 	failures    map[lookup]failedLookup
-	succeededAt map[lookup]time.Time // Only while there are failures.
+	succeededAt recentMap[lookup, time.Time] // Only while there are failures.
 }
 
 // recordLookup follows each call. Only a listing knows whether it is complete, so ListBucket records its own success.
@@ -57,7 +57,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames})
 	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
 		t.recordFailure(object)
-	case current.operation == headObject && isAnswered:
+	case current.operation == headObject && isAnswered && t.isBlind(object.caller, object.prefix): // Others would only displace listings.
 		t.recordSuccess(object)
 	}
 }
@@ -81,10 +81,7 @@ func (t *failedListingTable) recordSuccess(success lookup) {
 	if delete(t.failures, success); len(t.failures) == 0 {
 		return
 	}
-	if t.succeededAt == nil || len(t.succeededAt) >= maxLaterLookupCount {
-		t.succeededAt = map[lookup]time.Time{}
-	}
-	t.succeededAt[success] = time.Now()
+	t.succeededAt.setValue(success, time.Now(), maxLaterLookupCount)
 }
 
 // isBlind reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
@@ -106,8 +103,9 @@ func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool
 func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {
 	for size := range len(name) + 1 {
 		for _, depth := range []scopeDepth{allNames, directoryNames, exactName} {
-			if success := (lookup{caller, name[:size], depth}); success.coversName(caller, name) && t.succeededAt[success].After(latest) {
-				latest = t.succeededAt[success]
+			success := lookup{caller, name[:size], depth}
+			if succeededAt, _ := t.succeededAt.findValue(success); success.coversName(caller, name) && succeededAt.After(latest) {
+				latest = succeededAt
 			}
 		}
 	}
@@ -120,6 +118,6 @@ func (t *failedListingTable) expireFailures(isFull bool) {
 		return (isFull || failure == lookup{}) && time.Since(times.usedAt) > failedListingIdleTimeout
 	})
 	if len(t.failures) == 0 {
-		t.succeededAt = nil
+		t.succeededAt = recentMap[lookup, time.Time]{}
 	}
 }

@@ -91,3 +91,19 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterLookupsDisplaceNoSuccessfulListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table failedListingTable
+		rclone := callerID{userAgent: "rclone/v1"}
+		table.recordFailure(lookup{rclone, "b/", allNames})
+		time.Sleep(time.Second)
+		table.recordSuccess(lookup{rclone, "b/", directoryNames})
+		for index := range 2 * maxLaterLookupCount {
+			table.recordLookup(&call{caller: rclone, operation: headObject, bucket: "b", key: strconv.Itoa(index)}, http.StatusOK)
+		}
+		if table.isBlind(rclone, "b/key") {
+			t.Error("a name in the listed directory is guarded again")
+		}
+	})
+}
