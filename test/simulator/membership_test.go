@@ -1,14 +1,12 @@
 package simulator
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
-	"custody/test/testassert"
 )
 
 // countWorkRequests counts the offers and the probes for a replica that are sent from now on to the peers that isCounted selects.
@@ -155,21 +153,45 @@ func TestMostPeersAreOutboundOnlyAndLoseARelay(t *testing.T) {
 	})
 }
 
-func TestKnownIssueMajorityStaysInOneFailureDomain(t *testing.T) {
+func (h *host) setDomain(domain string) {
+	h.record.Domain = domain
+	h.process.Run(func() { h.node.Gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Domain = domain }) })
+}
+
+func TestMajorityLeavesOneFailureDomain(t *testing.T) {
 	t.Parallel()
-	size := spareShape
-	size.witnessCount = 3
-	var violation error
-	runScript(t, size, func(c *cluster) {
-		const sharedDomain = "shared"
-		_, followers := c.getRoles()
-		for _, h := range followers {
-			h.process.Run(func() { h.node.Gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.Domain = sharedDomain }) })
+	domains := []string{"north", "south", "west"}
+	for _, witnessCount := range []int{3, 5} {
+		size := spareShape
+		size.witnessCount = witnessCount
+		runScript(t, size, func(c *cluster) {
+			for _, h := range c.listWitnesses() {
+				h.setDomain(domains[0])
+			}
+			for index, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) }) {
+				h.setDomain(domains[index%len(domains)])
+			}
+			c.waitForCondition(3*time.Minute, "no domain has a majority of the witnesses", func() bool {
+				return c.checkGroups() == nil && !slices.ContainsFunc(domains, func(domain string) bool {
+					return len(c.listHosts(func(h *host) bool { return h.record.Domain == domain && c.isWitness(h, 0) })) > witnessCount/2
+				})
+			})
+			c.assertStableRoute()
+		})
+	}
+}
+
+func (c *cluster) assertStableRoute() {
+	position := c.oracle.groups[0].route.Position
+	c.assertTrue(!c.RunUntil(2*time.Minute, func() bool { return c.oracle.groups[0].route.Position != position }), "group 0 still changes its members")
+}
+
+func TestMajorityStaysInOneOfTwoFailureDomains(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		for index, h := range append(c.listWitnesses(), c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })...) {
+			h.setDomain([]string{"north", "south"}[index%2])
 		}
-		c.RunFor(5 * time.Minute)
-		if c.isWitness(followers[0], 0) && c.isWitness(followers[1], 0) {
-			violation = errors.New("2 of 3 witnesses share a failure domain after 5 minutes, although other domains have spare peers")
-		}
+		c.assertStableRoute()
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }

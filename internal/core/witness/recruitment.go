@@ -15,24 +15,30 @@ const (
 	recruitmentBackoff   = time.Second
 	// minNonWitnessCount reachable peers must stay outside a group, or its objects could not rotate.
 	minNonWitnessCount = 2
-	// sharedDomainPenalty outweighs any difference in replica counts.
-	sharedDomainPenalty = 1 << 20
-	// stalledPenalty outweighs a shared domain.
-	stalledPenalty = 2 * sharedDomainPenalty
+	// sharedDomainPenalty applies for each member in a candidate's failure domain, and outweighs any difference in replica counts.
+	sharedDomainPenalty = 1 << 18
+	// stalledPenalty outweighs a domain that is shared with every member.
+	stalledPenalty = 32 * sharedDomainPenalty
+	// maxShareFactor times its share of replicas excludes a peer from spreadDomains, so that a small domain does not get every group.
+	maxShareFactor = 2
 )
 
-// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner or outdated peer first, then a distinct failure domain, then few replicas.
+// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner or outdated peer first, then few members in its failure domain, then few replicas.
 func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
 	if slices.Contains(r.stalledPeers, peer) || r.outdatedPeers[peer] {
 		return stalledPenalty + replicaCount
 	}
 	candidate, _ := r.table.GetPeer(peer)
+	return r.countDomainMembers(candidate.Domain, replaced)*sharedDomainPenalty + replicaCount
+}
+
+func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (count int) {
 	for _, member := range r.leader.GetRoute().Members {
-		if record, _ := r.table.GetPeer(member.Peer); member != replaced && record.Domain == candidate.Domain {
-			return sharedDomainPenalty + replicaCount
+		if record, _ := r.table.GetPeer(member.Peer); member != excluded && record.Domain == domain {
+			count++
 		}
 	}
-	return replicaCount
+	return count
 }
 
 func (r *repairer) chooseCandidates(replaced protocol.Member) []protocol.PeerID {
@@ -156,12 +162,12 @@ func (r *repairer) failRecruitment() {
 	r.nextStepTime = r.reactor.GetNow() + r.reactor.AddJitter(recruitmentBackoff)
 }
 
-// isBetterCandidate reports whether moving a member's replica to a candidate with the given penalty evens out the load.
+// isBetterCandidate reports whether moving a member's replica to a candidate with the given penalty gains minPenaltyGain.
 func (r *repairer) isBetterCandidate(penalty int, member protocol.Member) bool {
-	return penalty+2 <= r.getReplicaPenalty(member.Peer, r.table.GetReplicaCount(member.Peer), member)
+	return penalty+r.minPenaltyGain <= r.getReplicaPenalty(member.Peer, r.table.GetReplicaCount(member.Peer), member)
 }
 
-// balanceReplicas moves one replica away from a follower that has more than its share, rounded up.
+// balanceReplicas moves one replica out of a failure domain that has the group's majority, or else away from a follower that has more than its share, rounded up.
 func (r *repairer) balanceReplicas() {
 	r.overloaded = 0
 	table, members := r.table, r.leader.GetRoute().Members
@@ -171,6 +177,9 @@ func (r *repairer) balanceReplicas() {
 	archive, peerCount := table.GetArchive(), max(1, table.GetEligibleCount())
 	var fullest protocol.Member
 	replicaCount := (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
+	if r.spreadDomains(maxShareFactor * replicaCount) {
+		return
+	}
 	for _, member := range members {
 		if count := table.GetReplicaCount(member.Peer); count > replicaCount && member.Replica != r.leader.GetReplicaID() {
 			fullest, replicaCount = member, count
@@ -179,10 +188,34 @@ func (r *repairer) balanceReplicas() {
 	if fullest.Replica == 0 {
 		return
 	}
+	r.minPenaltyGain = 2
 	if candidates := r.chooseCandidates(fullest); len(candidates) > 0 &&
 		r.isBetterCandidate(r.getReplicaPenalty(candidates[0], table.GetReplicaCount(candidates[0]), fullest), fullest) {
 		r.recruitWitness(fullest, removalReasonOverloaded)
 	}
+}
+
+// spreadDomains reports whether it began to replace a follower in a failure domain without which the group has no majority.
+// That requires a candidate with fewer than maxReplicaCount replicas, in a domain with fewer of the other members.
+func (r *repairer) spreadDomains(maxReplicaCount int) bool {
+	table, members := r.table, r.leader.GetRoute().Members
+	var fullest protocol.Member
+	for _, member := range members {
+		record, _ := table.GetPeer(member.Peer)
+		isInMajorityDomain := record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(members)
+		if isInMajorityDomain && member.Replica != r.leader.GetReplicaID() && table.GetReplicaCount(member.Peer) >= table.GetReplicaCount(fullest.Peer) {
+			fullest = member
+		}
+	}
+	r.minPenaltyGain = sharedDomainPenalty / 2
+	hasSuccessor := fullest.Replica != 0 && slices.ContainsFunc(r.chooseCandidates(fullest), func(peer protocol.PeerID) bool {
+		count := table.GetReplicaCount(peer)
+		return count < maxReplicaCount && r.isBetterCandidate(r.getReplicaPenalty(peer, count, fullest), fullest)
+	})
+	if hasSuccessor {
+		r.recruitWitness(fullest, removalReasonOverloaded)
+	}
+	return hasSuccessor
 }
 
 // checkReplicaEligibility returns the reason why this peer cannot take a replica in a group from caller, or nil.

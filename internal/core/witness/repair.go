@@ -53,9 +53,10 @@ type repairer struct {
 	// endangered is the first voter in danger, as it has been since endangeredSince.
 	endangered      protocol.Member
 	endangeredSince reactor.Instant
-	// overloaded is the healthy voter whose replica is being moved to a peer with fewer.
-	overloaded protocol.ReplicaID
-	learner    learnerProgress
+	// overloaded is the healthy voter whose replica is being moved to a peer with fewer, or to another failure domain.
+	overloaded     protocol.ReplicaID
+	minPenaltyGain int // By which the successor of that voter must lower getReplicaPenalty.
+	learner        learnerProgress
 	// stalledPeers are the most recent candidates that were chosen and did not become voters. A promotion clears it.
 	stalledPeers  []protocol.PeerID
 	outdatedPeers map[protocol.PeerID]bool // Their release cannot replicate the ledger.
