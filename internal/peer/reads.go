@@ -66,6 +66,9 @@ func (c readConnection) queueAnswer(answer holder.ReadAnswer, done func(holder.R
 func (c readConnection) answerObject(exchange stream.Exchange) {
 	for needsAnswer := true; needsAnswer; {
 		needsAnswer = c.deliverNext(func(answer holder.ReadAnswer) holder.ReadDelivery {
+			if answer.StallTimeout > 0 {
+				c.exchange.SetStallTimeout(answer.StallTimeout)
+			}
 			return c.peer.sendAnswer(exchange, answer, c.flushOutput)
 		})
 	}

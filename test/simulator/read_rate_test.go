@@ -7,7 +7,6 @@ import (
 
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 // startReaders adds readerCount endless downloads to the uplink of a holder, which obey the rate of its read server.
@@ -132,25 +131,4 @@ func TestStalledReadersLeaveTheirRateToOthers(t *testing.T) {
 		c.waitForCondition(5*time.Second, "four bodies have begun", func() bool { return stalledCount == 4 })
 		c.assertFirstObjectIs(1)
 	})
-}
-
-func TestKnownIssueManyStalledDownloadsBlockLargeReads(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, spareShape, func(c *cluster) {
-		c.setRotationPaused(true)
-		c.loadObjects(100_000)
-		server := c.getHolder(c.objects[0])
-		for range 129 {
-			server.process.Run(func() {
-				server.node.Reads.ServeRead(&protocol.ReadRequest{Object: c.objects[0], Length: -1}, func(answer holder.ReadAnswer, _ func(holder.ReadDelivery)) {
-					if answer.Refusal != nil {
-						violation = answer.Refusal
-					}
-				})
-			})
-			c.RunFor(100 * time.Millisecond)
-		}
-	})
-	testassert.ExpectKnownIssue(t, violation)
 }

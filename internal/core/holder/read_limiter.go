@@ -1,6 +1,10 @@
 package holder
 
-import "custody/internal/protocol"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
 
 const (
 	// minReadRate is the bytes per second that each admitted read can count on, unless the link has less than minReadBudget.
@@ -8,6 +12,10 @@ const (
 	minReadBudget = 4 * minReadRate
 	// A body of at most smallReadSize bytes fits a socket buffer, so it does not wait for its reader.
 	smallReadSize = 32 << 10
+	// The last reservedBodyCount slots of slotLargeBody have reservedStallTimeout, so that stalled readers cannot keep every slot.
+	// A reader whose connection is closed resumes at its offset.
+	reservedBodyCount    = 32
+	reservedStallTimeout = time.Second
 )
 
 // readSlot is a kind of work whose concurrency is bounded on any link, which bounds memory.
@@ -44,6 +52,14 @@ func (l *readLimiter) acquireSlot(slot readSlot) error {
 }
 
 func (l *readLimiter) releaseSlot(slot readSlot) { l.slotCounts[slot]-- }
+
+// getStallTimeout returns ReadAnswer.StallTimeout for a body of length bytes that was just admitted.
+func (l *readLimiter) getStallTimeout(length int64) time.Duration {
+	if length > smallReadSize && l.slotCounts[slotLargeBody] > readSlotLimits[slotLargeBody].count-reservedBodyCount {
+		return reservedStallTimeout
+	}
+	return 0
+}
 
 // endPeriod takes the rate at which the bodies were sent since the last call.
 func (l *readLimiter) endPeriod(servedRate int64) {

@@ -23,6 +23,8 @@ type ReadAnswer struct {
 	HasCopy bool
 	Offset  int64
 	Rate    int64 // ReadServer.GetRate, to which the responder must hold all bodies together.
+	// StallTimeout replaces the stall timeout of the connection, unless it is 0.
+	StallTimeout time.Duration
 }
 
 // ReadDelivery is the result of sending a ReadAnswer.
@@ -167,7 +169,7 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		s.measureUsage()
 	}
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
-	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate()}, func(delivery ReadDelivery) {
+	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate(), StallTimeout: s.limiter.getStallTimeout(length)}, func(delivery ReadDelivery) {
 		releaseBody()
 		s.counters.ServedByteCount += uint64(delivery.ByteCount)
 		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {
