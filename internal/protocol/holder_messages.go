@@ -57,6 +57,8 @@ type Recheck struct {
 	Copies []CopyRef
 	// ChecksAll makes the holder ask about all its copies of the group, because the leader no longer lists some obsolete ones.
 	ChecksAll bool
+	// ForwardTo is zero, or a holder that the leader cannot reach. A follower sends it the notice, and expects no reply.
+	ForwardTo PeerID
 }
 
 // CopyNotification lists copies that the group records on a holder, which reports those that it lacks.

@@ -240,6 +240,9 @@ func (h *Holder) IsWritingFencedCopies(fence protocol.Route) bool {
 }
 
 func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
+	if notice.ForwardTo != 0 && h.isWitness(notice.Group) && h.table.GetRoute(notice.Group).HasPeer(request.Caller.ID) {
+		h.reactor.Notify(notice.ForwardTo, &protocol.Recheck{Group: notice.Group, ChecksAll: true})
+	}
 	if g := h.inventory.groups[notice.Group]; g != nil && notice.ChecksAll && h.table.GetRoute(notice.Group).HasPeer(request.Caller.ID) {
 		for _, b := range g.batches {
 			h.requestCheck(b, 0)

@@ -20,6 +20,9 @@ const (
 	droppedWipeInterval       = 5 * time.Second
 	droppedWipeLifetime       = 15 * time.Minute
 	maxDroppedWipeNoticeCount = 16
+	// Every forwardedNoticeInterval, one follower notifies at most maxForwardedNoticeCount holders that did not answer the leader.
+	forwardedNoticeInterval = 10 * time.Second
+	maxForwardedNoticeCount = 16
 	// transferProbeInterval is how long a transfer is pending before, and between, probes of its receiver.
 	transferProbeInterval = 8 * time.Second
 	transferProbeTimeout  = 5 * time.Second
@@ -34,6 +37,10 @@ type supervisor struct {
 	lastProbeTimes  map[protocol.TransferID]reactor.Instant
 
 	nextDroppedWipeTime reactor.Instant
+
+	unresponsiveHolders []protocol.PeerID // A notice to them has failed since the last forwarding.
+	nextForwardingTime  reactor.Instant
+	forwardingCount     int
 }
 
 func (s *supervisor) superviseHolders() {
@@ -43,7 +50,34 @@ func (s *supervisor) superviseHolders() {
 	}
 	s.sendWipeNotices()
 	s.sendDroppedWipeNotices()
+	s.forwardWipeNotices()
 	s.probeTransfers()
+}
+
+// recordNoticeResult takes the error of a Recheck, in which CodeOverloaded is the holder's answer.
+func (s *supervisor) recordNoticeResult(holder protocol.PeerID, err error) {
+	if err != nil && protocol.GetCode(err) != protocol.CodeOverloaded && !s.table.IsAbsent(holder) && !slices.Contains(s.unresponsiveHolders, holder) {
+		s.unresponsiveHolders = append(s.unresponsiveHolders, holder)
+	}
+}
+
+// forwardWipeNotices covers the holders that reach a majority, but not the leader. Their wipes stay unconfirmed.
+func (s *supervisor) forwardWipeNotices() {
+	holders, now := s.unresponsiveHolders, s.reactor.GetNow()
+	if len(holders) == 0 || now < s.nextForwardingTime {
+		return
+	}
+	followers := slices.DeleteFunc(slices.Clone(s.leader.GetRoute().Members), func(member protocol.Member) bool {
+		return member.IsLearner || member.Peer == s.reactor.Self || !s.leader.IsResponsive(member)
+	})
+	if len(followers) == 0 {
+		return
+	}
+	s.unresponsiveHolders, s.nextForwardingTime, s.forwardingCount = nil, now+forwardedNoticeInterval, s.forwardingCount+1
+	s.reactor.Random.Shuffle(len(holders), func(left, right int) { holders[left], holders[right] = holders[right], holders[left] })
+	for _, holder := range holders[:min(len(holders), maxForwardedNoticeCount)] {
+		s.reactor.Notify(followers[s.forwardingCount%len(followers)].Peer, &protocol.Recheck{Group: s.group, ForwardTo: holder})
+	}
 }
 
 // sendDroppedWipeNotices covers the holders that missed a notice before a bulk delete displaced it.
@@ -61,6 +95,7 @@ func (s *supervisor) sendDroppedWipeNotices() {
 	for _, holder := range holders[:min(len(holders), maxDroppedWipeNoticeCount)] {
 		notified := dropped[holder]
 		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, ChecksAll: true}, droppedWipeInterval, func(_ *protocol.Done, err error) {
+			s.recordNoticeResult(holder, err)
 			if err == nil && dropped[holder] == notified {
 				delete(dropped, holder)
 			}
@@ -104,6 +139,7 @@ func (s *supervisor) sendWipeNotices() {
 			return
 		}
 		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
+			s.recordNoticeResult(holder, err)
 			if err == nil {
 				s.confirmedWipes = append(s.confirmedWipes, copies...)
 			}
