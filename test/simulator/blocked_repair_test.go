@@ -127,3 +127,48 @@ func TestKnownIssueLastRepairsAfterAMassLossAreLate(t *testing.T) {
 	testassert.RequireNoError(t, runMassLoss(func(m massLoss) { violation = m.checkRepairs(1) }))
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+// cutLinksOf drops the messages between h and each of others.
+func (c *cluster) cutLinksOf(h *host, others ...*host) {
+	c.addCut(func(from, to protocol.PeerID) bool {
+		return from == h.record.ID && slices.Contains(others, c.hostsByID[to]) || to == h.record.ID && slices.Contains(others, c.hostsByID[from])
+	})
+}
+
+func TestWitnessInDangerIsReplacedIfTheLeaderLacksALinkToACandidate(t *testing.T) {
+	t.Parallel()
+	size := minimalShape
+	size.peerCount, size.witnessCount = 5, 3
+	runPausedScript(t, size, func(c *cluster) {
+		leader, followers := c.getRoles()
+		c.cutLinksOf(leader, c.getHolder(c.objects[0]))
+		followers[0].setState(protocol.PeerDanger)
+		c.waitForCondition(30*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty)
+		followers[0].setState(protocol.PeerActive)
+	})
+}
+
+func TestLostWitnessIsReplacedIfOnlyOneVoterReachesTheCandidates(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, h := range []*host{leader, followers[1], followers[2]} {
+			c.cutLinksOf(h, c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })...)
+		}
+		followers[0].crashPeer(true)
+		c.waitForCondition(6*time.Minute, "the lost witness is replaced", func() bool { return !c.isWitness(followers[0], 0) })
+	})
+}
+
+func TestLeaderWhoseCandidatesAreAbsentKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		_, followers := c.getRoles()
+		for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) || h == followers[0] }) {
+			h.crashPeer(true)
+		}
+		c.RunFor(3 * time.Minute)
+		leader, _ := c.getRoles()
+		c.assertTrue(!c.RunUntil(3*time.Minute, func() bool { return !isLeader(leader) }), "the leader has changed")
+	})
+}

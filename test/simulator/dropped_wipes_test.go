@@ -48,11 +48,7 @@ func TestHolderWithoutALinkToTheLeaderWipesAnOverwrittenCopy(t *testing.T) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		holder, overwritten := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label
-		for _, witness := range []*host{leader, followers[0]} {
-			c.addCut(func(from, to protocol.PeerID) bool {
-				return from == holder.record.ID && to == witness.record.ID || from == witness.record.ID && to == holder.record.ID
-			})
-		}
+		c.cutLinksOf(holder, leader, followers[0])
 		c.assertResult(c.storeFirstObject(), resultOK)
 		c.waitForCondition(30*time.Second, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(overwritten)) == 0 })
 	})

@@ -72,6 +72,7 @@ func (r *repairer) hasOutboundOnlyHolder() bool {
 
 // recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.
 func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason) {
+	r.hasUnreachableCandidate = false
 	candidates, requiredCount := r.chooseCandidates(replaced), r.getRequiredCandidateCount(reason)
 	// One of the non-witnesses may be outbound-only. Two of them may have no path to each other.
 	if len(candidates) > 0 && len(candidates) < requiredCount && r.hasOutboundOnlyHolder() {
@@ -90,6 +91,9 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			pendingCount--
 			if acceptedCount >= requiredCount || !r.leader.IsCurrent() {
 				return
+			}
+			if err != nil && r.reactor.IsSuspect(candidate) && !r.table.IsAbsent(candidate) {
+				r.hasUnreachableCandidate = true
 			}
 			if err == nil {
 				acceptedCount++
@@ -158,7 +162,9 @@ func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Memb
 
 func (r *repairer) failRecruitment() {
 	r.isRecruiting = false
-	r.failedRecruitmentCount++
+	if r.failedRecruitmentCount++; r.failedRecruitmentCount == 1 {
+		r.firstFailureAt = r.reactor.GetNow()
+	}
 	r.nextStepTime = r.reactor.GetNow() + r.reactor.AddJitter(recruitmentBackoff)
 }
 
@@ -169,7 +175,7 @@ func (r *repairer) isBetterCandidate(penalty int, member protocol.Member) bool {
 
 // balanceReplicas moves one replica out of a failure domain that has the group's majority, or else away from a follower that has more than its share, rounded up.
 func (r *repairer) balanceReplicas() {
-	r.overloaded = 0
+	r.overloaded, r.failedRecruitmentCount = 0, 0
 	table, members := r.table, r.leader.GetRoute().Members
 	if slices.ContainsFunc(members, func(member protocol.Member) bool { return !r.leader.IsResponsive(member) }) {
 		return

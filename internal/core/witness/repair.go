@@ -26,6 +26,9 @@ const (
 	balanceInterval = 20 * time.Second
 	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
 	maxFailedRecruitmentCount = 3
+	// A leader whose recruitments have failed for this long, beside a present candidate that it cannot reach, lets the next voter try.
+	blockedRepairTimeout     = 45 * time.Second
+	blockedEvacuationTimeout = 10 * time.Second
 	// A leader that suspects massFailureSuspectCount witnesses sees a split or a mass failure, in which nearly every group lacks a witness.
 	// The groups then begin their repairs massRepairInterval apart, so that a split that heals has cost few snapshots.
 	// Those that would not survive another failure begin urgentRepairInterval apart.
@@ -41,15 +44,17 @@ type repairer struct {
 	host             *multiraft.Host
 	countReplacement func()
 
-	nextStepTime           reactor.Instant
-	nextTransferTime       reactor.Instant
-	nextBalanceTime        reactor.Instant
-	nextUplinkPollTime     reactor.Instant
-	nextUpgradeTime        reactor.Instant
-	isRecruiting           bool
-	isMassFailure          bool
-	unreachableSince       reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
-	failedRecruitmentCount int
+	nextStepTime            reactor.Instant
+	nextTransferTime        reactor.Instant
+	nextBalanceTime         reactor.Instant
+	nextUplinkPollTime      reactor.Instant
+	nextUpgradeTime         reactor.Instant
+	isRecruiting            bool
+	isMassFailure           bool
+	unreachableSince        reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
+	failedRecruitmentCount  int
+	firstFailureAt          reactor.Instant // Of those recruitments.
+	hasUnreachableCandidate bool            // A peer that is not absent did not answer the last recruitment.
 	// endangered is the first voter in danger, as it has been since endangeredSince.
 	endangered      protocol.Member
 	endangeredSince reactor.Instant
@@ -140,6 +145,7 @@ func (r *repairer) repairGroup() {
 	case voterCount > targetCount, r.hasEvacuatingVoter() && voterCount > protocol.MinVoterCount && r.failedRecruitmentCount >= maxFailedRecruitmentCount:
 		r.removeVoter(r.chooseRemovedVoter(worst, reason))
 	case reason == removalReasonUnreachable && r.awaitsRepairSlot():
+	case (reason > removalReasonOverloaded || voterCount < targetCount) && r.isRecruitmentBlocked() && r.rotateLeadership():
 	case reason > removalReasonOverloaded:
 		r.recruitWitness(worst, reason)
 	case voterCount < targetCount:
@@ -285,4 +291,22 @@ func (r *repairer) transferLeadershipTo(successor protocol.Member) bool {
 	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
 	r.leader.TransferLeadership(successor.Replica)
 	return true
+}
+
+// isRecruitmentBlocked reports whether another voter may reach the candidates that this leader cannot.
+// The first members of a rebuilt group keep their leader, which runs the recovery.
+func (r *repairer) isRecruitmentBlocked() bool {
+	timeout := blockedRepairTimeout
+	if r.hasEvacuatingVoter() {
+		timeout = blockedEvacuationTimeout
+	}
+	return r.hasUnreachableCandidate && r.failedRecruitmentCount >= maxFailedRecruitmentCount &&
+		r.reactor.GetNow()-r.firstFailureAt >= timeout && r.leader.GetRoute().CountVoters() >= protocol.MinVoterCount
+}
+
+// rotateLeadership reports whether it asked the next healthy voter of the route to take over. That order gives each a turn.
+func (r *repairer) rotateLeadership() bool {
+	members := r.leader.GetRoute().Members
+	next := 1 + slices.IndexFunc(members, func(member protocol.Member) bool { return member.Replica == r.leader.GetReplicaID() })
+	return slices.ContainsFunc(slices.Concat(members[next:], members[:next]), r.transferLeadershipTo)
 }
