@@ -67,3 +67,5 @@ The author of the changes wrote this section.
 | The simulator's oracle | With `hasForked` it follows no replica, and judges no wipe, stream or served copy. | A forked log has no single committed state. Only new tests set it, and they check the disks themselves. |
 | `TestEveryPairOfSurvivingLogsIsRecovered` | A retry may get `outcome_unknown` as the code of its item. | It accepted the same answer as an error of the request. |
 | `TestSlowUploadsBlockNeitherRotationNorEvacuation` | It prepares its uploads, until each receiver has at least 100, and resumes rotation once all run. The assertions are the same. | Their transfer IDs were invented, and a receiver now ends such a stream. |
+| `TestKnownIssueShorterEpochMakesRunningHoldsOverdue` | Its holds are 7 minutes old. The case of 4 minutes is an ordinary test. | Only a hold beyond the new limit is still late. |
+| `TestKnownIssueMajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The first now covers 3 and 5 witnesses in three domains, and the second runs on real processes. | They are fixed. |
