@@ -9,6 +9,7 @@ import (
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 // runEveryFifthSeed is runSeeds for a scenario that has few variants.
@@ -27,12 +28,30 @@ func TestDivergedHistorySeeds(t *testing.T) {
 		size := threeVoterShape
 		size.peerCount, size.objectCount = 20, 2+world.Random.IntN(10)
 		return size
-	}, runDivergedHistories)
+	}, func(c *cluster) { runDivergedHistories(c) })
+}
+
+// With one object, some seeds end both histories with a store at the same position.
+func TestKnownIssueEqualVersionsOfTwoHistoriesLoseOneCopy(t *testing.T) {
+	t.Parallel()
+	size := threeVoterShape
+	size.peerCount, size.objectCount = 20, 1
+	var violation error
+	for seed := uint64(0); seed < 200 && violation == nil; seed++ {
+		testassert.RequireNoError(t, runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+			if stored := runDivergedHistories(c); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
+				c.setRotationPaused(false)
+				c.RunFor(time.Minute)
+				violation = catchFailure(func() { c.assertCopiesExist(stored) })
+			}
+		}).Err)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 // runDivergedHistories resumes two of three witnesses from snapshots of their machines, and lets them acknowledge a second history.
 // The recovery of both histories must leave a copy of each version that one of them has stored, and has not ended.
-func runDivergedHistories(c *cluster) {
+func runDivergedHistories(c *cluster) []protocol.Record {
 	c.setRotationPaused(true)
 	c.loadObjects(smallObjectSize)
 	c.RunFor(2 * time.Second)
@@ -75,6 +94,11 @@ func runDivergedHistories(c *cluster) {
 		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished after %s", recoveryTimeout)
 	}
 	c.RunFor(4 * time.Minute) // Every holder sweeps its copies.
+	c.assertCopiesExist(stored)
+	return stored
+}
+
+func (c *cluster) assertCopiesExist(stored []protocol.Record) {
 	for _, record := range stored {
 		isCopy := func(found storedCopy) bool {
 			return found.label.Object == record.Label.Object && found.label.Digest == record.Label.Digest
