@@ -8,5 +8,7 @@
   now only an administrator whose own key is confirmed adds one.
 - **Open:** A wrong key that has stored a document, under an earlier release or in an empty archive, opens a name too. An earlier archive has no record of which key is its own, so the two cases are symmetric.
   Following the majority of the names was rejected: a depositor could then lock out every intact profile.
-- **Cost:** Each connection with an earlier profile lists four groups, or all if those have no name, and fails if no group with a name answers. If the archive has only names under a wrong key, intact earlier profiles are refused until the wrong one deletes them.
+- **Regression:** The search at first asked all groups after 250 ms. An independent tester showed that their replies made a `get` fail at 256 kbit/s. It now starts with two requests, and the cache keeps its result
+  (`TestProfileCheckAsksFewGroupsWhileRepliesAreLate`). That tester also showed that `status` and `audit` skipped the check of the group count.
+- **Cost:** The first connection with an earlier profile lists groups until it finds a name, and each one does in an empty archive. It fails if that outlasts the timeout. If the archive has only names under a wrong key, intact earlier profiles are refused until the wrong one deletes them.
 - **Test:** `TestParseRefusesAChangedSealingKeyOrGroupCount`, `TestUnreadableRecordHidesNoOtherDocument`, `TestProfileWithoutAKeyCheckIsComparedWithTheArchive`, `TestKnownIssueWrongKeyWithADocumentAnswersNotFound`.

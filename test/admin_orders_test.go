@@ -116,3 +116,30 @@ func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
 	expectSettings(2 * time.Hour)
 	expectOutputText(t, provisional.ExpectExitCode(4).Stderr, "only 3 of 7")
 }
+
+func TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, Weight: 9})
+	minority, majority := cluster.GetPeers()[:3], cluster.GetPeers()[3:]
+	joiners := []*testcluster.Peer{testassert.RequireValue(cluster.InvitePeer()), testassert.RequireValue(cluster.InvitePeer())}
+	setEpoch := func(epoch string) testcluster.Output {
+		command := cluster.NewCommand("settings", "set", "epoch="+epoch)
+		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+		return command.WaitForOutput()
+	}
+	killEachPeer(minority)
+	setEpoch("2h").ExpectExitCode(0)
+	killEachPeer(majority)
+	startEachPeer(cluster, slices.Concat(minority, joiners))
+	cluster.WaitUntil("each running peer has saved both joiners", func(context.Context) error {
+		if slices.ContainsFunc(slices.Concat(minority, joiners), func(peer *testcluster.Peer) bool { return readSavedTable(t, peer).GetIDCount() < 9 }) {
+			return errors.New("a table has fewer than 9 peers")
+		}
+		return nil
+	})
+	var violation error
+	if setEpoch("3h").ExitCode == 0 {
+		violation = errors.New("disjoint sets of peers have confirmed two settings, which only the clocks order")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -16,6 +16,7 @@ import (
 
 	"custody/client"
 	"custody/internal/access/profile"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -162,6 +163,11 @@ func TestProfileWithoutAKeyCheckIsComparedWithTheArchive(t *testing.T) {
 		cluster.RunCommand("renew", path).ExpectExitCode(2)
 	}
 
+	for _, command := range []string{"status", "audit"} {
+		path := writeUncheckedProfile(t, cluster.GetAdminProfilePath(), func(changed *profile.Profile) { changed.Archive.GroupCount-- })
+		expectOutputText(t, cluster.RunCommand(command, "--profile", path).ExpectExitCode(2).Stderr, "group_count is 7")
+	}
+
 	// Only an administrator whose own key is confirmed adds the check.
 	invitedPath := filepath.Join(t.TempDir(), "reader.toml")
 	adminPath := writeUncheckedProfile(t, cluster.GetAdminProfilePath(), func(changed *profile.Profile) { changed.SealingKey[0]++ })
@@ -190,4 +196,27 @@ func TestKnownIssueWrongKeyWithADocumentAnswersNotFound(t *testing.T) {
 		violation = fmt.Errorf("a stored document is reported as absent: %s", output.Stderr)
 	}
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestProfileCheckAsksFewGroupsWhileRepliesAreLate(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 512, PausesRotation: true, UsesProxy: true, Weight: 16})
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 2000, 10))
+	unchecked := testassert.RequireValue(profile.Load(writeUncheckedProfile(t, cluster.GetClientProfilePath(), func(*profile.Profile) {})))
+	connection := testassert.RequireValue(session.OpenWithOptions(t.Context(), &unchecked.Membership, session.Options{CacheDirectory: t.TempDir()}))
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	previousByteCount := connection.GetStatistics().ReceivedByteCount
+	cluster.CutOffClients()
+	time.AfterFunc(time.Second, cluster.Heal)
+	testassert.RequireNoError(t, connection.VerifyProfile(ctx, unchecked))
+	time.Sleep(time.Second) // The replies to cancelled requests arrive meanwhile.
+	if byteCount := connection.GetStatistics().ReceivedByteCount - previousByteCount; byteCount > 60_000 {
+		t.Errorf("the check received %d bytes, expected at most 60,000", byteCount)
+	}
+
+	unchecked.LacksKeyCheck = true
+	cluster.CutOffClients()
+	testassert.RequireNoError(t, connection.VerifyProfile(ctx, unchecked))
 }

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"custody/internal/access/profile"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
@@ -66,7 +68,16 @@ func (a *application) setAdminAction(command *cobra.Command, defaultTimeout time
 func openAdmin(ctx context.Context, operator *profile.Profile, options admin.Options) (*admin.Admin, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return admin.Open(ctx, operator, options)
+	archive, err := admin.Open(ctx, operator, options)
+	if err != nil || !operator.LacksKeyCheck {
+		return archive, err
+	}
+	// With too low a group count, a command would overlook the other groups. The sealing key affects only the names that it prints.
+	if err := archive.GetSession().VerifyGroupCount(ctx); errors.Is(err, session.ErrWrongProfile) {
+		archive.Close()
+		return nil, err
+	}
+	return archive, nil
 }
 
 // explainOrderError keeps the guidance about a document's write from following an order whose outcome is unknown.

@@ -39,7 +39,7 @@ type document struct {
 	Profile
 }
 
-// keyCheckPattern captures the result of computeKeyCheck. It is in a comment, because earlier releases refuse unknown keys.
+// keyCheckPattern captures the result of ComputeKeyCheck. It is in a comment, because earlier releases refuse unknown keys.
 var keyCheckPattern = regexp.MustCompile(`# sealing_key_check: (\S+)`)
 
 // Load reads and validates a profile file.
@@ -66,14 +66,14 @@ func Parse(text []byte) (*Profile, error) {
 	}
 	text, _ = textfile.DecodeText(text) // DecodeTOML has reported its error.
 	match := keyCheckPattern.FindSubmatch(text)
-	if decoded.LacksKeyCheck = match == nil; match != nil && !bytes.EqualFold(match[1], decoded.computeKeyCheck()) {
+	if decoded.LacksKeyCheck = match == nil; match != nil && !bytes.EqualFold(match[1], decoded.ComputeKeyCheck()) {
 		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
 	}
 	return &decoded.Profile, nil
 }
 
-// computeKeyCheck covers what decides the object ID and the group of a name. With a wrong value, every name would seem absent.
-func (p *Profile) computeKeyCheck() []byte {
+// ComputeKeyCheck covers what decides the object ID and the group of a name. With a wrong value, every name would seem absent.
+func (p *Profile) ComputeKeyCheck() []byte {
 	mac := hmac.New(sha256.New, p.SealingKey)
 	fmt.Fprintf(mac, "custody v1 profile check %d", p.Archive.GroupCount)
 	return fmt.Appendf(nil, "%.8x", mac.Sum(nil))
@@ -88,7 +88,7 @@ func (p *Profile) Encode() ([]byte, error) {
 	if p.LacksKeyCheck {
 		return text, err
 	}
-	return fmt.Appendf(text, "\n# sealing_key_check: %s\n", p.computeKeyCheck()), err
+	return fmt.Appendf(text, "\n# sealing_key_check: %s\n", p.ComputeKeyCheck()), err
 }
 
 // Save durably replaces the file at path, with mode 0600.

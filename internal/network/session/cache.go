@@ -22,11 +22,15 @@ const (
 	releasedSuffix = ".directory"
 )
 
+// verifiedSuffix is that of the file with the key check of the last profile that VerifyProfile has confirmed.
+const verifiedSuffix = ".verified"
+
 // cache keeps a client's learned contacts on disk, so that a profile outlives its own. An administrator's has the
 // whole directory instead. A failure to read or write it is ignored, because the session can learn it all again.
 type cache struct {
 	path                       string // Empty if the user has no cache directory.
 	contactsPath, releasedPath string
+	verifiedPath               string
 	table                      *directory.Table
 	isAdministrator            bool
 
@@ -47,6 +51,7 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 	}
 	stem := filepath.Join(cacheDirectory, fingerprint)
 	c.path, c.contactsPath, c.releasedPath = stem+contactsSuffix, stem+contactsSuffix, stem+releasedSuffix
+	c.verifiedPath = stem + verifiedSuffix
 	if isAdministrator {
 		c.path = stem + administratorSuffix
 	}
@@ -127,4 +132,15 @@ func (c *cache) flushChanges() {
 	c.saver.Wait()
 	c.saveContacts(c.contacts)
 	c.saver.Wait()
+}
+
+func (c *cache) hasVerifiedKeyCheck(keyCheck []byte) bool {
+	stored, _ := os.ReadFile(c.verifiedPath)
+	return slices.Equal(stored, keyCheck)
+}
+
+func (c *cache) saveVerifiedKeyCheck(keyCheck []byte) {
+	if c.verifiedPath != "" && os.MkdirAll(filepath.Dir(c.verifiedPath), 0o700) == nil {
+		_ = fsutil.WriteFile(c.verifiedPath, keyCheck, 0o600)
+	}
 }

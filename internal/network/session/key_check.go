@@ -11,15 +11,16 @@ import (
 
 	"custody/internal/access/profile"
 	"custody/internal/access/sealing"
-	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
+// A search has few requests in flight, because their replies delay the caller's own on a slow link, also after a cancellation.
 const (
-	// The search for a name begins in firstSearchedGroupCount groups, and includes the others after searchHedgeDelay.
-	firstSearchedGroupCount = 4
-	searchHedgeDelay        = 250 * time.Millisecond
+	initialSearchWindow = 2
+	maxSearchWindow     = 32
+	// searchHedgeDelay is the time without a result after which the window doubles, up to twice maxSearchWindow.
+	searchHedgeDelay = 2 * time.Second
 )
 
 // ErrWrongProfile is matched by the error for a profile whose sealing key or group count is not that of the archive.
@@ -28,25 +29,33 @@ var ErrWrongProfile = protocol.NewError(protocol.CodeInvalid, "the profile is da
 // VerifyProfile compares a profile that has no sealing_key_check with the archive, and then clears its LacksKeyCheck.
 // With a wrong sealing key or group count, every name would seem absent. ctx must have a deadline.
 func (s *Session) VerifyProfile(ctx context.Context, subject *profile.Profile) error {
-	if !subject.LacksKeyCheck {
+	if !subject.LacksKeyCheck || s.cache.hasVerifiedKeyCheck(subject.ComputeKeyCheck()) {
+		subject.LacksKeyCheck = false
 		return nil
 	}
 	keys, err := sealing.NewKeys(subject.SealingKey)
 	if err != nil {
 		return err
 	}
-	err = concurrency.RunTasks(ctx, s.verifyGroupCount, func(ctx context.Context) error { return s.verifySealingKey(ctx, keys) })
+	var hasOpenedName bool
+	if err = s.VerifyGroupCount(ctx); err == nil {
+		hasOpenedName, err = s.verifySealingKey(ctx, keys)
+	}
+	if hasOpenedName {
+		s.cache.saveVerifiedKeyCheck(subject.ComputeKeyCheck())
+	}
 	if subject.LacksKeyCheck = err != nil; err != nil && !errors.Is(err, ErrWrongProfile) {
 		return fmt.Errorf("the profile has no sealing_key_check, which 'custody renew' adds, and could not be compared with the archive: %w", err)
 	}
 	return err
 }
 
-// verifyGroupCount uses routes, which the peers of every release send. A peer that has just joined may lack some.
-func (s *Session) verifyGroupCount(ctx context.Context) error {
+// VerifyGroupCount is the part of VerifyProfile that needs no group. It uses routes, which the peers of every release send. A peer that has just joined may lack some.
+func (s *Session) VerifyGroupCount(ctx context.Context) error {
 	var peers []protocol.PeerID
 	s.AccessTable(func(table *directory.Table) {
-		peers = slices.Compact(slices.Sorted(slices.Values(append(s.listConnectedPeers(table), table.SamplePeers(s.self.ID)...))))
+		peers = s.listConnectedPeers(table)
+		peers = append(peers, slices.DeleteFunc(table.SamplePeers(s.self.ID), s.host.Reactor.IsConnected)...)
 	})
 	count := protocol.GroupID(s.archive.GroupCount)
 	request := &protocol.GetView{Groups: []protocol.GroupID{0, count - 1, count}, OmitsContacts: true}
@@ -79,7 +88,7 @@ func (s *Session) listConnectedPeers(table *directory.Table) (peers []protocol.P
 }
 
 // verifySealingKey succeeds if the key opens any name, or if the archive has none. So a name under another key excludes no intact profile.
-func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) error {
+func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) (hasOpenedName bool, err error) {
 	var hasOtherKey atomic.Bool
 	canOpenName := func(name protocol.SealedName) bool {
 		_, err := keys.OpenName(name)
@@ -89,9 +98,6 @@ func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) erro
 		return err == nil
 	}
 	isConfirmed, err := searchConcurrently(ctx, s.archive.ListGroupIDs(), func(ctx context.Context, group protocol.GroupID) (bool, error) {
-		if group >= firstSearchedGroupCount {
-			_ = concurrency.SleepFor(ctx, searchHedgeDelay) // CallGroup reports the end of ctx.
-		}
 		for start := (protocol.ObjectID{}); ; {
 			page, err := CallGroup[*protocol.RecordPage](ctx, s, group, &protocol.ListRecords{Shallow: true, Start: start})
 			switch {
@@ -108,9 +114,9 @@ func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) erro
 		}
 	})
 	if !isConfirmed && hasOtherKey.Load() {
-		return fmt.Errorf("%w: sealing_key opens none of the names that the archive has listed", ErrWrongProfile)
+		return false, fmt.Errorf("%w: sealing_key opens none of the names that the archive has listed", ErrWrongProfile)
 	}
-	return err
+	return isConfirmed, err
 }
 
 // searchConcurrently returns as soon as isMatch reports true for an item. Otherwise it returns the first error.
@@ -122,18 +128,24 @@ func searchConcurrently[Item any](ctx context.Context, items []Item, isMatch fun
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, len(items))
-	for _, item := range items {
-		go func() {
-			isFound, err := isMatch(ctx, item)
-			results <- result{isFound, err}
-		}()
-	}
-	for range items {
-		next := <-results
-		if next.isFound {
-			return true, nil
+	for window, pendingCount := initialSearchWindow, 0; len(items)+pendingCount > 0; {
+		for ; len(items) > 0 && pendingCount < window; items, pendingCount = items[1:], pendingCount+1 {
+			go func(item Item) {
+				isFound, err := isMatch(ctx, item)
+				results <- result{isFound, err}
+			}(items[0])
 		}
-		err = cmp.Or(err, next.err)
+		select {
+		case next := <-results:
+			if next.isFound {
+				return true, nil
+			}
+			if err, pendingCount = cmp.Or(err, next.err), pendingCount-1; window < maxSearchWindow {
+				window++
+			}
+		case <-time.After(searchHedgeDelay):
+			window = min(2*window, 2*maxSearchWindow)
+		}
 	}
 	return false, err
 }

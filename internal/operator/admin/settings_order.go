@@ -11,7 +11,7 @@ import (
 
 // Settings replace each other, so their orders need a sequence that no clock decides. The signer reads the orders of a majority of
 // one set of peers, and has its own saved by such a majority. It has then seen every order that was confirmed before it began.
-// Without a majority it publishes a provisional order, which ranks below every confirmed one that it has not seen.
+// Without a majority it publishes a provisional order, which ranks just above the settings that it has seen.
 const (
 	maxSettingsPeerCount = 127
 	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
