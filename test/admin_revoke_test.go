@@ -30,3 +30,16 @@ func TestRevokeRefusesHolderThatItsDirectoryLacks(t *testing.T) {
 	_, err = outdated.RevokeIDs(t.Context(), admin.RevokeOptions{}, joiner.ID)
 	testassert.RequireErrorIs(t, err, admin.ErrPeerInUse)
 }
+
+func TestDrainDoesNotWaitForAPeerThatHasLeftMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1})
+	leaving, stopped := listNonWitnesses(cluster)[0], listNonWitnesses(cluster)[1]
+	stopped.Kill()
+	command := cluster.NewCommand("revoke", "--drain", leaving.ID.String(), stopped.ID.String())
+	testassert.RequireNoError(t, command.Start())
+	waitForListedPeer(cluster, leaving, "the drain has begun", func(row admin.Peer) bool { return row.State == admin.StateLeaving })
+	runOnPeerDirectory(cluster, leaving, "leave").ExpectExitCode(0)
+	cluster.StartPeer(stopped)
+	command.WaitForOutput().ExpectExitCode(0)
+}

@@ -66,3 +66,20 @@ func preserveOwner(replacement *os.File, path string) {
 		_ = replacement.Chown(int(file.Uid), int(file.Gid)) // Some file systems have no owners.
 	}
 }
+
+// InheritDirectoryOwner gives a file that root has created the owner of its directory, who could otherwise not read it.
+func InheritDirectoryOwner(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	// That owner may have replaced the file by a link to another file of root.
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	var file, directory unix.Stat_t
+	if unix.Fstat(descriptor, &file) == nil && unix.Stat(filepath.Dir(path), &directory) == nil && file.Nlink == 1 && file.Uid == 0 && directory.Uid != 0 {
+		_ = errors.Join(unix.Fchown(descriptor, int(directory.Uid), int(directory.Gid)), unix.Fsync(descriptor)) // Some file systems have no owners.
+	}
+}

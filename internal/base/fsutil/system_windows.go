@@ -58,3 +58,6 @@ func lockFile(file *os.File) error {
 
 // preserveOwner does nothing, because a new file inherits the access rights of its directory.
 func preserveOwner(*os.File, string) {}
+
+// InheritDirectoryOwner does nothing, because a new file inherits the access rights of its directory.
+func InheritDirectoryOwner(string) {}

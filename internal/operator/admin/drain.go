@@ -128,7 +128,7 @@ func (a *Admin) describePeerUse(ctx context.Context, peers revokedPeers, require
 		return use, nil
 	}
 	for _, id := range peers.ids {
-		if status := statuses[id]; status == nil && containsID(peers.mustAnswer, id) {
+		if status := statuses[id]; status == nil && containsID(peers.mustAnswer, id) && !a.isRetiredPeer(id) {
 			return fmt.Sprintf("peer %s is unreachable, and its disk may have copies or a custody log", id), nil
 		} else if status != nil && requiresEmptyDisk && !status.IsEvacuated() {
 			return fmt.Sprintf("peer %s has %d copies and %d witness replicas", id, status.Holder.CopyCount, status.Witness.ReplicaCount), nil

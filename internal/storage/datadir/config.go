@@ -98,12 +98,12 @@ func (d *Directory) ReadConfig() (Config, error) {
 	return file.Config, nil
 }
 
-// checkUnits refuses a limit that is a TOML integer and may not mean bytes, as which the decoder would store it.
+// checkUnits refuses a limit that is an integer, quoted or not, and may not mean bytes, as which the decoder would store it.
 func checkUnits(text []byte) error {
 	var values map[string]any
 	err := profile.DecodeTOML(text, formatVersion, &values)
 	for key, value := range values {
-		switch number, _ := value.(int64); {
+		switch number, _ := strconv.ParseInt(strings.TrimSpace(fmt.Sprint(value)), 10, 64); {
 		case number > 0 && number < minBareStorageSize && strings.EqualFold(key, "max_storage"):
 			return fmt.Errorf("max_storage is %d, expected a size with a unit, such as '10 GB'", number)
 		case number != 0 && strings.EqualFold(key, "max_upload"):

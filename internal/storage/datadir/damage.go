@@ -44,5 +44,6 @@ func (l *Locked) WriteDamageRecord(record holder.DamageRecord) error {
 	if err != nil {
 		return err
 	}
+	defer fsutil.InheritDirectoryOwner(l.getFilePath(damageFileName))
 	return fsutil.WriteFile(l.getFilePath(damageFileName), contents, fileMode)
 }

@@ -183,7 +183,7 @@ func TestConfigAsUsersSaveIt(t *testing.T) {
 	for text, expected := range map[string]string{
 		"max_storag = '1GB'": "max_storag", "max_upload = '20 Mb/s'": "ambiguous", "max_upload = 20": "20", "max_storage = -5": "-5",
 		"max_storage = 2000": "with a unit", "max_storage = 2.5": "with a unit", "max_upload = 20000": "without a unit",
-		"max_storage = 10 GB": "'10 GB'", "advertise = ' example.org:7100'": "advertise",
+		"max_storage = '2000'": "with a unit", "max_storage = 10 GB": "'10 GB'", "advertise = ' example.org:7100'": "advertise",
 		"listen = '7100'": "listen", "advertise = '0.0.0.0:7100'": "advertise",
 	} {
 		_, err := readConfig(text)

@@ -72,6 +72,7 @@ func (d *Directory) UpdateState(choose func(previous protocol.PeerState) protoco
 
 // WriteState durably records a state. A peer that is running applies it at its next check.
 func (d *Directory) WriteState(state protocol.PeerState) error {
+	defer fsutil.InheritDirectoryOwner(d.getFilePath(stateFileName))
 	if err := d.writeValue(stateFileName, state.String()); !fsutil.IsNoSpace(err) {
 		return err
 	}
