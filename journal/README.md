@@ -127,10 +127,14 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`--accept-stale` started a recovery without `--accept-lost-writes`](bug-accept-stale-skips-consent.md)
 - [Revoking an administrator undid orders that peers had confirmed](bug-administrator-revocation-voids-orders.md)
 - [`recover-group` resumed a rolled-back majority, which wiped the only copies](bug-admission-wipes-only-copies.md)
+- [The advice for a nameless record deleted an intact document](bug-advice-deletes-nameless-document.md)
 - [An alert on a default failure domain ended when the peer restarted](bug-alert-ends-at-restart.md)
 - [An alert missed a peer whose domain had a typographic apostrophe](bug-alert-misses-domain-spelling.md)
+- [`alert` exited with 0 although an alerted peer had not received it](bug-alert-succeeds-beside-unconfirmed-peer.md)
 - [`alert --wait` exited with 0 beside disks with documents](bug-alert-wait-skips-peers.md)
+- [`audit` reported documents as lost whose holder had left while it ran](bug-audit-calls-evacuated-documents-lost.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
+- [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
 - [A put took the class of its body's error](bug-body-error-has-wrong-class.md)
 - [Bucket markers counted as stranded or lost documents](bug-bucket-markers-count-as-documents.md)
@@ -161,9 +165,11 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --discard-damaged` on a stopped peer cleared the disk's fault](bug-discard-clears-damage.md)
 - [`danger --discard-damaged` erased an intact copy after one wrong read](bug-discard-erases-intact-copy.md)
 - [A refused `revoke --drain` lowered `evacuation_blocked` to a warning](bug-drain-hides-blocked-evacuation.md)
+- [`revoke --drain` waited for a peer that had left meanwhile](bug-drain-waits-for-departed-peer.md)
 - [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
 - [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
 - [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
+- [Open: a recovery loses one of two contents with the same version](bug-equal-versions-of-two-histories.md)
 - [An evacuation on a slow path waited for declined offers](bug-evacuation-waits-for-declined-offers.md)
 - [`events` missed epochs and printed no gap](bug-events-omits-a-gap.md)
 - [An expired peer could announce that it had left](bug-expired-peer-announces-departure.md)
@@ -181,7 +187,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`get` and `put` on a FIFO ignored the timeout and signals](bug-fifo-ignores-timeout.md)
 - [`credentials` omits a client that release 0.1.0 invited](bug-first-release-profiles-are-unlisted.md)
 - [A depositor could add a second entry for a name](bug-forged-listing-entry.md)
+- [A recovery believed the silence of a forked log](bug-forked-survivor-wipes-only-copies.md)
 - [The former machine of a moved witness vouched for its old copy](bug-former-machine-vouches-for-old-disk.md)
+- [A power failure in a wipe on a full file system lost up to 31 other documents](bug-full-disk-wipe-skips-backup.md)
 - [Peers with full disks crowded out recruitment](bug-full-disks-crowd-out-recruitment.md)
 - [A running gateway never loaded a renewed certificate](bug-gateway-keeps-old-certificate.md)
 - [A generation number can be granted twice (open)](bug-generation-granted-twice.md)
@@ -196,29 +204,38 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`import` skipped a document that `verify` had just called lost](bug-import-skips-corrupt.md)
 - [`import` stored a file that was being saved](bug-import-torn-file.md)
 - [An incomplete listing hid permanent failures](bug-incomplete-listing-hides-exit-code.md)
+- [A client that knew the newer route believed a restored leader](bug-informed-client-believes-restored-leader.md)
 - [Intact documents stayed reported as lost](bug-intact-copy-stays-marked.md)
 - [An empty peer that was killed in a transfer never became safe](bug-interrupted-receive-is-never-safe.md)
+- [An interrupted retry in a closed group made a delete apply twice](bug-interrupted-retry-deletes-twice.md)
+- [A wipe rewrote a kept backup that had the only label of another copy](bug-kept-backup-rewritten-without-backup.md)
 - [Kept copies never rotated](bug-kept-copies-never-rotate.md)
+- [The last reachable copy of a kept version was wiped](bug-kept-copy-of-revoked-holder.md)
 - [`recover-group` listed kept copies that no disk had](bug-kept-listing-shows-absent-copies.md)
 - [A key backup succeeded and could not be restored](bug-key-backup-cannot-be-restored.md)
 - [`init`, `invite` and `keys backup` replaced files with keys](bug-key-files-are-replaced.md)
-- [A wiped key can stay on a full copy-on-write file system (open)](bug-key-stays-on-full-copy-on-write.md)
+- [A wiped key stayed on a full copy-on-write file system (narrowed)](bug-key-stays-on-full-copy-on-write.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
 - [A document that fitted on no receiver kept the rest of its batch in place](bug-large-copy-keeps-its-batch.md)
 - [One file that fitted on no peer made `import` refuse the small files of its batch](bug-large-file-fails-import-batch.md)
 - [A late Adopt recorded a copy that had been wiped](bug-late-adoption-records-wiped-copy.md)
 - [A late notification made an evacuated peer report a missing document](bug-late-notification-reports-missing.md)
+- [After an outage, `put` advised adding storage](bug-late-store-blames-receiver.md)
 - [A leader that could not reach the receiver aborted every long handoff](bug-leader-aborts-live-handoff.md)
+- [One broken link of a leader kept the log on a witness in danger](bug-leader-cut-blocks-repair.md)
+- [One broken link kept a deleted copy on its holder](bug-leader-cut-keeps-deleted-copy.md)
 - [`leave` succeeded although no other peer had heard it](bug-leave-is-unheard.md)
 - [After `leave` the disk kept the address of an alerted peer](bug-leave-keeps-alerted-hosts.md)
 - [A listing omitted a document without a name, and succeeded](bug-listing-omits-nameless.md)
 - [The log kept host names without a dot or a port](bug-log-keeps-host-names.md)
 - [Long streams kept small batches from starting](bug-long-streams-block-small-batches.md)
-- [Open: a repair can leave the majority of a group in one failure domain](bug-majority-stays-in-one-domain.md)
+- [A lost bucket marker blocked `alert --wait` and `revoke --drain`](bug-lost-bucket-marker-blocks-evacuation.md)
+- [A repair could leave the majority of a group in one failure domain](bug-majority-stays-in-one-domain.md)
 - [Partly open: many failing receivers in a row use up the grace period](bug-many-failing-receivers.md)
 - [`put` and `import` stored a torn file that changed through a memory mapping](bug-mapped-file-stored-torn.md)
 - [Open: the absences of a mass loss are listed two days late](bug-mass-loss-absences-listed-late.md)
+- [Partly open: the last repairs after a mass loss are late](bug-mass-loss-repairs-are-late.md)
 - [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
 - [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
 - [Open: a snapshot restarts under each new leader](bug-new-leader-restarts-snapshot.md)
@@ -232,12 +249,13 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`Open` sometimes succeeded with an expired context](bug-open-ignores-expired-context.md)
 - [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
 - [A port that was closed for 23 s kept a peer outbound-only for 10 minutes](bug-outbound-only-outlasts-fault.md)
+- [Restored witnesses that could not lead blocked the recovery](bug-outdated-witnesses-block-recovery.md)
 - [`audit` and `status` called fresh documents overdue](bug-overdue-from-clock-offset.md)
 - [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
 - [One crash of a receiver made a large document late](bug-pace-leaves-no-second-attempt.md)
 - [A follower that had been paused delayed an election by 15 s](bug-paused-follower-delays-election.md)
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
-- [An interrupted put in a busy group stays unresolved (open)](bug-put-in-busy-group-stays-unresolved.md)
+- [An interrupted put in a busy group stayed unresolved](bug-put-in-busy-group-stays-unresolved.md)
 - [A peer outside a group could crash its witnesses for good](bug-raft-input-crashes-witness.md)
 - [A start on a read-only file system retired intact replicas](bug-read-only-start-retires-replicas.md)
 - [A read outlasted its timeout while it pinged an absent holder](bug-read-outlasts-timeout-beside-absent-holder.md)
@@ -251,12 +269,15 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
 - [A recovery served the loser of a compare-and-set](bug-recovery-ignores-precondition.md)
 - [A recovery wiped the documents of two diverged histories](bug-recovery-wipes-diverged-histories.md)
+- [A recovery that skips an absent holder can answer wrongly (open)](bug-recovery-without-absent-holder.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
 - [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)
 - [An intact spare rescued nothing in an archive of the minimum size](bug-rescue-needs-third-peer.md)
 - [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)
+- [`restic init` replaced the configuration of a repository](bug-restic-init-replaces-config.md)
+- [Restored followers answered the clients of an earlier release](bug-restored-followers-answer-earlier-clients.md)
 - [Restored witnesses answered for groups that had moved](bug-restored-witnesses-answer.md)
 - [Restored witnesses that a newer route still listed answered wrongly](bug-restored-witnesses-in-newer-route.md)
 - [A peer with a missing copy accepted transfers that did not fit](bug-retained-space-counts-as-free.md)
@@ -267,6 +288,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Revoked witnesses that are cut off with a client answer it (open)](bug-revoked-witnesses-answer.md)
 - [The alert for a rolled-back disk did not fire after 15 minutes of downtime](bug-rollback-alert-never-fires.md)
 - [A witness on an old disk voted after 20 s, and the only copy was wiped](bug-rolled-back-witness-votes.md)
+- [`doctor --clear-damage` as root left a file that counted as damage](bug-root-leaves-unreadable-damage-record.md)
 - [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
 - [A running upload counted twice against the quota](bug-running-upload-counts-twice.md)
 - [An aborted upload replaced the object](bug-s3-aborted-upload.md)
@@ -275,10 +297,12 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
 - [rclone overwrote a document after a failed HeadObject](bug-s3-failed-head-overwrites.md)
 - [rclone overwrote documents after a failed listing](bug-s3-failed-listing.md)
+- [A slow upload ended the guard after a failed listing](bug-s3-guard-expires.md)
 - [An empty condition or copy source destroyed the object](bug-s3-ignored-headers.md)
 - [An interrupted `rclone ls` made later syncs fail](bug-s3-interrupted-listing-blocks-sync.md)
 - [`Last-Modified` went backwards](bug-s3-last-modified.md)
 - [Clients joined two versions](bug-s3-mixed-download.md)
+- [`rclone move --update` deleted a newer document unread](bug-s3-move-deletes-unread-document.md)
 - [A negative `max-keys` listed nothing](bug-s3-negative-max-keys.md)
 - [The gateway acknowledged requests of which it ignored a part](bug-s3-partly-understood-requests.md)
 - [rclone deleted an upload whose holder restarted just afterwards](bug-s3-placeholder-fails-upload.md)
@@ -294,13 +318,16 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
 - [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
 - [`salvage` reported 0 documents after its source had restarted](bug-salvage-count-resets.md)
+- [`salvage` put all documents of a peer on a slow or full receiver](bug-salvage-ignores-receiver-capacity.md)
 - [`salvage` succeeded while records named the peer](bug-salvage-succeeds-beside-records.md)
+- [Saving a kept copy failed if it had just moved](bug-save-fails-after-handoff.md)
 - [Concurrent searches overloaded one slow peer](bug-searches-overload-one-peer.md)
 - [A large document stayed with its second slow receiver](bug-second-slow-receiver-is-kept.md)
 - [A setting can be undone by an earlier one from the other side of a split](bug-setting-across-a-split-follows-clocks.md)
 - [`peer.toml` took a bare number for bytes](bug-settings-without-a-unit.md)
 - [A shared download expired while it progressed](bug-shared-download-expires.md)
 - [A running handoff ignored a shorter epoch](bug-shorter-epoch-keeps-old-pace.md)
+- [Partly open: a shorter epoch makes running holds overdue](bug-shorter-epoch-makes-holds-overdue.md)
 - [Sequential stops could put more than three fair loads on the last peer](bug-shutdown-collects-on-last-peer.md)
 - [A client's own downloads made listings and reads fail on a slow link](bug-slow-downlink.md)
 - [A bulk read waited for one slow holder at a time](bug-slow-holders-fill-download-window.md)
@@ -311,7 +338,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [No leader was elected if the majority needed a slow disk](bug-slow-voter-prevents-election.md)
 - [Groups beyond a split delayed an evacuation](bug-split-delays-evacuation.md)
 - [An evacuation on an uplink that had slowed down cancelled its own streams](bug-stale-estimate-cancels-evacuation.md)
-- [Open: 128 stalled downloads block the other large reads of a holder](bug-stalled-downloads-take-every-buffer.md)
+- [A leader with a stale ledger had the last intact copy wiped](bug-stale-leader-wipes-last-intact-copy.md)
+- [128 stalled downloads blocked the other large reads of a holder](bug-stalled-downloads-take-every-buffer.md)
 - [Stalled readers made a holder refuse other reads](bug-stalled-readers-block-holder.md)
 - [Start pacing made a backlog late, and delayed danger](bug-start-pacing-misses-deadline.md)
 - [`status` missed an overdue document that `audit` reported](bug-status-hides-overwritten-overdue.md)
@@ -325,6 +353,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One timestamp broke every JSON listing](bug-timestamp-breaks-listing.md)
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
 - [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
+- [The retry of an undecided put was refused, together with its batch](bug-undecided-key-is-refused.md)
 - [`revoke` printed "Revoked" for an administrator that kept its access](bug-unlisted-administrator-stays-valid.md)
 - [A stream without a PrepareStore became a copy](bug-unprepared-stream.md)
 - [An unreadable header deleted an otherwise intact witness log](bug-unreadable-header-drops-witness-log.md)
@@ -339,3 +368,4 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
+- [A label that read as zeros lost its bytes on a peer that its group did not notify](bug-zeroed-label-loses-its-bytes.md)

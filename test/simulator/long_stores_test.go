@@ -56,7 +56,9 @@ func TestStoreThatStartsAtItsDeadlineBlamesNoReceiver(t *testing.T) {
 		cl, isDone := c.clients[0], false
 		item := protocol.StoreItem{Object: c.objects[0], Name: protocol.SealedName{}.AppendSegment(c.objects[0][:]), Size: smallObjectSize}
 		write := clientcore.NewWrite(item, &bytes.Reader{}, func() { isDone = true })
-		c.addCut(func(from, to protocol.PeerID) bool { return from == cl.process.Caller.ID && !c.isWitness(c.hostsByID[to], 0) })
+		c.addCut(func(from, to protocol.PeerID) bool {
+			return from == cl.process.Caller.ID && !c.isWitness(c.hostsByID[to], 0)
+		})
 		deliverHeld := c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == nil })
 		cl.process.Run(func() { cl.operations.SubmitWrite(write) })
 		c.RunFor(operationTimeout - 3*time.Second)
