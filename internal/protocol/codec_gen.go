@@ -602,8 +602,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -614,6 +614,7 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.AwaitedTransfer))
 	o = msgp.AppendBool(o, z.RequestsNotification)
+	o = msgp.AppendBool(o, z.ChecksUnservedCopies)
 	return
 }
 
@@ -667,6 +668,14 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChecksUnservedCopies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksUnservedCopies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -685,7 +694,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1682,8 +1691,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -1693,6 +1702,7 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.MarkedIndexes[za0002])
 	}
 	o = msgp.AppendBool(o, z.IsNotificationDue)
+	o = msgp.AppendBool(o, z.MayHoldUnservedCopy)
 	return
 }
 
@@ -1759,6 +1769,14 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayHoldUnservedCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHoldUnservedCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1773,7 +1791,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -110,6 +110,8 @@ type CheckCopies struct {
 	AwaitedTransfer TransferID
 	// RequestsNotification asks for a CopyNotification of every copy that the group records on the caller. Copies must be empty.
 	RequestsNotification bool
+	// ChecksUnservedCopies asks for CopyStatuses.MayHoldUnservedCopy. Copies must be empty.
+	ChecksUnservedCopies bool
 }
 
 // CopyStatus is the status of one copy in a committed state of the ledger.
@@ -140,6 +142,8 @@ type CopyStatuses struct {
 	MarkedIndexes []int
 	// IsNotificationDue answers RequestsNotification: the group records a copy on the caller.
 	IsNotificationDue bool
+	// MayHoldUnservedCopy tells that the group may need a copy on the caller that no notification names. RequestsNotification is then ignored.
+	MayHoldUnservedCopy bool
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

@@ -21,6 +21,7 @@ type diskDamage struct {
 
 	zeroedLabels           []copyKey // They read as zeros every time.
 	retainsUnlabelledSpace bool
+	permitsRelease         bool // Otherwise the release of their bytes fails the run.
 }
 
 // drawFault draws no random number for a probability of 0.
@@ -112,7 +113,7 @@ func (d *disk) RetainUnlabelledSpace(isRetained bool) { d.retainsUnlabelledSpace
 
 // ReleaseUnlabelledSpace implements holder.Store.
 func (d *disk) ReleaseUnlabelledSpace() {
-	if !d.retainsUnlabelledSpace && len(d.zeroedLabels) > 0 {
+	if !d.retainsUnlabelledSpace && !d.permitsRelease && len(d.zeroedLabels) > 0 {
 		d.host.cluster.failRun("peer %s has released the bytes of %d labels that read as zeros", d.host, len(d.zeroedLabels))
 	}
 }

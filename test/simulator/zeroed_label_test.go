@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func TestBytesOfAZeroedLabelStayUntilItsGroupHasListedItsCopies(t *testing.T) {
@@ -41,4 +43,91 @@ func TestBytesOfAZeroedLabelStayUntilItsGroupHasListedItsCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (h *host) restartWithZeroedLabel(ref protocol.CopyRef) {
+	h.crashPeer(false)
+	h.disk.zeroedLabels = []copyKey{getCopyKey(ref)}
+	h.startPeer()
+}
+
+func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		victim := c.getHolder(c.objects[0])
+		victim.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		kept := c.oracle.groups[0].ledger.ListKeptRecords()[0].Label
+		victim.restartWithZeroedLabel(kept.GetRef())
+		c.RunFor(5 * time.Minute)
+		victim.disk.zeroedLabels = nil
+		victim.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "the kept version has moved, and the space is no longer retained", func() bool {
+			return c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder() != victim.record.ID && !victim.disk.retainsUnlabelledSpace
+		})
+	})
+}
+
+func TestBytesOfAZeroedLabelStayIfARecoveryLeavesItsRecordUnrecovered(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		victim.restartWithZeroedLabel(ref)
+		c.RunFor(5 * time.Minute)
+		c.destroyWitnesses(c.listWitnesses()[0])
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
+		c.assertTrue(err != nil && err.Code == protocol.CodeUnrecovered, "the record has the error %v, expected unrecovered", err)
+		c.RunFor(5 * time.Minute)
+		victim.restartWithZeroedLabel(ref)
+		c.RunFor(5 * time.Minute)
+		victim.disk.zeroedLabels = nil
+		c.waitForCondition(2*time.Minute, "the copy is rescued", func() bool {
+			_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
+			return err == nil
+		})
+	})
+}
+
+// recoverBesideUnmarkedSlots returns the holder of the first object, on whose disk the recovery found unmarked slots instead of its label.
+func (c *cluster) recoverBesideUnmarkedSlots(survivors ...*host) *host {
+	victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+	victim.disk.permitsRelease = true
+	victim.restartWithZeroedLabel(ref)
+	c.RunFor(time.Minute)
+	c.destroyWitnesses(survivors...)
+	c.endFaults()
+	c.requirePlan().requireFinish()
+	c.RunFor(5 * time.Minute)
+	return victim
+}
+
+// expectRetention runs a known issue whose promise is that the holder retains its unlabelled bytes if and only if isExpected.
+func expectRetention(t *testing.T, survivorCount int, isExpected bool) {
+	var violation error
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		victim := c.recoverBesideUnmarkedSlots(c.listWitnesses()[:survivorCount]...)
+		if isRetained := victim.disk.retainsUnlabelledSpace; isRetained != isExpected {
+			violation = fmt.Errorf("retainsUnlabelledSpace is %t, expected %t", isRetained, isExpected)
+		}
+		c.assertResult(c.storeFirstObject(), resultOK) // The final checks accept no lost document.
+		victim.disk.zeroedLabels = nil
+		c.RunFor(5 * time.Minute)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAZeroedLabel(t *testing.T) {
+	t.Parallel()
+	expectRetention(t, 0, true)
+}
+
+// A slot that an earlier release freed after a delete, which the survivor has missed, reads exactly like this label.
+func TestKnownIssueUnrecoveredRecordRetainsTheBytesOfUnmarkedSlots(t *testing.T) {
+	t.Parallel()
+	expectRetention(t, 1, false)
 }

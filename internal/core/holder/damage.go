@@ -36,19 +36,20 @@ type damageState struct {
 	retryCount  int
 	isVerifying bool
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
-	trustsFreeSlots     bool
-	awaitsNotifications bool                      // For startNotificationDelay.
-	notifiedGroups      map[protocol.GroupID]bool // Those that have listed their copies meanwhile.
+	trustsFreeSlots bool
+	checkCount      int                       // Each startCheck counts until startNotificationDelay after its last answer.
+	notifiedGroups  map[protocol.GroupID]bool // Those that have listed their copies meanwhile.
+	absentGroups    map[protocol.GroupID]bool // Those that have had an absent copy since their last startCheck began.
 }
 
 func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	h.damage = damageState{
 		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
-		notifiedGroups: map[protocol.GroupID]bool{},
+		notifiedGroups: map[protocol.GroupID]bool{}, absentGroups: map[protocol.GroupID]bool{},
 	}
 	h.damage.timer.Reset(minVerificationDelay)
-	h.damage.awaitsNotifications = true
+	h.damage.checkCount++
 	h.updateUnlabelledSpace()
 	check := &startCheck{}
 	if len(stored) > 0 {
@@ -80,12 +81,16 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 	check.pending = check.pending[len(queried):]
 	pendingCount, hasFailed := len(queried), false
 	for _, id := range queried {
-		query := &protocol.CheckCopies{RequestsNotification: h.mayHaveMisreadLabels(check) && !h.damage.notifiedGroups[id]}
+		mayHaveMisread := h.mayHaveMisreadLabels(check)
+		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 			// No group notifies a revoked peer, so it keeps the bytes until it has read their labels.
 			isUnanswered := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check)
-			if hasFailed = hasFailed || isUnanswered; isUnanswered || reply.IsNotificationDue {
+			if hasFailed = hasFailed || isUnanswered; isUnanswered || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
 				check.unresolved = append(check.unresolved, id)
+			}
+			if err == nil && reply.MayHoldUnservedCopy {
+				delete(h.damage.notifiedGroups, id) // That copy may become the recorded one.
 			}
 			if pendingCount--; pendingCount == 0 && hasFailed {
 				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(check) })
@@ -112,7 +117,7 @@ func (h *Holder) awaitNotifications(check *startCheck) {
 		return
 	}
 	h.reactor.RunAfter(startNotificationDelay, func() {
-		h.damage.awaitsNotifications = false
+		h.damage.checkCount--
 		h.updateUnlabelledSpace()
 	})
 	// By then even the notifications that had to be repeated have arrived.
@@ -124,10 +129,25 @@ func (h *Holder) awaitNotifications(check *startCheck) {
 
 // updateUnlabelledSpace keeps the bytes without a label for as long as a group may expect a copy whose label was misread as free.
 func (h *Holder) updateUnlabelledSpace() {
-	isRetained := h.damage.awaitsNotifications || h.hasAbsentCopies()
+	hasAbsentCopies := h.hasAbsentCopies()
+	if !hasAbsentCopies {
+		h.recheckAbsentGroups()
+	}
+	isRetained := h.damage.checkCount > 0 || hasAbsentCopies
 	h.store.RetainUnlabelledSpace(isRetained)
 	if !isRetained && (h.damage.trustsFreeSlots || len(h.inventory.batches) == 0) {
 		h.store.ReleaseUnlabelledSpace()
+	}
+}
+
+// recheckAbsentGroups repeats the startCheck for the groups whose absent copies the holder has dropped.
+// It also drops those that a recovery still needs, whose labels may become readable.
+func (h *Holder) recheckAbsentGroups() {
+	groups := slices.Sorted(maps.Keys(h.damage.absentGroups))
+	clear(h.damage.absentGroups)
+	if check := (&startCheck{heldGroups: groups, pending: groups}); len(groups) > 0 && h.mayHaveMisreadLabels(check) {
+		h.damage.checkCount++
+		h.queryPendingGroups(check)
 	}
 }
 
@@ -249,7 +269,7 @@ func (h *Holder) verifyDamagedCopies() {
 			h.updateUnlabelledSpace()
 			if len(d.suspected) > 0 {
 				d.timer.RunWithin(0)
-			} else if len(copies) > len(readable) || d.labelCount > 0 || !d.trustsFreeSlots || h.hasAbsentCopies() {
+			} else if len(copies) > len(readable) || d.labelCount > 0 || !d.trustsFreeSlots || d.checkCount > 0 || h.hasAbsentCopies() {
 				h.scheduleVerification()
 			}
 		})
@@ -349,6 +369,7 @@ func (h *Holder) addAbsentCopy(id protocol.GroupID, ref protocol.CopyRef) {
 		label := protocol.Label{Object: ref.Object, Transfer: ref.Transfer, Version: ref.Version}
 		b.copies = append(b.copies, &heldCopy{label: label, batch: b, state: stateDamaged, damage: protocol.CodeMissing, isAbsent: true})
 		h.store.RetainUnlabelledSpace(true) // Its label may have been misread as free.
+		h.damage.absentGroups[id] = true
 		h.damage.timer.RunWithin(minVerificationDelay)
 		h.requestCheck(b, 0)
 	}

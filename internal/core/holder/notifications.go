@@ -14,7 +14,7 @@ func (h *Holder) handleCopyNotification(request reactor.Request, notification *p
 		request.Reply(protocol.NewError(protocol.CodeInvalid, "notification names %d copies, expected at most %d", count, protocol.MaxCopyRefCount))
 		return
 	}
-	if h.damage.awaitsNotifications && !notification.IsOverdue {
+	if h.damage.checkCount > 0 && !notification.IsOverdue {
 		h.damage.notifiedGroups[notification.Group] = true
 	}
 	generation := h.table.GetRoute(notification.Group).Position.GetGeneration()

@@ -38,3 +38,34 @@ func (l *Ledger) HasCustody(matches func(holder protocol.PeerID, heldSince proto
 	}
 	return false
 }
+
+// MayHoldUnservedCopy reports whether a recovery is running, or has left a kept version or an unrecovered record on holder.
+func (l *Ledger) MayHoldUnservedCopy(holder protocol.PeerID) (mayHold bool) {
+	if l.recovery.isActive {
+		return true
+	}
+	for _, versions := range l.recovery.kept {
+		for index := range versions {
+			if kept := &versions[index]; kept.Verdict != protocol.VerdictObsolete && kept.Record.GetHolder() == holder {
+				return true
+			}
+		}
+	}
+	if l.unrecoveredCount > 0 && l.hasDamagedRecord(holder) {
+		l.ascendObjects(protocol.ObjectID{}, func(current *object) bool {
+			mayHold = current.Damage == protocol.CodeUnrecovered && l.getHolder(current) == holder
+			return !mayHold
+		})
+	}
+	return mayHold
+}
+
+// hasDamagedRecord takes time for each batch, not each record.
+func (l *Ledger) hasDamagedRecord(holder protocol.PeerID) bool {
+	for shared := range l.histories.iterateHistories() {
+		if shared.damagedCount > 0 && shared.getHolder() == holder {
+			return true
+		}
+	}
+	return false
+}

@@ -107,9 +107,12 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
-		if request.RequestsNotification && l.notifier.requestNotification(caller.ID) {
+		switch {
+		case request.ChecksUnservedCopies && !l.table.IsRevoked(caller.ID) && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID):
+			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
+		case request.RequestsNotification && l.notifier.requestNotification(caller.ID):
 			reply(&protocol.CopyStatuses{IsNotificationDue: true})
-		} else {
+		default:
 			l.checker.checkCopies(request, reply)
 		}
 	case *protocol.GetPlacementHints:
