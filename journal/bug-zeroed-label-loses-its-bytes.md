@@ -8,5 +8,5 @@
   A slot that is not valid, not marked and not in a hole is *unverified*. A revoked peer with one keeps its unlabelled bytes. Any other asks every group with `CheckCopies.RequestsNotification`, until the notification has arrived or no record names it.
 - **Cost:** One more page write for each new label page, without an fsync. Slots that an earlier release freed are unverified, and so are holes after a copy that is not sparse.
   Such a start queries every group, and the peer is not safe while one has no majority, or if it is revoked, except by `--discard-damaged`. A leader of an earlier release ignores the request, so only its answer is awaited.
-- **Limit:** A wipe rewrites a whole sector. If only part of that sector is misread, on every read, the keys in that part are overwritten. Recoveries needed [a further rule](bug-recovery-releases-a-misread-copy.md).
+- **Limit:** [Wipes](bug-wipe-overwrites-misread-labels.md) and [recoveries](bug-recovery-releases-a-misread-copy.md) each needed a further rule.
 - **Test:** `TestRevokedPeerKeepsTheBytesOfOneLabelThatReadsAsZeros`, `TestBytesOfAZeroedLabelStayUntilItsGroupHasListedItsCopies`, `TestNoBatchTakesTheBytesOfALabelThatReadsAsFree`.

@@ -1,17 +1,32 @@
 package blobstore
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
 )
 
 // The label file is written only in whole pages, which are encoded from memory. A partial write would make
 // the kernel read the page first, and one wrong read would then replace the keys of the other copies in it.
+// The exception is a page with a logical sector that may be misread, whose other sectors are written by direct I/O.
 
 // labelPages is the intended contents of consecutive pages of the label file.
 type labelPages struct {
 	extent
 	contents []byte
+	skipped  extentSet // Logical sectors whose contents are only those of a read, which may be wrong.
+}
+
+// listWrittenParts returns the parts between the skipped sectors.
+func (p labelPages) listWrittenParts() (parts []labelPages) {
+	written := extentSet{p.extent}
+	for _, element := range p.skipped {
+		written.removeExtent(element)
+	}
+	for _, element := range written {
+		parts = append(parts, labelPages{extent: element, contents: p.contents[element.start-p.start:][:element.getLength()]})
+	}
+	return parts
 }
 
 // newLabelPages returns pages of free slots.
@@ -20,7 +35,7 @@ func newLabelPages(pages extent) labelPages {
 	for offset := pages.start; offset < pages.end; offset += slotSize {
 		contents[offset-pages.start+markerOffset] = getFreeMarker(offset)
 	}
-	return labelPages{pages, contents}
+	return labelPages{extent: pages, contents: contents}
 }
 
 // encodeSlots returns pages that begin with slots, and are otherwise free.
@@ -56,6 +71,10 @@ func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPa
 		contents, _ := readLabels(deviceReader{s.labels.diskFile}, part)
 		copy(getContents(part), contents)
 		clear(contents)
+	}
+	skipped := s.allocator.findUnverifiedSectors(setAside)
+	for index := range encoded {
+		encoded[index].skipped = skipped.getIntersection(encoded[index].extent)
 	}
 	if !isShared {
 		return encoded, nil
@@ -104,9 +123,37 @@ func (a *allocator) classifyLabelPages(pages, erased extentSet) (setAside extent
 	return setAside, ownedLength > setAside.getLength()
 }
 
+// findUnverifiedSectors returns the logical sectors that are entirely within setAside and have an unverified slot.
+func (a *allocator) findUnverifiedSectors(setAside extentSet) (sectors extentSet) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for sector := range setAside.getOuterPages().iterateParts(logicalSectorSize) {
+		if setAside.getOverlapLength(sector) == logicalSectorSize && a.unverifiedSlots.getOverlapLength(sector) > 0 {
+			sectors.addExtent(sector)
+		}
+	}
+	return sectors
+}
+
+// writeWithoutSkippedSectors writes those too if the device or the platform can write only whole pages.
+func (s *Store) writeWithoutSkippedSectors(pages labelPages) (err error) {
+	if len(pages.skipped) > 0 {
+		for _, part := range pages.listWrittenParts() {
+			if err = s.labels.WriteSectorsAt(part.contents, part.start); err != nil {
+				break
+			}
+		}
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	_, err = s.labels.WriteAt(pages.contents, pages.start)
+	return err
+}
+
 func (s *Store) writePages(encoded ...labelPages) error {
 	for _, pages := range encoded {
-		if _, err := s.labels.WriteAt(pages.contents, pages.start); err != nil {
+		if err := s.writeWithoutSkippedSectors(pages); err != nil {
 			return err
 		}
 	}
@@ -122,8 +169,10 @@ func (s *Store) storePages(mark writeMark, encoded ...labelPages) error {
 		return err
 	}
 	for _, pages := range encoded {
-		if err := s.readBackPages(pages); err != nil {
-			return err
+		for _, part := range pages.listWrittenParts() {
+			if err := s.readBackPages(part); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

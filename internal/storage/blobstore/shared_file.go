@@ -19,7 +19,12 @@ type diskFile interface {
 	SyncData() error
 	// ReadDeviceAt is like ReadAt, but bypasses the page cache where the platform allows it.
 	ReadDeviceAt(buffer []byte, offset int64) (int, error)
+	// WriteSectorsAt writes whole logical sectors and no other part of their pages, or fails with errors.ErrUnsupported.
+	WriteSectorsAt(data []byte, offset int64) error
 }
+
+// logicalSectorSize is the smallest write of most devices.
+const logicalSectorSize = 512
 
 // deviceReader is the io.ReaderAt of ReadDeviceAt.
 type deviceReader struct{ file diskFile }
@@ -46,6 +51,24 @@ func (f systemFile) Close() error { return errors.Join(f.File.Close(), f.device.
 
 func (f systemFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 	return f.device.ReadAt(buffer, offset)
+}
+
+func (f systemFile) WriteSectorsAt(data []byte, offset int64) (err error) {
+	direct, err := os.OpenFile(f.Name(), os.O_WRONLY, 0)
+	if err == nil {
+		defer func() { err = errors.Join(err, direct.Close()) }()
+		err = fsutil.CheckLinked(f.File) // The name may refer to another file by now.
+	}
+	if errors.Is(err, os.ErrNotExist) || err == nil && !fsutil.EnableDirectIO(direct, logicalSectorSize) {
+		return errors.ErrUnsupported
+	} else if err != nil {
+		return err
+	}
+	aligned := fsutil.NewAlignedBuffer(len(data))
+	defer clear(aligned)
+	copy(aligned, data)
+	_, err = direct.WriteAt(aligned, offset)
+	return err
 }
 
 // SyncData also fails if the file was unlinked, because its contents would not survive a restart.
