@@ -1,9 +1,9 @@
-# Open: a recovery loses one of two contents with the same version
+# A recovery lost one of two contents with the same version
 
 - **Found by:** `TestDivergedHistorySeeds`, when a witness handed off a copy after the recovery.
 - **Symptom:** Two histories had each acknowledged a store of one object at the same position, with different contents. Both copies outlasted the recovery, and one was wiped after the first handoff of the other.
-- **Cause:** A copy is named by its object, transfer and version, which were all equal. `adoptCopies` ignores the second digest, and both holders get the same status: current, and then obsolete. The seeds leave rotation paused, which hid this.
-- **Tried:** Nothing was built, for lack of time. Kept versions, their IDs and `CheckCopies` would need the digest, which changes the ledger's format.
-  Merely never calling that copy obsolete would leave one that can be neither saved, discarded nor evacuated.
-- **Cost:** None.
-- **Test:** `TestKnownIssueEqualVersionsOfTwoHistoriesLoseOneCopy`.
+- **Cause:** A copy is named by its object, transfer and version, which were all equal. `adoptCopies` ignored the second digest, and both holders got the same status: current, and then obsolete. The seeds left rotation paused, which hid this.
+- **Fix:** In a forked generation, a merge or an adoption keeps a second digest under an alias: its version with the highest bit of the index set. An alias is never served. The label on the disk stays, and the leader translates the requests of its holder, so the copy rotates, evacuates and is discarded like any kept one.
+- **Rejected:** A digest in every copy reference, which changes the ledger's format and every check. Never calling such a copy obsolete, which would leave one that can be neither discarded nor evacuated.
+- **Cost:** None without a fork. There is one alias, so a third content of one version is still ignored.
+- **Test:** `TestEqualVersionsOfTwoHistoriesKeepOneCopyEach`. The seeds now also rotate. No test saves such a copy on real processes.

@@ -105,6 +105,12 @@ type TransferID uint64
 // The versions of one object increase. Zero means that the object does not exist.
 type Version uint64
 
+// GetAlias returns the version under which a recovery keeps a second content of v. It sets the highest bit of the index, which no log reaches.
+func (v Version) GetAlias() Version { return v | Version(NewPosition(1, 0)>>1) }
+
+// IsAlias reports whether v is a result of GetAlias.
+func (v Version) IsAlias() bool { return v == v.GetAlias() }
+
 // Timestamp is a wall-clock time in Unix milliseconds. No safety decision depends on one.
 type Timestamp int64
 

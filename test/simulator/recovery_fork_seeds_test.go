@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -28,30 +29,75 @@ func TestDivergedHistorySeeds(t *testing.T) {
 		size := threeVoterShape
 		size.peerCount, size.objectCount = 20, 2+world.Random.IntN(10)
 		return size
-	}, func(c *cluster) { runDivergedHistories(c) })
+	}, func(c *cluster) {
+		stored := runDivergedHistories(c, false)
+		c.assertCopiesExist(stored)
+		c.setRotationPaused(false)
+		c.RunFor(30 * time.Second)
+		c.assertCopiesExist(stored)
+	})
 }
 
 // With one object, some seeds end both histories with a store at the same position.
-func TestKnownIssueEqualVersionsOfTwoHistoriesLoseOneCopy(t *testing.T) {
+func TestEqualVersionsOfTwoHistoriesKeepOneCopyEach(t *testing.T) {
 	t.Parallel()
 	size := threeVoterShape
 	size.peerCount, size.objectCount = 20, 1
-	var violation error
-	for seed := uint64(0); seed < 200 && violation == nil; seed++ {
-		testassert.RequireNoError(t, runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
-			if stored := runDivergedHistories(c); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
-				c.setRotationPaused(false)
-				c.RunFor(time.Minute)
-				violation = catchFailure(func() { c.assertCopiesExist(stored) })
+	caseCount := 0
+	for seed := uint64(0); caseCount < 6; seed++ {
+		if seed == 500 {
+			t.Fatalf("%d seeds had equal versions, expected 6", caseCount)
+		}
+		result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+			if stored := runDivergedHistories(c, false); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
+				caseCount++
+				c.checkEqualVersions(stored)
 			}
-		}).Err)
+		})
+		if result.Err != nil {
+			t.Fatalf("seed %d: %v", seed, result.Err)
+		}
 	}
+}
+
+// checkEqualVersions evacuates and rotates both copies of stored, and then discards the kept one.
+func (c *cluster) checkEqualVersions(stored []protocol.Record) {
+	awaitCopyCount := func(expected int) {
+		c.setRotationPaused(true)
+		c.RunFor(4 * time.Minute)
+		actual := c.listIntactCopies(stored[0].Label)
+		c.assertTrue(len(actual) == expected, "the copies are %+v, expected %d", actual, expected)
+	}
+	evacuated := c.hostsByID[stored[c.Random.IntN(2)].GetHolder()]
+	evacuated.setState(protocol.PeerDanger)
+	c.waitForCondition(time.Minute, "the holder is empty", evacuated.node.Holder.IsEmpty)
+	c.setRotationPaused(false)
+	c.RunFor(time.Minute)
+	awaitCopyCount(2)
+	c.assertCopiesExist(stored)
+	kept := c.listHosts(isLeader)[0].node.Witness.GetLedger(0).ListKeptRecords()[0]
+	_, err := requestGroup[*protocol.Outcome](c, c.startClient(protocol.RoleAdministrator), &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept.Label.GetRef()}})
+	c.assertNoError(err)
+	awaitCopyCount(1)
+	c.assertCopiesExist(slices.DeleteFunc(stored, func(record protocol.Record) bool { return record.Label.Digest == kept.Label.Digest }))
+}
+
+// The intact witness cannot tell its replacement by the second history from one during an ordinary absence, and deletes its log.
+func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
+	t.Parallel()
+	size := threeVoterShape
+	size.peerCount, size.objectCount = 20, 10
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		stored := runDivergedHistories(c, true)
+		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+	})
 	testassert.ExpectKnownIssue(t, violation)
 }
 
 // runDivergedHistories resumes two of three witnesses from snapshots of their machines, and lets them acknowledge a second history.
-// The recovery of both histories must leave a copy of each version that one of them has stored, and has not ended.
-func runDivergedHistories(c *cluster) []protocol.Record {
+// It recovers the group, and returns each version that one history has stored and has not ended.
+func runDivergedHistories(c *cluster, replacesIntactWitness bool) []protocol.Record {
 	c.setRotationPaused(true)
 	c.loadObjects(smallObjectSize)
 	c.RunFor(2 * time.Second)
@@ -64,6 +110,10 @@ func runDivergedHistories(c *cluster) []protocol.Record {
 
 	c.oracle.hasForked = true
 	intact.cutPower()
+	c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+		_, isRecruitment := message.(*protocol.ProbeMembership)
+		return isRecruitment && !replacesIntactWitness
+	})
 	for _, record := range stored {
 		c.hostsByID[record.GetHolder()].cutPower() // The second history would call its copy obsolete.
 	}
@@ -83,6 +133,9 @@ func runDivergedHistories(c *cluster) []protocol.Record {
 		c.recordEvent("stores in two histories")
 		stored = append(stored, second...)
 	}
+	if c.passMessages(); replacesIntactWitness {
+		c.RunFor(time.Minute)
+	}
 
 	for _, h := range c.hosts {
 		h.cutPower()
@@ -94,7 +147,6 @@ func runDivergedHistories(c *cluster) []protocol.Record {
 		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished after %s", recoveryTimeout)
 	}
 	c.RunFor(4 * time.Minute) // Every holder sweeps its copies.
-	c.assertCopiesExist(stored)
 	return stored
 }
 

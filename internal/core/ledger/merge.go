@@ -259,6 +259,9 @@ func (l *Ledger) mergeVersions(page *protocol.MergeSurvivor, merged *evidence) {
 	slices.SortFunc(ids, compareObjectIDs)
 	for _, id := range slices.Compact(ids) {
 		own, added := l.getSource(id, l.findObject(id)), source{*merged, versions[id]}
+		for index := range added.versions {
+			added.versions[index].Record.Label = l.assignAlias(added.versions[index].Record.Label, own)
+		}
 		l.recovery.limitSilence(own, added)
 		merged.limitSilence(added, own)
 		if l.addSource(id, added); l.recovery.isExtended && page.End != (protocol.ObjectID{}) {

@@ -109,7 +109,7 @@ func decideVersions(generation protocol.Generation, sources ...source) (served *
 				best.Record.Name, best.Record.Attributes = copies[0].Record.Name, copies[0].Record.Attributes
 			}
 		}
-		isDoubted := false
+		isDoubted := label.Version.IsAlias()
 		for _, s := range sources {
 			best.Verdict = max(best.Verdict, s.judgeVersion(label.Object, label.Version))
 			isDoubted = isDoubted || s.doubts[protocol.CopyRef{Object: label.Object, Version: label.Version}]

@@ -103,7 +103,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}
-	switch request := body.(type) {
+	switch request := l.leader.GetLedger().ResolveAliases(caller.ID, body).(type) {
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// Two histories can store different contents under one version. The ledger keeps the second under the alias of that version.
+// Its label on the disk does not change, so the leader translates the requests of its holder.
+
+// assignAlias returns label, with the alias of its version if known has that version of a forked generation with another digest.
+func (l *Ledger) assignAlias(label protocol.Label, known source) protocol.Label {
+	listed, generation := findVersion(known.versions, label.Version), protocol.Position(label.Version).GetGeneration()
+	if listed != nil && listed.Record.Label.Digest != label.Digest &&
+		slices.ContainsFunc(l.recovery.forks, func(fork protocol.Position) bool { return fork.GetGeneration() == generation }) {
+		label.Version = label.Version.GetAlias()
+	}
+	return label
+}
+
+// isAliased reports whether the copy of holder is kept under an alias, or was until its handoff.
+func (l *Ledger) isAliased(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	kept := findVersion(l.recovery.kept[ref.Object], ref.Version.GetAlias())
+	if kept == nil {
+		return false
+	}
+	if other, otherHolder := l.FindListedCopy(ref.Object, ref.Version); other == ref {
+		return otherHolder != holder
+	}
+	return kept.Record.Label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder
+}
+
+func (l *Ledger) resolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef) []protocol.CopyRef {
+	resolved := slices.Clone(copies)
+	for index, ref := range copies {
+		if l.isAliased(holder, ref) {
+			resolved[index].Version = ref.Version.GetAlias()
+		}
+	}
+	return resolved
+}
+
+// ResolveAliases returns request with the versions under which the ledger lists the copies of holder. It does not modify request.
+func (l *Ledger) ResolveAliases(holder protocol.PeerID, request protocol.Message) protocol.Message {
+	if len(l.recovery.forks) == 0 {
+		return request
+	}
+	switch request := request.(type) {
+	case *protocol.CheckCopies:
+		resolved := *request
+		resolved.Copies = l.resolveCopyAliases(holder, request.Copies)
+		return &resolved
+	case *protocol.ReportDamage:
+		resolved := *request
+		resolved.Copies = l.resolveCopyAliases(holder, request.Copies)
+		return &resolved
+	case *protocol.PrepareHandoff:
+		resolved := *request
+		resolved.Copies, resolved.Labels = l.resolveCopyAliases(holder, request.Copies), slices.Clone(request.Labels)
+		for index := range min(len(resolved.Copies), len(resolved.Labels)) {
+			if resolved.Copies[index] != request.Copies[index] {
+				resolved.Labels[index].Version = resolved.Labels[index].Version.GetAlias()
+			}
+		}
+		return &resolved
+	default:
+		return request
+	}
+}
