@@ -69,4 +69,4 @@ The author of the changes wrote this section.
 | `TestSlowUploadsBlockNeitherRotationNorEvacuation` | It prepares its uploads, until each receiver has at least 100, and resumes rotation once all run. The assertions are the same. | Their transfer IDs were invented, and a receiver now ends such a stream. |
 | `TestKnownIssueShorterEpochMakesRunningHoldsOverdue` | Its holds are 7 minutes old. The case of 4 minutes is an ordinary test. | Only a hold beyond the new limit is still late. |
 | `TestKnownIssueMajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The first now covers 3 and 5 witnesses in three domains, and the second runs on real processes. | They are fixed. |
-| `TestDivergedHistorySeeds`, which is new | The second history recruits no witness. Rotation resumes after the recovery. | Seed 1735 failed, because its first history was deleted before the recovery. `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` runs that case. |
+| `TestDivergedHistorySeeds`, which is new | The second history recruits no witness. Rotation resumes after the recovery. | Seed 1735 failed, because its first history was deleted before the recovery. `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` runs that case. Seed 3390 took a common, overwritten version for a new one, because the start of a history was read from a lagging witness. |

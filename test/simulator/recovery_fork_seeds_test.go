@@ -106,7 +106,8 @@ func runDivergedHistories(c *cluster, replacesIntactWitness bool) []protocol.Rec
 	c.Random.Shuffle(len(backups), func(left, right int) { backups[left], backups[right] = backups[right], backups[left] })
 	intact, restored := backups[0].host, backups[1:]
 	watermarks := []watermarkMap{maps.Clone(restored[0].host.watermarks), maps.Clone(restored[1].host.watermarks)}
-	stored := c.writeHistory(intact)
+	fork := c.oracle.groups[0].position
+	stored := c.writeHistory(intact, fork)
 
 	c.oracle.hasForked = true
 	intact.cutPower()
@@ -129,7 +130,7 @@ func runDivergedHistories(c *cluster, replacesIntactWitness bool) []protocol.Rec
 	}
 	c.clients[0] = c.startClient(protocol.RoleWriter)
 	c.RunFor(10 * time.Second)
-	if second := c.writeHistory(restored[0].host); len(second) > 0 && len(stored) > 0 {
+	if second := c.writeHistory(restored[0].host, fork); len(second) > 0 && len(stored) > 0 {
 		c.recordEvent("stores in two histories")
 		stored = append(stored, second...)
 	}
@@ -160,9 +161,8 @@ func (c *cluster) assertCopiesExist(stored []protocol.Record) {
 	}
 }
 
-// writeHistory runs random stores and deletes, and returns the records of witness that they have created.
-func (c *cluster) writeHistory(witness *host) (stored []protocol.Record) {
-	start := witness.node.Witness.GetLedger(0).GetApplied()
+// writeHistory runs random stores and deletes, and returns the records of witness that were created after start.
+func (c *cluster) writeHistory(witness *host, start protocol.Position) (stored []protocol.Record) {
 	for range 1 + c.Random.IntN(8) {
 		object := c.objects[c.Random.IntN(len(c.objects))]
 		c.runOperations(1, func(cl *client, _ int, done func()) {
