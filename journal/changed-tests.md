@@ -67,6 +67,7 @@ The author of the changes wrote this section.
 | The simulator's oracle | With `hasForked` it follows no replica, and judges no wipe, stream or served copy. | A forked log has no single committed state. Only new tests set it, and they check the disks themselves. |
 | `TestEveryPairOfSurvivingLogsIsRecovered` | A retry may get `outcome_unknown` as the code of its item. | It accepted the same answer as an error of the request. |
 | `TestSlowUploadsBlockNeitherRotationNorEvacuation` | It prepares its uploads, until each receiver has at least 100, and resumes rotation once all run. The assertions are the same. | Their transfer IDs were invented, and a receiver now ends such a stream. |
+| `expectOrphanedCopy` | If the recovery has made the expected holder a witness, it also accepts another holder whose disk has a copy. | A witness hands off its group's copies after 50 s of a pause, which a slow run can reach. |
 | `TestKnownIssueShorterEpochMakesRunningHoldsOverdue` | Its holds are 7 minutes old. The case of 4 minutes is an ordinary test. | Only a hold beyond the new limit is still late. |
-| `TestKnownIssueMajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The first now covers 3 and 5 witnesses in three domains, and the second runs on real processes. | They are fixed. |
 | `TestDivergedHistorySeeds`, which is new | The second history recruits no witness. Rotation resumes after the recovery. | Seed 1735 failed, because its first history was deleted before the recovery. `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` runs that case. Seed 3390 took a common, overwritten version for a new one, because the start of a history was read from a lagging witness. |
+| `TestKnownIssueNewWitnessKeeps…`, `…MajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The second now covers 3 and 5 witnesses in three domains, and the third runs on real processes. | They are fixed. |

@@ -78,16 +78,23 @@ func expectRescue(t *testing.T, cluster *testcluster.Cluster, documents testclus
 // expectOrphanedCopy expects that audit and recover-group list the only copy on a peer, that it evacuates, and that it has the contents expected.
 func expectOrphanedCopy(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer, expected []byte) (id string) {
 	t.Helper()
+	// A peer that the recovery has recruited hands off the copy, even in a pause.
+	isWitness := slices.Contains(cluster.GetWitnesses(0), peer)
+	isExpectedHolder := func(holder protocol.PeerID) bool {
+		return holder == peer.ID || isWitness && len(listPeerCopies(t, cluster.GetPeer(holder))) > 0
+	}
 	report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--recheck", "1s", "--json"))
-	if !slices.ContainsFunc(report.Findings, func(found admin.Finding) bool { return found.Kind == admin.FindingUndecided && found.Peer == peer.ID }) {
+	if !slices.ContainsFunc(report.Findings, func(found admin.Finding) bool {
+		return found.Kind == admin.FindingUndecided && isExpectedHolder(found.Peer)
+	}) {
 		t.Errorf("the audit has the findings %+v, expected an undecided copy on %s", report.Findings, peer.ID)
 	}
 	kept := runReportCommand[recoveryOutput](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss").KeptCopies
-	index := slices.IndexFunc(kept, func(listed admin.RecordedCopy) bool { return listed.Holder == peer.ID })
+	index := slices.IndexFunc(kept, func(listed admin.RecordedCopy) bool { return isExpectedHolder(listed.Holder) })
 	if index < 0 {
 		t.Fatalf("the recovery lists %+v, expected a kept copy on %s", kept, peer.ID)
 	}
-	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(0)
+	cluster.RunCommand("danger", "--wait", "--data-dir", cluster.GetPeer(kept[index].Holder).DataDirectory).ExpectExitCode(0)
 	path := filepath.Join(t.TempDir(), "document")
 	expectOutputText(t, cluster.RunCommand("recover-group", "0", "--save", kept[index].ID, "--output", path).ExpectExitCode(0).Stdout, "papers/0")
 	if actual := testassert.RequireValue(os.ReadFile(path)); !bytes.Equal(actual, expected) {

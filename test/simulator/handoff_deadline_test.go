@@ -314,9 +314,8 @@ func TestPeerWhoseStreamsAlwaysFailAnnouncesAFault(t *testing.T) {
 	})
 }
 
-// findCopyOnAWitness returns a violation if, under some seed, a witness has a copy for timeout after a repair in a pause.
-func findCopyOnAWitness(t *testing.T, timeout time.Duration) (violation error) {
-	t.Helper()
+func TestNewWitnessHandsOffItsGroupInAPause(t *testing.T) {
+	t.Parallel()
 	size := minimalShape
 	size.peerCount, size.objectCount = 8, 30
 	runScript(t, size, func(c *cluster) {
@@ -324,23 +323,10 @@ func findCopyOnAWitness(t *testing.T, timeout time.Duration) (violation error) {
 		c.storeLargeDocuments(c.objects, smallObjectSize)
 		c.listWitnesses()[0].destroyHost()
 		c.waitUntil(repairTimeout, c.checkGroups)
-		violation = cmp.Or(violation, catchFailure(func() {
-			c.waitForCondition(timeout, "no witness has a copy", func() bool {
-				return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
-			})
-		}))
+		c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
+			return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
+		})
 	})
-	return violation
-}
-
-func TestNewWitnessHandsOffItsGroupInALongPause(t *testing.T) {
-	t.Parallel()
-	testassert.RequireNoError(t, findCopyOnAWitness(t, 11*time.Minute))
-}
-
-func TestKnownIssueNewWitnessKeepsItsGroupInAPause(t *testing.T) {
-	t.Parallel()
-	testassert.ExpectKnownIssue(t, findCopyOnAWitness(t, protocol.GracePeriod))
 }
 
 // findLateRotation returns a violation of P5 that follows injectFault under some seed, or nil.
@@ -426,4 +412,24 @@ func TestKnownIssuePeersWithoutADirectPathDoNotHandOff(t *testing.T) {
 		c.RunFor(time.Second)
 		c.setRotationPaused(false)
 	}))
+}
+
+func TestNewWitnessHandsOffAKeptCopyInAPause(t *testing.T) {
+	t.Parallel()
+	recruitedCount := 0
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		holder.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		if c.isWitness(holder, 0) && len(holder.disk.copies) > 0 {
+			recruitedCount++
+			c.waitForCondition(protocol.GracePeriod, "the witness has no copy", func() bool { return len(holder.disk.copies) == 0 })
+		}
+	})
+	if recruitedCount == 0 {
+		t.Error("no seed recruited the holder of the kept copy")
+	}
 }
