@@ -58,4 +58,6 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 		gateway.repeatRequest(http.MethodHead, "/bucket/log"+suffix, "").expectResult(t, http.StatusNotFound, "")
 		gateway.repeatRequest(http.MethodHead, "/bucket/absent"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
 	}
+	gateway.storeObject(t, "/bucket/log/annex", "hello")
+	gateway.repeatRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
 }

@@ -90,11 +90,15 @@ func (c *cluster) measureRotation(duration time.Duration) (figures rotationFigur
 }
 
 func (c *cluster) assertTimelyRotation(t *testing.T, duration time.Duration) rotationFigures {
+	return c.assertRotationLateness(t, duration, toleratedLateness)
+}
+
+func (c *cluster) assertRotationLateness(t *testing.T, duration, maxLateness time.Duration) rotationFigures {
 	figures := c.measureRotation(duration)
 	t.Logf("longest hold duration %s, %.1f%% of the uplinks, queue p90 %s, %d failed handoffs",
 		figures.longestHoldDuration, 100*figures.uplinkShare, figures.queueDelayP90, figures.failedCount)
-	c.assertTrue(figures.longestHoldDuration <= c.epoch+toleratedLateness,
-		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+toleratedLateness)
+	c.assertTrue(figures.longestHoldDuration <= c.epoch+maxLateness,
+		"the longest hold duration is %s, expected at most %s", figures.longestHoldDuration, c.epoch+maxLateness)
 	c.assertTrue(figures.failedCount == 0, "%d of %d handoffs failed, expected 0", figures.failedCount, figures.streamCount)
 	return figures
 }

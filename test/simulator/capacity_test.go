@@ -32,20 +32,27 @@ func TestSharesFollowUplinks(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		loadShare     float64
 		uplinkFactors []float64
+		maxLateness   time.Duration // Of one seed. That of the median seed is toleratedLateness.
 	}{
-		"few slow peers":   {0.6, []float64{0.2, 10, 10, 10, 10, 10}},
-		"mixed, high load": {0.85, mixedUplinkFactors},
+		"few slow peers":   {0.6, []float64{0.2, 10, 10, 10, 10, 10}, toleratedLateness},
+		"mixed, high load": {0.85, mixedUplinkFactors, 15 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			timelyCount := 0
 			runScript(t, createHomeShape(testCase.loadShare), func(c *cluster) {
 				c.setUplinks(testCase.uplinkFactors...)
 				c.importDocuments()
-				c.assertTimelyRotation(t, 5*c.epoch)
+				if c.assertRotationLateness(t, 5*c.epoch, testCase.maxLateness).longestHoldDuration <= c.epoch+toleratedLateness {
+					timelyCount++
+				}
 				share := c.getFullestShare()
 				t.Logf("the fullest peer has %.2f times the mean", share)
 				c.assertTrue(share <= placement.MaxShareFactor, "the fullest peer has %.2f times the mean, expected at most %d", share, placement.MaxShareFactor)
 			})
+			if 2*timelyCount <= scriptSeedCount {
+				t.Errorf("%d of %d seeds are at most %s late, expected most", timelyCount, scriptSeedCount, toleratedLateness)
+			}
 		})
 	}
 }

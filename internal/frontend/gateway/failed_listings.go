@@ -57,7 +57,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames})
 	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
 		t.recordFailure(object)
-	case current.operation == headObject && isAnswered && t.isBlind(object.caller, object.prefix): // Others would only displace listings.
+	case current.operation == headObject && isAnswered && t.hasFailure(object.caller, object.prefix, false): // Others would only displace listings.
 		t.recordSuccess(object)
 	}
 }
@@ -85,7 +85,11 @@ func (t *failedListingTable) recordSuccess(success lookup) {
 }
 
 // isBlind reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
-func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool) {
+func (t *failedListingTable) isBlind(caller callerID, name string) bool {
+	return t.hasFailure(caller, name, true)
+}
+
+func (t *failedListingTable) hasFailure(caller callerID, name string, restartsTimeout bool) (isFound bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.expireFailures(false); len(t.failures) == 0 {
@@ -94,10 +98,12 @@ func (t *failedListingTable) isBlind(caller callerID, name string) (isBlind bool
 	succeededAt := t.findLatestSuccess(caller, name)
 	for failure, times := range t.failures {
 		if failure.coversName(caller, name) && !succeededAt.After(times.failedAt) {
-			t.failures[failure], isBlind = failedLookup{times.failedAt, time.Now()}, true
+			if isFound = true; restartsTimeout {
+				t.failures[failure] = failedLookup{times.failedAt, time.Now()}
+			}
 		}
 	}
-	return isBlind
+	return isFound
 }
 
 func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {

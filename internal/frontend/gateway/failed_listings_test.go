@@ -84,7 +84,9 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		if !table.isBlind(other, "c/key") {
 			t.Error("a failure beyond maxFailedListingCount guards nothing")
 		}
-		time.Sleep(failedListingIdleTimeout + time.Second)
+		time.Sleep(failedListingIdleTimeout)
+		table.recordLookup(&call{caller: rclone, operation: headObject, bucket: "b", key: "read"}, http.StatusOK)
+		time.Sleep(time.Second)
 		table.recordFailure(lookup{rclone, "b/last", exactName})
 		if table.isBlind(other, "c/key") || !table.isBlind(rclone, "b/last") {
 			t.Error("idle failures have made no room for a new one")
