@@ -139,6 +139,7 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 		if r.ledger == nil || r.getTail().isBehind(r.floor) && candidate.isBehind(r.floor) {
 			return
 		}
+		r.deposeOutdatedLeader(candidate.term)
 		r.expireLeaderLease()
 		if !candidate.isBehind(r.getTail()) {
 			r.scheduleElectionRetry()
@@ -165,6 +166,14 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	// Step fails only for a response from a replica that is no longer a member.
 	r.containRaftPanic(func() { _ = r.node.Step(message) })
 	r.host.markDirty(r)
+}
+
+// deposeOutdatedLeader makes an outdated leader a follower if a candidate's last entry has a later logTerm.
+// Without ticks it never steps down, and Raft lets a leader ignore every vote request.
+func (r *Replica) deposeOutdatedLeader(logTerm uint64) {
+	if r.isOutdatedLeader() && logTerm > r.term {
+		assertNoError(r.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &logTerm}))
+	}
 }
 
 func isVoteRequest(message *raftpb.Message) bool {
