@@ -4,7 +4,8 @@
 - **Symptom:** A receiver with 200 kbit/s held them for 185 s, against a limit of 90 s. One with 1 MB took 4 of 63, and the command waited until its timeout and blamed the network.
 - **Cause:** The command took the first peer that accepted anything, and never looked at it again.
 - **Fix:** It takes the best of 64 peers by free storage and uplink. After 10 s without progress it replaces a receiver that is silent, refusing or full.
+  It returns to a former receiver whose fault has ended. The first fix never did, and a tester showed that a restart of the only large receiver then blocked the command.
 - **Open:** The best receiver may still be too slow. Refusing the salvage then, or letting the receiver decline what exceeds its share, would leave documents lost that are now only late.
   Spreading them needs an order with several receivers, which is a new feature.
 - **Cost:** One status request to each group and to 64 peers, so one reply timeout beside a silent one. The revoked peer learns the address of each replacement.
-- **Test:** `TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne`, `TestKnownIssueSalvageOverloadsItsOnlyReceiver`.
+- **Test:** `TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne`, `TestSalvageReturnsToTheOnlyReceiverWithCapacity`, `TestKnownIssueSalvageOverloadsItsOnlyReceiver`.

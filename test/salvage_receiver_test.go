@@ -38,6 +38,17 @@ func waitForAcceptingPeers(cluster *testcluster.Cluster, peers []*testcluster.Pe
 	})
 }
 
+func waitForSalvageReceiver(cluster *testcluster.Cluster, source *testcluster.Peer, previous protocol.PeerID) (receiver protocol.PeerID) {
+	cluster.WaitUntil("the order names a new receiver", func(ctx context.Context) error {
+		err := cluster.Admin.RefreshDirectory(ctx)
+		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { receiver = table.GetSalvage(source.ID).Receiver }); receiver == previous {
+			return errors.Join(err, errors.New("there is no new order"))
+		}
+		return nil
+	})
+	return receiver
+}
+
 func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) {
 	t.Parallel()
 	cluster, source, others, held := startWithRevokedHolder(t)
@@ -52,14 +63,7 @@ func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) 
 
 	command := cluster.NewCommand("salvage", source.ID.String(), "--json")
 	testassert.RequireNoError(t, command.Start())
-	var first protocol.PeerID
-	cluster.WaitUntil("the order names a receiver", func(ctx context.Context) error {
-		err := cluster.Admin.RefreshDirectory(ctx)
-		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { first = table.GetSalvage(source.ID).Receiver }); first == 0 {
-			return errors.Join(err, errors.New("there is no order"))
-		}
-		return nil
-	})
+	first := waitForSalvageReceiver(cluster, source, 0)
 	if !slices.Contains(unlimited, cluster.GetPeer(first)) {
 		t.Errorf("the receiver is the limited peer %s", first)
 	}
@@ -67,6 +71,29 @@ func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) 
 	cluster.StartPeer(source)
 	if result := testcluster.ParseJSON[admin.SalvageResult](command.WaitForOutput().ExpectExitCode(0)); result.SalvagedCount != uint64(len(held)) {
 		t.Errorf("the result is %+v, expected %d documents", result, len(held))
+	}
+}
+
+func TestSalvageReturnsToTheOnlyReceiverWithCapacity(t *testing.T) {
+	t.Parallel()
+	cluster, source, others, _ := startWithRevokedHolder(t)
+	witnesses := cluster.GetWitnesses(0)
+	receiver := others[slices.IndexFunc(others, func(peer *testcluster.Peer) bool { return !slices.Contains(witnesses, peer) })]
+	for _, peer := range others {
+		if peer != receiver {
+			restartWithArguments(cluster, peer, "--max-storage=1MB")
+		}
+	}
+	waitForAcceptingPeers(cluster, others)
+	command := cluster.NewCommand("salvage", source.ID.String(), "--json")
+	testassert.RequireNoError(t, command.Start())
+	waitForSalvageReceiver(cluster, source, 0)
+	receiver.Kill()
+	waitForSalvageReceiver(cluster, source, receiver.ID)
+	cluster.StartPeer(receiver)
+	cluster.StartPeer(source)
+	if result := testcluster.ParseJSON[admin.SalvageResult](command.WaitForOutput().ExpectExitCode(0)); result.Receiver != receiver.ID {
+		t.Errorf("the result is %+v, expected the receiver %s", result, receiver.ID)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"custody/internal/core/directory"
@@ -74,8 +75,11 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		if receiverFault = a.describeReceiverFault(ctx, result.ID, result.Receiver); receiverFault == "" || !mayReplaceReceiver {
 			return nil
 		}
-		// Without a successor, the salvage waits for the receiver to recover.
-		successor, _ := a.chooseSalvageReceiver(ctx, result.ID, 0, append(formerReceivers, result.Receiver))
+		// Without a successor, the salvage waits for the receiver to recover. A former receiver may have recovered too.
+		successor, _ := a.chooseSalvageReceiver(ctx, result.ID, 0, []protocol.PeerID{result.Receiver})
+		if slices.Contains(formerReceivers, successor) && a.describeReceiverFault(ctx, result.ID, successor) != "" {
+			successor, _ = a.chooseSalvageReceiver(ctx, result.ID, 0, append(formerReceivers, result.Receiver))
+		}
 		if successor == 0 {
 			return nil
 		}
