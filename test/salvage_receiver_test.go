@@ -97,6 +97,18 @@ func TestSalvageReturnsToTheOnlyReceiverWithCapacity(t *testing.T) {
 	}
 }
 
+func TestSalvagePrefersASufficientUplinkToAnUnknownOne(t *testing.T) {
+	t.Parallel()
+	cluster, source, others, _ := startWithRevokedHolder(t)
+	restartWithArguments(cluster, others[0], "--max-upload=20Mbit/s")
+	waitForAcceptingPeers(cluster, others)
+	cluster.StartPeer(source)
+	result := runReportCommand[admin.SalvageResult](t, cluster, 0, "salvage", source.ID.String())
+	if status := testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), result.Receiver, protocol.GetPeerStatus{})); status.Holder.UplinkLimit == 0 {
+		t.Errorf("the receiver %s has an unknown uplink, expected a peer such as %s", result.Receiver, others[0].ID)
+	}
+}
+
 func TestKnownIssueSalvageOverloadsItsOnlyReceiver(t *testing.T) {
 	t.Parallel()
 	const uplinkRate = 25_000

@@ -49,8 +49,9 @@ func (a *Admin) chooseSalvageReceiver(ctx context.Context, source, requested pro
 			holder := &statuses[id].Holder
 			return int64(min(float64(min(byteCount, holder.AvailableByteCount)), max(getUplink(id)*maxHoldDuration.Seconds()-float64(holder.ByteCount), 0)))
 		}
+		// An unknown uplink is zero, and loses a tie, because its capacity is only assumed.
 		best := slices.MaxFunc(sample, func(left, right protocol.PeerID) int {
-			return cmp.Or(cmp.Compare(getCapacity(left), getCapacity(right)), cmp.Compare(getUplink(left), getUplink(right)))
+			return cmp.Or(cmp.Compare(getCapacity(left), getCapacity(right)), cmp.Compare(statuses[left].Holder.UplinkLimit, statuses[right].Holder.UplinkLimit))
 		})
 		if requested != 0 && getCapacity(requested) < byteCount && getCapacity(best) == byteCount {
 			return 0, protocol.NewError(protocol.CodeNoReceiver, "the storage and uplink of receiver %s suffice for only %s of %s: omit --receiver",
