@@ -106,6 +106,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
 - [Review of the stated limits](stated-limits.md)
+- [Review of the changed tests](changed-tests.md)
+- [A limit that held only for five schedules](lateness-at-high-load.md)
+- [The fleet's fault test on one machine](fleet-on-one-machine.md)
 
 ## Measurement
 
@@ -169,7 +172,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
 - [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
 - [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
-- [Open: a recovery loses one of two contents with the same version](bug-equal-versions-of-two-histories.md)
+- [A recovery lost one of two contents with the same version](bug-equal-versions-of-two-histories.md)
 - [An evacuation on a slow path waited for declined offers](bug-evacuation-waits-for-declined-offers.md)
 - [`events` missed epochs and printed no gap](bug-events-omits-a-gap.md)
 - [An expired peer could announce that it had left](bug-expired-peer-announces-departure.md)
@@ -249,6 +252,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`Open` sometimes succeeded with an expired context](bug-open-ignores-expired-context.md)
 - [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
 - [A port that was closed for 23 s kept a peer outbound-only for 10 minutes](bug-outbound-only-outlasts-fault.md)
+- [A deposed leader that had missed a configuration change never voted again](bug-outdated-leader-never-votes.md)
 - [Restored witnesses that could not lead blocked the recovery](bug-outdated-witnesses-block-recovery.md)
 - [`audit` and `status` called fresh documents overdue](bug-overdue-from-clock-offset.md)
 - [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
@@ -268,6 +272,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A retry applied twice after a recovery](bug-recovery-forgets-tokens.md)
 - [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
 - [A recovery served the loser of a compare-and-set](bug-recovery-ignores-precondition.md)
+- [After a recovery, a peer released the bytes of a label that read as zeros](bug-recovery-releases-a-misread-copy.md)
 - [A recovery wiped the documents of two diverged histories](bug-recovery-wipes-diverged-histories.md)
 - [A recovery that skips an absent holder can answer wrongly (open)](bug-recovery-without-absent-holder.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
@@ -280,6 +285,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Restored followers answered the clients of an earlier release](bug-restored-followers-answer-earlier-clients.md)
 - [Restored witnesses answered for groups that had moved](bug-restored-witnesses-answer.md)
 - [Restored witnesses that a newer route still listed answered wrongly](bug-restored-witnesses-in-newer-route.md)
+- [Resumed witnesses replace the only intact one (open)](bug-resumed-witnesses-replace-intact-one.md)
 - [A peer with a missing copy accepted transfers that did not fit](bug-retained-space-counts-as-free.md)
 - [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
@@ -363,8 +369,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Slow uploads used all the pending transfers of a group](bug-uploads-fill-pending-transfers.md)
 - [`verify --against` failed on an extra document](bug-verify-fails-on-extra.md)
 - [A wipe succeeded although the device had kept the keys](bug-wipe-not-read-back.md)
+- [A wipe made the misread labels beside it permanent](bug-wipe-overwrites-misread-labels.md)
 - [After a bulk delete on a hard disk, an evacuation waited for a queue of wipes](bug-wipes-queue-up.md)
-- [Partly open: a new witness kept its group's documents while rotation was paused](bug-witness-keeps-documents-in-pause.md)
+- [A new witness kept its group's documents while rotation was paused](bug-witness-keeps-documents-in-pause.md)
 - [One wrong read during a wipe erased the keys of other documents](bug-wrong-read-erases-labels.md)
 - [One wrong read stayed in the page cache](bug-wrong-read-stays-cached.md)
 - [A profile with a wrong sealing key answered "not found", and broke listings](bug-wrong-sealing-key.md)
