@@ -90,6 +90,10 @@ var mutations = []mutation{
 		original: "return l.IsAwaitingWitness() &&", replacement: "return false &&",
 	},
 	{
+		name: "silence of a survivor behind the route wipes", file: "core/recovery/plan.go", tests: "SurvivorBehindTheRoute",
+		original: "|| len(p.survivors) > 0 &&", replacement: "|| false &&",
+	},
+	{
 		name: "displaced wipe notice is not repeated", file: "core/witness/supervision.go", tests: "BulkWriteDisplaced",
 		original: "ChecksAll: true", replacement: "ChecksAll: false",
 	},
@@ -371,7 +375,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "FollowsAPendingTransfer",
-		original: "append(state.horizons, l.applied)", replacement: "state.horizons",
+		original: "append(state.horizons, l.lastStore)", replacement: "state.horizons",
 	},
 	{
 		name: "unapplied delete ignored", file: "core/multiraft/superseded.go", tests: "SurvivorHasNotApplied",

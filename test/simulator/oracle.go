@@ -47,6 +47,8 @@ type oracle struct {
 	verifiedCopies map[copyKey]bool
 	// hasForked is set once a rollback has given a log two histories. No state is then the committed one, and the test must judge.
 	hasForked bool
+	// hasOutdatedOrigin is set once a generation starts from a ledger behind the route. That may be a restored one, so ended versions may be kept.
+	hasOutdatedOrigin bool
 }
 
 // groupState is the newest state that any replica of a group has applied.

@@ -82,7 +82,7 @@ func (o *oracle) mayBeKept(label protocol.Label, position protocol.Position) boo
 		return false
 	}
 	origin := o.origins[generation]
-	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || len(o.groups) > 1 || !hasSeenEnd(origin, label))
+	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || o.hasOutdatedOrigin || len(o.groups) > 1 || !hasSeenEnd(origin, label))
 }
 
 func hasSeenEnd(known *ledger.Ledger, label protocol.Label) bool {
@@ -198,6 +198,7 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	}
 	previous, err := ledger.DecodeSnapshot(survivor.EncodeSnapshot())
 	o.cluster.assertNoError(err)
+	o.hasOutdatedOrigin = o.hasOutdatedOrigin || previous.GetApplied() < o.groups[0].route.Position
 	return func() {
 		// A bootstrap member converts the ledger of its replica without copying it.
 		if survivor.GetApplied().GetGeneration() != previous.GetApplied().GetGeneration()+1 {
@@ -213,10 +214,21 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 				label := holder.disk.copies[key].label
 				ref := label.GetRef()
 				wasRecorded := ref.Version == versions[ref.Object] || isKeptVersion(survivor, ref) && !hasSeenEnd(previous, label)
-				if !wasRecorded && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) {
+				if !wasRecorded && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) &&
+					(!o.hasOutdatedOrigin || o.wouldRecord(survivor, holder, label)) {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
 				}
 			}
 		}
 	}
+}
+
+// wouldRecord reports whether an adoption would make label the record of rebuilt.
+func (o *oracle) wouldRecord(rebuilt *ledger.Ledger, holder *host, label protocol.Label) bool {
+	clone, err := ledger.DecodeSnapshot(rebuilt.EncodeSnapshot())
+	o.cluster.assertNoError(err)
+	adoption := &protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{label}}
+	clone.Apply(clone.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: protocol.Operation{Message: adoption}})
+	recorded, _ := clone.FindRecordedCopy(label.Object)
+	return recorded.Version == label.Version
 }

@@ -133,8 +133,8 @@ func measurePeerCosts(t *testing.T, seed uint64, peerCount, objectsPerPeer int) 
 }
 
 // measureMeanCosts averages several seeds, because the ratio of two single runs has a standard deviation of 0.1.
-func measureMeanCosts(t *testing.T, peerCount, objectsPerPeer, sampleCount int) map[string]peerCost {
-	samples := make([]map[string]peerCost, sampleCount)
+func measureMeanCosts(t *testing.T, peerCount, objectsPerPeer int) map[string]peerCost {
+	var samples [3]map[string]peerCost
 	var runs sync.WaitGroup
 	for index := range samples {
 		runs.Go(func() { samples[index] = measurePeerCosts(t, *firstSeed+uint64(index), peerCount, objectsPerPeer) })
@@ -154,12 +154,12 @@ func measureMeanCosts(t *testing.T, peerCount, objectsPerPeer, sampleCount int) 
 	return means
 }
 
-func checkCostGrowth(t *testing.T, objectsPerPeer, sampleCount int) error {
+func checkCostGrowth(t *testing.T, objectsPerPeer int) error {
 	const populationFactor, maxFactor = 4, 1.3
 	var smaller map[string]peerCost
 	var runs sync.WaitGroup
-	runs.Go(func() { smaller = measureMeanCosts(t, *costPeerCount, objectsPerPeer, sampleCount) })
-	larger := measureMeanCosts(t, *costPeerCount*populationFactor, objectsPerPeer, sampleCount)
+	runs.Go(func() { smaller = measureMeanCosts(t, *costPeerCount, objectsPerPeer) })
+	larger := measureMeanCosts(t, *costPeerCount*populationFactor, objectsPerPeer)
 	runs.Wait()
 	var violations []error
 	for phase, costs := range smaller {
@@ -175,11 +175,11 @@ func checkCostGrowth(t *testing.T, objectsPerPeer, sampleCount int) error {
 
 func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
-	testassert.RequireNoError(t, checkCostGrowth(t, 2, 3))
+	testassert.RequireNoError(t, checkCostGrowth(t, 2))
 }
 
 // In the smaller archive the batches of one group often meet on one holder and merge, which they do less in the larger one.
-func TestKnownIssuePeerCostGrowsWithThePopulation(t *testing.T) {
+func TestPeerCostWithMoreObjectsDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
-	testassert.ExpectKnownIssue(t, checkCostGrowth(t, 6, 1))
+	testassert.RequireNoError(t, checkCostGrowth(t, 6))
 }

@@ -264,8 +264,8 @@ func TestRestoredMajorityThatRunsOfflineChangesNoRoute(t *testing.T) {
 }
 
 // restoreBeforeReplacement restores all witnesses to before the stores of all objects and the replacement of one witness.
-// They commit entryCount entries of their own, and then learn of the newer route. The replacement stays off.
-func (c *cluster) restoreBeforeReplacement(entryCount int) (restored []*host, replacement *host) {
+// They commit entryCount entries of their own and commands, and then learn of the newer route. The replacement stays off.
+func (c *cluster) restoreBeforeReplacement(entryCount int, commands ...protocol.Command) (restored []*host, replacement *host) {
 	c.setRotationPaused(true)
 	c.assertResult(c.readFirstObject(), resultNotFound)
 	backups := c.backUpWitnesses()
@@ -286,6 +286,13 @@ func (c *cluster) restoreBeforeReplacement(entryCount int) (restored []*host, re
 	c.waitForCondition(time.Minute, "a restored witness leads", func() bool { return slices.ContainsFunc(restored, isLeader) })
 	for range entryCount {
 		c.proposeEntry(c.listHosts(isLeader)[0])
+	}
+	for _, command := range commands {
+		process, leader := c.clients[0].process, c.listHosts(isLeader)[0].record.ID
+		process.Run(func() {
+			process.Reactor.Notify(leader, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
+		})
+		c.RunFor(10 * time.Second)
 	}
 	c.RunFor(time.Second)
 	c.cuts = nil
@@ -370,4 +377,41 @@ func TestClientThatKnowsANewerRouteBelievesNoRestoredWitness(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoveryFromOneRestoredWitnessAdoptsTheStoresThatItLacks(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.peerCount, size.objectCount = 14, 20
+	runScript(t, size, func(c *cluster) {
+		restored, replacement := c.restoreBeforeReplacement(5)
+		restored[1].destroyHost()
+		replacement.destroyHost()
+		c.startRecovery(restored[2], recovery.Options{AcceptsLoss: true}).requireFinish()
+		rebuilt := c.listHosts(isLeader)[0].node.Witness.GetLedger(0)
+		for _, object := range c.objects {
+			_, err := rebuilt.GetRecord(object)
+			c.assertTrue(err == nil || c.getHolder(object) == replacement, "object %s has the error %v, expected a record", object, err)
+		}
+	})
+}
+
+// The restored witnesses' own store follows the lost ones, so only the known route casts doubt on their silence.
+func TestRecoveryFromASurvivorBehindTheRouteWipesNothingOnSilence(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.peerCount, size.objectCount = 14, 20
+	runScript(t, size, func(c *cluster) {
+		restored, replacement := c.restoreBeforeReplacement(5, &protocol.PrepareStore{
+			Token: protocol.WriteToken{Request: protocol.RequestID{1}}, Items: []protocol.StoreItem{{Object: protocol.ObjectID{15: 0xff}, Name: []byte("name"), Size: 1}},
+		})
+		restored[1].destroyHost()
+		replacement.destroyHost()
+		c.startRecovery(restored[2], recovery.Options{AcceptsLoss: true}).requireFinish()
+		c.RunFor(4 * time.Minute) // Every holder sweeps its copies.
+		for _, object := range c.objects {
+			label := c.oracle.objects[object].record.Label
+			c.assertTrue(len(c.listIntactCopies(label)) == 1 || c.getHolder(object) == replacement, "version %+v has no copy", label.GetRef())
+		}
+	})
 }

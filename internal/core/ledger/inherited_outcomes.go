@@ -113,21 +113,9 @@ func (l *Ledger) compareHistories(merged protocol.WriteHistory) {
 	}
 }
 
-// GetLastWrite returns the last known position at which a store or delete of this generation ended, or else the start of the generation.
-func (l *Ledger) GetLastWrite() protocol.Position {
-	last := max(l.lastOutcome, protocol.Position(l.getFirstVersion()))
-	if count := len(l.outcomes.ordered); count > 0 {
-		last = max(last, l.outcomes.ordered[count-1].Position)
-	}
-	return last
-}
-
-// AssumeFork protects the versions of a history that no survivor has. The position of the fork is unknown, so silence
-// only withholds a version, and says nothing beyond the survivor's lastWrite. It must directly follow BeginGeneration.
-func (l *Ledger) AssumeFork(lastWrite protocol.Position) {
-	l.recovery.addForks(lastWrite + 1)
-	l.recovery.uncomparedBelow = l.getFirstVersion()
-}
+// AssumeFork protects the versions of a history that no survivor has. The position of the fork is unknown,
+// so silence only withholds a version. It must directly follow BeginGeneration.
+func (l *Ledger) AssumeFork() { l.recovery.uncomparedBelow = l.getFirstVersion() }
 
 func (e *evidence) addForks(forks ...protocol.Position) {
 	e.forks = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.forks, forks))))

@@ -53,7 +53,9 @@ type Ledger struct {
 	lastOutcome    protocol.Position
 	entryTime      protocol.Timestamp
 	droppedWipes   map[protocol.PeerID]DroppedWipe
-	abortedStores  outcomeWindow // Has only requests and positions.
+	// lastStore bounds the versions that this log has created: it is the position of its last PrepareStore, or else of its snapshot.
+	lastStore     protocol.Position
+	abortedStores outcomeWindow // Has only requests and positions.
 }
 
 // DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.
@@ -64,7 +66,7 @@ type DroppedWipe struct {
 
 // New returns an empty ledger whose applied position is that of route.
 func New(route protocol.Route) *Ledger {
-	l := &Ledger{applied: route.Position, route: route}
+	l := &Ledger{applied: route.Position, route: route, lastStore: route.Position}
 	l.index = btree.NewBTreeGOptions(l.isEntryLess, btree.Options{NoLocks: true})
 	return l
 }

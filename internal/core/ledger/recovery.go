@@ -79,12 +79,13 @@ func (l *Ledger) getFirstUndecided() protocol.Position {
 func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generation, log UnconfirmedLog) {
 	state, projected := &l.recovery, l.projectLog(log)
 	l.cancelRefusedItems()
+	// A version beyond lastStore can only be from another history, about which this ledger knows nothing.
 	if !state.hasEvidence() {
-		state.evidence = newEvidence(l.getFirstUndecided())
+		state.evidence = newEvidence(min(l.getFirstUndecided(), l.lastStore+1))
 	}
 	state.isActive = true
 	l.upgradeRecovery()
-	state.retainsEvidence, state.horizons = false, append(state.horizons, l.applied)
+	state.retainsEvidence, state.horizons = false, append(state.horizons, l.lastStore)
 	if state.isExtended, state.replaced = true, replaced; l.applied != 0 {
 		state.addLog(protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.applied.GetIndex()})
 	}
@@ -105,7 +106,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 		return true
 	})
 	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
-	l.applied, l.route, l.lastOutcome = route.Position, route, 0
+	l.applied, l.route, l.lastOutcome, l.lastStore = route.Position, route, 0, route.Position
 	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
 }
 

@@ -107,6 +107,7 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 	}
 	l.histories.recent = nil
 	l.applied, l.route, l.wipes = snapshot.Applied, snapshot.Route, snapshot.Wipes
+	l.lastStore = l.applied
 	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
 	for _, pending := range snapshot.Transfers {
 		if err := l.restoreTransfer(pending); err != nil {

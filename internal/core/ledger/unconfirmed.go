@@ -53,6 +53,7 @@ func (l *Ledger) cloneLedger() *Ledger {
 	if err != nil {
 		panic("ledger invariant violated: " + err.Error())
 	}
+	clone.lastStore = l.lastStore
 	return clone
 }
 

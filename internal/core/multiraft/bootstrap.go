@@ -35,9 +35,8 @@ func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced prot
 	}
 	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
 	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
-	lastWrite := recovered.GetLastWrite()
 	if recovered.BeginGeneration(route, replaced, unconfirmed); request.MayBeForked {
-		recovered.AssumeFork(lastWrite)
+		recovered.AssumeFork()
 	}
 	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))

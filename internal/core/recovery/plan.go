@@ -49,7 +49,7 @@ func (p *groupPoll) hasRouteEntry(found survivor) bool {
 	return isMember && !found.IsRetired && found.LastIndex >= p.route.Position.GetIndex()
 }
 
-// mayBeForked reports whether a survivor has committed another entry at the position of the route,
+// mayBeForked reports whether a survivor has committed another entry at the position of the route, no survivor reaches that position,
 // or a majority of the voters has lost writes, and so may have committed entries of its own.
 func (p *groupPoll) mayBeForked() bool {
 	rolledBackCount := 0
@@ -62,7 +62,10 @@ func (p *groupPoll) mayBeForked() bool {
 			rolledBackCount++
 		}
 	}
-	return rolledBackCount > p.route.CountVoters()/2
+	reachesRoute := func(found survivor) bool {
+		return protocol.NewPosition(found.Route.Position.GetGeneration(), found.LastIndex) >= p.route.Position
+	}
+	return rolledBackCount > p.route.CountVoters()/2 || len(p.survivors) > 0 && !slices.ContainsFunc(p.survivors, reachesRoute)
 }
 
 // checkMajorityIsLost returns an error if a majority of the voters answered, and can elect a leader that knows the route. It matches ErrGroupIsAlive
