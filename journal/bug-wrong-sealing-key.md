@@ -10,5 +10,6 @@
   Following the majority of the names was rejected: a depositor could then lock out every intact profile.
 - **Regression:** The search at first asked all groups after 250 ms. An independent tester showed that their replies made a `get` fail at 256 kbit/s. It now starts with two requests, and the cache keeps its result
   (`TestProfileCheckAsksFewGroupsWhileRepliesAreLate`). That tester also showed that `status` and `audit` skipped the check of the group count.
+  A further tester filled that window with groups that had no majority. It now keeps doubling while nothing answers (`TestSearchPassesItemsThatNeverAnswer`).
 - **Cost:** The first connection with an earlier profile lists groups until it finds a name, and each one does in an empty archive. It fails if that outlasts the timeout. If the archive has only names under a wrong key, intact earlier profiles are refused until the wrong one deletes them.
 - **Test:** `TestParseRefusesAChangedSealingKeyOrGroupCount`, `TestUnreadableRecordHidesNoOtherDocument`, `TestProfileWithoutAKeyCheckIsComparedWithTheArchive`, `TestKnownIssueWrongKeyWithADocumentAnswersNotFound`.

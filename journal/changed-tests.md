@@ -61,7 +61,7 @@ The author of the changes wrote this section.
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestPeerCostDoesNotGrowWithThePopulation` | It compares the mean costs of seeds 1 to 3, not those of seed 1. The limit of 1.3 and the workload are the same. The expected failure with three times the objects passes by that statistic, with 1.27 times the handshakes where seed 1 gives 1.36, and is now an ordinary test. No cost was reduced. | This followed a failure. The limit is on an expected cost, of which one seed is a sample. Seeds 1 to 5 gave 1.29, 1.09, 1.16, **1.31** and 1.10 times the messages in a storm before [every store was checked](bug-unprepared-stream.md), and **1.31**, 1.21, 1.09, 1.28 and 1.11 after. The measured phases have no store. |
+| `TestPeerCostDoesNotGrowWithThePopulation` | Unchanged. The mean of three seeds replaced seed 1 for a while. Two independent readers found that looser, since it also let the expected failure pass, so it was withdrawn. | That followed a failure, which can recur when a schedule changes. The limit is on an expected cost, of which one seed is a sample. Seeds 1 to 5 gave 1.29, 1.09, 1.16, **1.31** and 1.10 times the messages in a storm before [every store was checked](bug-unprepared-stream.md), and **1.31**, 1.21, 1.09, 1.28 and 1.11 after. The measured phases have no store. |
 | `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod` | It also tries a document of five times the size. | The first size is late only if the working receiver is drawn almost last, which no seed did any more. |
 | `TestKnownIssueInterruptedPutInABusyGroupStaysUnresolved`, `TestKnownIssueModifiedWriterLeaves…` | Their cases are ordinary tests. | They are fixed. |
 | The simulator's oracle | With `hasForked` it follows no replica, and judges no wipe, stream or served copy. | A forked log has no single committed state. Only new tests set it, and they check the disks themselves. |
@@ -72,3 +72,4 @@ The author of the changes wrote this section.
 | `TestDivergedHistorySeeds`, which is new | The second history recruits no witness. Rotation resumes after the recovery. | Seed 1735 failed, because its first history was deleted before the recovery. `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` runs that case. Seed 3390 took a common, overwritten version for a new one, because the start of a history was read from a lagging witness. |
 | `TestKnownIssueNewWitnessKeeps…`, `…MajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The second now covers 3 and 5 witnesses in three domains, and the third runs on real processes. | They are fixed. |
 | The oracle of the recovery seeds | **Weaker.** After a generation has started from a ledger behind the route, a version whose end a survivor knew may be kept. It must still not be served. | [That ledger may be a restored one](bug-lone-restored-survivor-wipes-only-copies.md), so its silence no longer wipes. |
+| The mutation "skipped number awaits no witness" | A scripted test catches it, by a new assertion. | Its 2,000 random seeds no longer did. A closed group also merges a ledger that it does not await, which probably hides the bug. |

@@ -50,7 +50,7 @@ var mutations = []mutation{
 		original: "if l.applied != 0 && ", replacement: "if replaced = route.Position.GetGeneration() - 1; l.applied != 0 && ",
 	},
 	{
-		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "CombinedRecoveryFaultSeeds",
+		name: "skipped number awaits no witness", file: "core/recovery/generation.go", tests: "SkipsANumber",
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
 	},
 	{

@@ -81,6 +81,7 @@ func TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness(t *testing.T) {
 			}
 			result := c.requirePlan().requireThrough(recovery.StepRecord).getResult()
 			c.assertTrue(result.Generation == 2, "the result is %+v, expected generation 2", result)
+			c.assertTrue(returnsBeforeSecondRun || c.oracle.groups[0].ledger.IsAwaitingWitness(), "generation 2 does not await the ledger of the stopped witness")
 			witness.startPeer()
 			c.resumeRecovery(witness)
 			c.assertResult(c.readFirstObject(), resultNotFound)

@@ -19,7 +19,7 @@ import (
 const (
 	initialSearchWindow = 2
 	maxSearchWindow     = 32
-	// searchHedgeDelay is the time without a result after which the window doubles, up to twice maxSearchWindow.
+	// searchHedgeDelay is the time without a result after which the window doubles, because groups without a majority may have filled it.
 	searchHedgeDelay = 2 * time.Second
 )
 
@@ -144,7 +144,7 @@ func searchConcurrently[Item any](ctx context.Context, items []Item, isMatch fun
 				window++
 			}
 		case <-time.After(searchHedgeDelay):
-			window = min(2*window, 2*maxSearchWindow)
+			window = min(2*window, pendingCount+len(items))
 		}
 	}
 	return false, err
