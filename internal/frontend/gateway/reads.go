@@ -10,7 +10,6 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
-	"custody/internal/frontend/gateway/listing"
 	"custody/internal/protocol"
 )
 
@@ -48,12 +47,6 @@ func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) e
 	_, err := b.client.StatRecord(ctx, joinName(bucket, fileKey))
 	if errors.Is(err, client.ErrNotFound) {
 		return nil
-	}
-	if err == nil { // s3fs also asks for each directory that it lists, and opens none as a file.
-		page, listingErr := b.listings.GetPage(ctx, listing.Request{Query: listing.Query{Bucket: bucket, Prefix: fileKey + "/", Delimiter: "/"}, MaxCount: 1})
-		if listingErr == nil && len(page.Entries) > 0 {
-			return nil
-		}
 	}
 	return cmp.Or(err, gofakes3.ErrorMessage(errServiceUnavailable, "a file has the name of this directory; repeat its HeadObject"))
 }
