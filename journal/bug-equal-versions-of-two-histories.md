@@ -5,5 +5,6 @@
 - **Cause:** A copy is named by its object, transfer and version, which were all equal. `adoptCopies` ignored the second digest, and both holders got the same status: current, and then obsolete. The seeds left rotation paused, which hid this.
 - **Fix:** In a forked generation, a merge or an adoption keeps a second digest under an alias: its version with the highest bit of the index set. An alias is never served. The label on the disk stays, and the leader translates the requests of its holder, so the copy rotates, evacuates and is discarded like any kept one.
 - **Rejected:** A digest in every copy reference, which changes the ledger's format and every check. Never calling such a copy obsolete, which would leave one that can be neither discarded nor evacuated.
+- **A regression:** An independent tester showed that an assumed fork had stopped counting as one, so the second content was wiped again. `TestAssumedForkKeepsASecondContentOfOneVersion` covers that.
 - **Cost:** None without a fork. There is one alias, so a third content of one version is still ignored.
 - **Test:** `TestEqualVersionsOfTwoHistoriesKeepOneCopyEach`. The seeds now also rotate. No test saves such a copy on real processes.

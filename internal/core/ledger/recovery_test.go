@@ -141,3 +141,17 @@ func TestEpochsOfARebuiltGroupExceedThoseOfTheLostOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAssumedForkKeepsASecondContentOfOneVersion(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a")
+	f.beginGeneration()
+	f.AssumeFork()
+	other := newLabel("a", first, first)
+	other.Digest[0]++
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", first, first)}})
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{other}})
+	if kept := f.ListKeptRecords(); len(kept) != 1 || kept[0].Label.Digest != other.Digest || kept[0].GetHolder() != peerB {
+		t.Errorf("the kept records are %+v, expected the second content", kept)
+	}
+}
