@@ -1,11 +1,14 @@
 package client
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"custody/test/testassert"
 )
 
 // downloadPages returns the longest time for one of 200 pages of 256 KiB, which share a link of bytesPerSecond.
@@ -71,5 +74,36 @@ func TestOutageDoesNotMultiplyTheDownloads(t *testing.T) {
 		if limit := outageSeconds*minDownloadWindowSize + 1; startedCount > limit {
 			t.Errorf("%d downloads began during the outage, expected at most %d", startedCount, limit)
 		}
+	})
+}
+
+// The window grows with each prompt first reply, although the bodies that follow fill the link.
+func TestKnownIssueDownloadsCrowdAVerySlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const documentSize, packetSize, bytesPerSecond = 100_000, 1000, 256_000 / 8
+		var receivedByteCount atomic.Uint64
+		var lateCount atomic.Int64
+		window, link := newDownloadWindows(receivedByteCount.Load).documents, make(chan struct{}, 1)
+		var downloads sync.WaitGroup
+		for range 16 {
+			downloads.Go(func() {
+				markReply, finish := window.startDownload(t.Context())
+				defer finish()
+				defer time.AfterFunc(DefaultTimeout/3, func() { lateCount.Add(1) }).Stop()
+				for range documentSize / packetSize {
+					link <- struct{}{}
+					time.Sleep(packetSize * time.Second / bytesPerSecond)
+					receivedByteCount.Add(packetSize)
+					<-link
+					markReply()
+				}
+			})
+		}
+		downloads.Wait()
+		var violation error
+		if count := lateCount.Load(); count > 0 {
+			violation = fmt.Errorf("%d downloads of 3 s each took over %s, expected none", count, DefaultTimeout/3)
+		}
+		testassert.ExpectKnownIssue(t, violation)
 	})
 }

@@ -7,3 +7,5 @@
 - **Cost:** A client starts with two downloads, and doubles that in each round.
 - **Test:** `TestDownloadsDoNotQueueOnASlowLink`, `TestStalledDownloadsDoNotBlockOthers`.
 - **Found in the first fix** by an independent tester: Each idle second doubled the window, so an outage of 4 s flooded the link. An idle slot no longer grows it, and a download counts again from its first reply. `TestOutageDoesNotMultiplyTheDownloads`.
+- **Open:** Another tester saw `verify` fail up to 5 of 16 documents of 100 kB at 256 kbit/s, and none at 512. In one run beside 100 stalled downloads it failed up to 8, probably through the holder's short timeout for its last slots.
+  The inferred cause is that only the first reply sizes the window. `TestKnownIssueDownloadsCrowdAVerySlowLink` shows that on a model of the link. No fix has been tried.

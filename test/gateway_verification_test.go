@@ -63,6 +63,7 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 	}
 	gateway.storeObject(t, "/bucket/log/annex", "hello")
 	gateway.sendRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "")
+	gateway.sendRequest(http.MethodGet, "/bucket?prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
 }
 
 func TestKnownIssueS3fsRetriesADirectoryWithTheNameOfAFile(t *testing.T) {

@@ -28,6 +28,11 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	if token := current.query.Get("continuation-token"); token != "" && suffix == "" {
 		return nil, gofakes3.ErrorInvalidArgument("continuation-token", token, "expected the NextContinuationToken of an earlier page")
 	}
+	if current.caller.isS3fs() {
+		if err := b.checkFallbackLookup(ctx, bucket, prefix.Prefix); err != nil {
+			return nil, current.convertError(err)
+		}
+	}
 	page, err := b.listings.GetPage(ctx, listing.Request{
 		Query:          listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter},
 		Marker:         strings.TrimSuffix(request.Marker, suffix),
