@@ -6,5 +6,8 @@
 - **Fix:** In a forked generation, a merge or an adoption keeps a second digest under an alias: its version with the highest bit of the index set. An alias is never served. The label on the disk stays, and the leader translates the requests of its holder, so the copy rotates, evacuates and is discarded like any kept one.
 - **Rejected:** A digest in every copy reference, which changes the ledger's format and every check. Never calling such a copy obsolete, which would leave one that can be neither discarded nor evacuated.
 - **A regression:** An independent tester showed that an assumed fork had stopped counting as one, so the second content was wiped again. `TestAssumedForkKeepsASecondContentOfOneVersion` covers that.
+- **A race:** That tester still lost the content in 1 of 20 runs. The leader translated a check when it arrived, but could answer it after the copy's handoff had committed, and then called the new copy obsolete.
+  It now translates when it answers. `TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe` shows the race; that it caused that run's loss is inferred.
+- **Unexplained:** Another of those runs listed 1,464 copies instead of 41. Neither 50 simulated cases with 5 minutes of rotation nor six evacuations repeated that.
 - **Cost:** None without a fork. There is one alias, so a third content of one version is still ignored.
 - **Test:** `TestEqualVersionsOfTwoHistoriesKeepOneCopyEach`. The seeds now also rotate. No test saves such a copy on real processes.

@@ -166,12 +166,22 @@ func TestAuditShardDialsOnlyThePeersThatItNeeds(t *testing.T) {
 	t.Parallel()
 	const peerCount = 24
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: peerCount, PausesRotation: true})
-	auditor := openAdmin(t, cluster, admin.Options{})
-
-	// The archive is empty, and this shard has no group and almost certainly no peer.
-	_, err := auditor.AuditArchive(t.Context(), admin.AuditOptions{Shard: admin.Shard{Index: 999_999, Count: 1_000_000}})
-	testassert.RequireNoError(t, err)
-	if dialCount := auditor.GetSession().GetStatistics().DialCount; dialCount >= peerCount {
+	// A comparison of views that outlasts this delay rightly asks every peer, so only a faster run shows the audit's own dials.
+	const pollHedgeDelay = 250 * time.Millisecond
+	var dialCount uint64
+	cluster.WaitUntil("an audit ends before a comparison hedges", func(context.Context) error {
+		startedAt := time.Now()
+		auditor := openAdmin(t, cluster, admin.Options{})
+		defer auditor.Close()
+		// The archive is empty, and this shard has no group and almost certainly no peer.
+		_, err := auditor.AuditArchive(t.Context(), admin.AuditOptions{Shard: admin.Shard{Index: 999_999, Count: 1_000_000}})
+		testassert.RequireNoError(t, err)
+		if dialCount = auditor.GetSession().GetStatistics().DialCount; dialCount >= peerCount && time.Since(startedAt) >= pollHedgeDelay {
+			return fmt.Errorf("it took %s, and dialled %d times", time.Since(startedAt), dialCount)
+		}
+		return nil
+	})
+	if dialCount >= peerCount {
 		t.Errorf("the shard dialled %d times, expected fewer than the %d peers", dialCount, peerCount)
 	}
 }

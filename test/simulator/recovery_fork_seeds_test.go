@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"custody/internal/core/recovery"
+	"custody/internal/core/routing"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 	"custody/test/testassert"
@@ -41,6 +42,42 @@ func TestDivergedHistorySeeds(t *testing.T) {
 // With one object, some seeds end both histories with a store at the same position.
 func TestEqualVersionsOfTwoHistoriesKeepOneCopyEach(t *testing.T) {
 	t.Parallel()
+	runEqualVersions(t, (*cluster).checkEqualVersions)
+}
+
+func (c *cluster) getFirstKeptRecord() protocol.Record {
+	return c.listHosts(isLeader)[0].node.Witness.GetLedger(0).ListKeptRecords()[0]
+}
+
+func TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe(t *testing.T) {
+	t.Parallel()
+	runEqualVersions(t, func(c *cluster, stored []protocol.Record) {
+		c.setRotationPaused(false) // A handoff verifies the served copy, which makes the others of its version obsolete.
+		c.RunFor(time.Minute)
+		c.setRotationPaused(true)
+		c.RunFor(2 * time.Minute)
+		kept := c.getFirstKeptRecord()
+		c.hostsByID[kept.GetHolder()].setState(protocol.PeerDanger)
+		receiver, ref := c.waitForStep(stepBytesReceived), kept.Label.GetRef()
+		ref.Version = stored[0].Label.Version // As on the disk.
+		ref.Transfer = protocol.TransferID(c.listHosts(isLeader)[0].node.Witness.GetLedger(0).GetApplied())
+		query := &protocol.CheckCopies{Copies: []protocol.CopyRef{ref}, AwaitedTransfer: ref.Transfer}
+		var statuses []protocol.CopyStatus
+		receiver.process.Run(func() {
+			routing.Call(receiver.node.Router, 0, query, operationTimeout, func(reply *protocol.CopyStatuses, err error) {
+				c.assertNoError(err)
+				statuses = reply.CopyStatuses
+			})
+		})
+		c.waitForCondition(time.Minute, "the check is answered", func() bool { return statuses != nil })
+		kept = c.getFirstKeptRecord()
+		c.assertTrue(kept.Label.Transfer == ref.Transfer, "the kept record is %+v, expected transfer %d", kept, ref.Transfer)
+		c.assertTrue(statuses[0] != protocol.CopyStatusObsolete, "the receiver's copy is obsolete")
+	})
+}
+
+// runEqualVersions runs check in six archives whose two histories have stored one version each.
+func runEqualVersions(t *testing.T, check func(c *cluster, stored []protocol.Record)) {
 	size := threeVoterShape
 	size.peerCount, size.objectCount = 20, 1
 	caseCount := 0
@@ -51,7 +88,7 @@ func TestEqualVersionsOfTwoHistoriesKeepOneCopyEach(t *testing.T) {
 		result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 			if stored := runDivergedHistories(c, false); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
 				caseCount++
-				c.checkEqualVersions(stored)
+				check(c, stored)
 			}
 		})
 		if result.Err != nil {
@@ -75,7 +112,7 @@ func (c *cluster) checkEqualVersions(stored []protocol.Record) {
 	c.RunFor(time.Minute)
 	awaitCopyCount(2)
 	c.assertCopiesExist(stored)
-	kept := c.listHosts(isLeader)[0].node.Witness.GetLedger(0).ListKeptRecords()[0]
+	kept := c.getFirstKeptRecord()
 	_, err := requestGroup[*protocol.Outcome](c, c.startClient(protocol.RoleAdministrator), &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept.Label.GetRef()}})
 	c.assertNoError(err)
 	awaitCopyCount(1)

@@ -31,7 +31,11 @@ func (l *Ledger) isAliased(holder protocol.PeerID, ref protocol.CopyRef) bool {
 	return kept.Record.Label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder
 }
 
-func (l *Ledger) resolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef) []protocol.CopyRef {
+// ResolveCopyAliases is ResolveAliases for a list of copies.
+func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef) []protocol.CopyRef {
+	if len(l.recovery.forks) == 0 {
+		return copies
+	}
 	resolved := slices.Clone(copies)
 	for index, ref := range copies {
 		if l.isAliased(holder, ref) {
@@ -49,15 +53,15 @@ func (l *Ledger) ResolveAliases(holder protocol.PeerID, request protocol.Message
 	switch request := request.(type) {
 	case *protocol.CheckCopies:
 		resolved := *request
-		resolved.Copies = l.resolveCopyAliases(holder, request.Copies)
+		resolved.Copies = l.ResolveCopyAliases(holder, request.Copies)
 		return &resolved
 	case *protocol.ReportDamage:
 		resolved := *request
-		resolved.Copies = l.resolveCopyAliases(holder, request.Copies)
+		resolved.Copies = l.ResolveCopyAliases(holder, request.Copies)
 		return &resolved
 	case *protocol.PrepareHandoff:
 		resolved := *request
-		resolved.Copies, resolved.Labels = l.resolveCopyAliases(holder, request.Copies), slices.Clone(request.Labels)
+		resolved.Copies, resolved.Labels = l.ResolveCopyAliases(holder, request.Copies), slices.Clone(request.Labels)
 		for index := range min(len(resolved.Copies), len(resolved.Labels)) {
 			if resolved.Copies[index] != request.Copies[index] {
 				resolved.Labels[index].Version = resolved.Labels[index].Version.GetAlias()

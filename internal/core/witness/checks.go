@@ -15,6 +15,7 @@ const maxWaitingCheckCount = 256
 // waitingCheck is a sender's CheckCopies that waits for the end of its transfer,
 // so that the sender learns the outcome as early as the receiver.
 type waitingCheck struct {
+	holder    protocol.PeerID
 	request   *protocol.CheckCopies
 	reply     replyFunc
 	arrivedAt multiraft.ReadMark
@@ -27,8 +28,8 @@ type copyChecker struct {
 	checks []waitingCheck
 }
 
-func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc) {
-	check := waitingCheck{request, reply, c.leader.GetReadMark(), c.reactor.GetNow() + timing.TickInterval}
+func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.CheckCopies, reply replyFunc) {
+	check := waitingCheck{holder, request, reply, c.leader.GetReadMark(), c.reactor.GetNow() + timing.TickInterval}
 	switch {
 	case len(request.Copies) > protocol.MaxCopyRefCount:
 		reply(protocol.NewError(protocol.CodeInvalid, "check names %d copies, expected at most %d", len(request.Copies), protocol.MaxCopyRefCount))
@@ -41,7 +42,7 @@ func (c *copyChecker) checkCopies(request *protocol.CheckCopies, reply replyFunc
 
 // answerCheck orders no wipe without a majority's confirmation. A stale ledger may lack the damage that makes a copy the last intact one.
 func (c *copyChecker) answerCheck(check waitingCheck) {
-	statuses := c.getCopyStatuses(check.request.Copies)
+	statuses := c.getCopyStatuses(check)
 	if c.leader.IsConfirmedSince(check.arrivedAt) || !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
 		check.reply(statuses)
 		return
@@ -50,14 +51,16 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		if err != nil {
 			check.reply(err)
 		} else {
-			check.reply(c.getCopyStatuses(check.request.Copies))
+			check.reply(c.getCopyStatuses(check))
 		}
 	})
 }
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
 // and for a copy that a survivor with another history may record.
-func (c *copyChecker) getCopyStatuses(copies []protocol.CopyRef) *protocol.CopyStatuses {
+func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses {
+	// A handoff may have given a copy its alias since the check arrived.
+	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
 		if ref.Object.GetGroup(groupCount) != c.group ||

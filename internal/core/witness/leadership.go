@@ -113,7 +113,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		case request.RequestsNotification && l.notifier.requestNotification(caller.ID):
 			reply(&protocol.CopyStatuses{IsNotificationDue: true})
 		default:
-			l.checker.checkCopies(request, reply)
+			l.checker.checkCopies(caller.ID, request, reply)
 		}
 	case *protocol.GetPlacementHints:
 		l.checkStream(caller.ID, request, reply)
