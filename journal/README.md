@@ -232,6 +232,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [After `leave` the disk kept the address of an alerted peer](bug-leave-keeps-alerted-hosts.md)
 - [A listing omitted a document without a name, and succeeded](bug-listing-omits-nameless.md)
 - [The log kept host names without a dot or a port](bug-log-keeps-host-names.md)
+- [A recovery from one restored witness still wiped only copies](bug-lone-restored-survivor-wipes-only-copies.md)
 - [Long streams kept small batches from starting](bug-long-streams-block-small-batches.md)
 - [A lost bucket marker blocked `alert --wait` and `revoke --drain`](bug-lost-bucket-marker-blocks-evacuation.md)
 - [A repair could leave the majority of a group in one failure domain](bug-majority-stays-in-one-domain.md)
