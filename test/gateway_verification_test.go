@@ -61,6 +61,8 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 		gateway.repeatRequest(http.MethodHead, "/bucket/log"+suffix, "").expectResult(t, http.StatusNotFound, "")
 		gateway.repeatRequest(http.MethodHead, "/bucket/absent"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
 	}
+	gateway.storeObject(t, "/bucket/empty", "")
+	gateway.repeatRequest(http.MethodGet, "/bucket?prefix=empty%2F", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
 	gateway.storeObject(t, "/bucket/log/annex", "hello")
 	gateway.sendRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "")
 	gateway.sendRequest(http.MethodGet, "/bucket?prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")

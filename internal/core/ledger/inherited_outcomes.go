@@ -115,11 +115,7 @@ func (l *Ledger) compareHistories(merged protocol.WriteHistory) {
 
 // AssumeFork protects the versions of a history that no survivor has. The position of the fork is unknown,
 // so silence only withholds a version. It must directly follow BeginGeneration.
-func (l *Ledger) AssumeFork() {
-	state := &l.recovery
-	state.uncomparedBelow = l.getFirstVersion()
-	state.addForks(state.horizons[len(state.horizons)-1] + 1) // Only a forked generation has aliases.
-}
+func (l *Ledger) AssumeFork() { l.recovery.uncomparedBelow = l.getFirstVersion() }
 
 func (e *evidence) addForks(forks ...protocol.Position) {
 	e.forks = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.forks, forks))))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func newDeleteLog(deletes []*protocol.Delete) (log UnconfirmedLog) {
@@ -153,5 +154,36 @@ func TestAssumedForkKeepsASecondContentOfOneVersion(t *testing.T) {
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{other}})
 	if kept := f.ListKeptRecords(); len(kept) != 1 || kept[0].Label.Digest != other.Digest || kept[0].GetHolder() != peerB {
 		t.Errorf("the kept records are %+v, expected the second content", kept)
+	}
+}
+
+func TestAssumedForkKeepsTheDeleteOfAMergedLedger(t *testing.T) {
+	behind, current := newFixture(t), newFixture(t)
+	deleted := current.storeObjects(peerA, "a")
+	current.deleteObject("a")
+	witness := protocol.Member{Peer: witnessPeer, Replica: 7}
+	behind.beginGeneration()
+	behind.AssumeFork()
+	behind.AwaitWitnesses([]protocol.Member{witness})
+	for _, page := range testassert.RequireValue(current.CreateMergePages(witness, UnconfirmedLog{})) {
+		behind.applyCommand(witnessPeer, page)
+	}
+	behind.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", deleted, deleted)}})
+	if count := len(behind.ListRecords(&protocol.ListRecords{}).Records); count != 0 || behind.IsAwaitingWitness() {
+		t.Errorf("the group has %d records, expected a finished merge and none", count)
+	}
+}
+
+func TestRescueOfAnotherContentOpensNoTransfer(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a")
+	f.beginGeneration()
+	f.AssumeFork()
+	other := newLabel("a", first, first)
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{other}})
+	other.Digest[0]++
+	f.applyCommand(peerB, &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: []protocol.CopyRef{other.GetRef()}, Labels: []protocol.Label{other}})
+	if f.IsPending(protocol.TransferID(f.GetApplied())) {
+		t.Error("the transfer is pending, although its commit must fail")
 	}
 }

@@ -104,7 +104,9 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 		switch {
 		case index < len(command.Labels) && l.KeepsVersions() && l.isKept(ref, held):
 			opened.attachKeptLabel(index, command.Labels[index])
-		case !l.isHeld(held, sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)):
+		case !l.isHeld(held, sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)),
+			// Its commit would fail, and leave a further spare copy.
+			index < len(command.Labels) && l.isOtherContent(command.Labels[index], held.Label):
 			opened.Codes[index] = protocol.CodeNotHolder
 		case held.handoff == opened.ID, opened.KeptLabels != nil && opened.isRepeated(index),
 			held.handoff != 0 && !l.findTransfer(held.handoff).isEarlierAttempt(opened):

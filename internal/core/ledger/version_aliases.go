@@ -11,12 +11,22 @@ import (
 
 // assignAlias returns label, with the alias of its version if known has that version of a forked generation with another digest.
 func (l *Ledger) assignAlias(label protocol.Label, known source) protocol.Label {
-	listed, generation := findVersion(known.versions, label.Version), protocol.Position(label.Version).GetGeneration()
-	if listed != nil && listed.Record.Label.Digest != label.Digest &&
-		slices.ContainsFunc(l.recovery.forks, func(fork protocol.Position) bool { return fork.GetGeneration() == generation }) {
+	if listed := findVersion(known.versions, label.Version); listed != nil && l.isOtherContent(label, listed.Record.Label) {
 		label.Version = label.Version.GetAlias()
 	}
 	return label
+}
+
+func (l *Ledger) mayHaveFork() bool {
+	return len(l.recovery.forks) > 0 || l.recovery.uncomparedBelow != 0
+}
+
+// isOtherContent reports whether label may be from another history than listed, which has the same version.
+func (l *Ledger) isOtherContent(label, listed protocol.Label) bool {
+	isForked := func(fork protocol.Position) bool {
+		return fork.GetGeneration() == protocol.Position(label.Version).GetGeneration()
+	}
+	return listed.Digest != label.Digest && (label.Version < l.recovery.uncomparedBelow || slices.ContainsFunc(l.recovery.forks, isForked))
 }
 
 // isAliased reports whether the copy of holder is kept under an alias, or was until its handoff.
@@ -33,7 +43,7 @@ func (l *Ledger) isAliased(holder protocol.PeerID, ref protocol.CopyRef) bool {
 
 // ResolveCopyAliases is ResolveAliases for a list of copies.
 func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef) []protocol.CopyRef {
-	if len(l.recovery.forks) == 0 {
+	if !l.mayHaveFork() {
 		return copies
 	}
 	resolved := slices.Clone(copies)
@@ -47,7 +57,7 @@ func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.Co
 
 // ResolveAliases returns request with the versions under which the ledger lists the copies of holder. It does not modify request.
 func (l *Ledger) ResolveAliases(holder protocol.PeerID, request protocol.Message) protocol.Message {
-	if len(l.recovery.forks) == 0 {
+	if !l.mayHaveFork() {
 		return request
 	}
 	switch request := request.(type) {

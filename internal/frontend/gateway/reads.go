@@ -44,8 +44,8 @@ func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) e
 	if fileKey == key || fileKey == "" {
 		return nil
 	}
-	_, err := b.client.StatRecord(ctx, joinName(bucket, fileKey))
-	if errors.Is(err, client.ErrNotFound) {
+	record, err := b.client.StatRecord(ctx, joinName(bucket, fileKey))
+	if errors.Is(err, client.ErrNotFound) || err == nil && record.Size == 0 { // An empty object may stand for the directory.
 		return nil
 	}
 	return cmp.Or(err, gofakes3.ErrorMessage(errServiceUnavailable, "a file has the name of this directory; repeat its HeadObject"))
