@@ -8,6 +8,9 @@
 - **A regression:** An independent tester showed that an assumed fork had stopped counting as one, so the second content was wiped again. `TestAssumedForkKeepsASecondContentOfOneVersion` covers that.
 - **A race:** That tester still lost the content in 1 of 20 runs. The leader translated a check when it arrived, but could answer it after the copy's handoff had committed, and then called the new copy obsolete.
   It now translates when it answers. `TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe` shows the race; that it caused that run's loss is inferred.
-- **Unexplained:** Another of those runs listed 1,464 copies instead of 41. Neither 50 simulated cases with 5 minutes of rotation nor six evacuations repeated that.
+- **Two finds of a further tester:** Recording the assumed fork as a real one discarded the evidence of a ledger that was merged later, so deleted documents were served. Aliases now depend on `uncomparedBelow` instead (`TestAssumedForkKeepsTheDeleteOfAMergedLedger`).
+  And 105 copies became 50,224: a former copy of an alias counted as a spare, and each failed rescue left another. The leader now refuses a rescue with another digest (`TestRescueOfAnotherContentOpensNoTransfer`).
+- **Open:** A holder that returns after `--accept-stale` asks about its copy before any adoption, and wipes it (`TestKnownIssueLateHolderWipesASecondContentOfOneVersion`). Answering *unknown* to an unasked peer has not been tried.
+  That tester also saw a listed alias wiped after the race was fixed.
 - **Cost:** None without a fork. There is one alias, so a third content of one version is still ignored.
 - **Test:** `TestEqualVersionsOfTwoHistoriesKeepOneCopyEach`. The seeds now also rotate. No test saves such a copy on real processes.

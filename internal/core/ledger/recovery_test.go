@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -186,4 +187,21 @@ func TestRescueOfAnotherContentOpensNoTransfer(t *testing.T) {
 	if f.IsPending(protocol.TransferID(f.GetApplied())) {
 		t.Error("the transfer is pending, although its commit must fail")
 	}
+}
+
+// A check has no digest, and precedes the adoption that would assign an alias.
+func TestKnownIssueLateHolderWipesASecondContentOfOneVersion(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a")
+	f.beginGeneration()
+	f.AssumeFork()
+	label := newLabel("a", first, first)
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{label}})
+	f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: []protocol.PeerID{peerA}, AwaitedPeers: []protocol.PeerID{peerC}, OpensGroup: true})
+	f.expectCodes(f.commitObjects(peerB, f.prepareHandoff(peerB, 1, first, "a").Transfer, "a"), protocol.CodeOK)
+	var violation error
+	if f.CheckCopies(f.ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()})).CopyStatuses[0] == protocol.CopyStatusObsolete {
+		violation = errors.New("the copy of an unasked peer is obsolete, although its content is unknown")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
