@@ -22,7 +22,7 @@ report() { echo "$SECONDS s: $*"; }
 
 sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
 
-get_host() { echo "10.77.$1.2"; }
+get_host() { echo "10.99.$1.2"; }
 
 run_on() { CUSTODY_RUNTIME_DIR=$directory/runtime/$1 XDG_CACHE_HOME=$directory/$1/cache nsenter -t "${namespace_pids[$1]}" -n "${@:2}"; }
 
@@ -76,9 +76,9 @@ for machine in $machines; do
   namespace_pids+=($!)
   while [[ $(readlink "/proc/$!/ns/net") == "$(readlink /proc/self/ns/net)" ]]; do sleep 0.01; done
   ip link add "machine$machine" type veth peer name eth0 netns $!
-  ip address add "10.77.$machine.1/24" dev "machine$machine"
+  ip address add "10.99.$machine.1/24" dev "machine$machine"
   ip link set "machine$machine" up
-  run_on "$machine" sh -c "ip link set lo up && ip address add $(get_host "$machine")/24 dev eth0 && ip link set eth0 up && ip route add default via 10.77.$machine.1"
+  run_on "$machine" sh -c "ip link set lo up && ip address add $(get_host "$machine")/24 dev eth0 && ip link set eth0 up && ip route add default via 10.99.$machine.1"
   mkdir -p "$directory/output/$machine"
   seq -f "$(get_host "$machine"):%g" 8000 8011
 done >"$directory/peers"
@@ -109,7 +109,7 @@ report "the alert is sent"
 
 sleep_until "$split_at"
 report "$(cat "$directory"/output/*/events | grep -c switched-off) of $(wc -l <"$directory/alerted") alerted peers are switched off; the split begins"
-minority=10.77.0.0-10.77.$((minority_count - 1)).255
+minority=10.99.0.0-10.99.$((minority_count - 1)).255
 nft -f - <<END
 table ip split {
   chain cut {
