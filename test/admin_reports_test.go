@@ -84,6 +84,20 @@ func TestBucketMarkersAreNeitherStrandedNorLost(t *testing.T) {
 	testassert.RequireValue(cluster.Client.HeadBucket(t.Context(), "letters"))
 }
 
+func TestRevokeDryRunListsNoBucketMarker(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), "letters"))
+	storeGeneratedDocuments(cluster, 1)
+	var listed []admin.RecordedCopy
+	for _, peer := range listNonWitnesses(cluster) {
+		listed = append(listed, runReportCommand[admin.RevocationPreview](t, cluster, 0, "revoke", "--dry-run", peer.ID.String()).Documents...)
+	}
+	if len(listed) != 1 || listed[0].Name != "papers/0" {
+		t.Errorf("the dry runs list %+v, expected only papers/0", listed)
+	}
+}
+
 func TestStatusCountsACorruptCopyThatStatHasSeen(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
@@ -130,6 +144,7 @@ func TestKnownIssueCredentialsOmitsAProfileOfTheFirstRelease(t *testing.T) {
 	if !strings.Contains(cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, id.String()) {
 		violation = errors.New("credentials lacks a reader that has access")
 	}
+	expectOutputText(t, cluster.RunCommand("credentials").ExpectExitCode(0).Stderr, "may be incomplete", "0.1.0")
 	cluster.RunCommand("renew", path).ExpectExitCode(0)
 	expectOutputText(t, cluster.RunCommand("credentials").ExpectExitCode(0).Stdout, id.String())
 	testassert.ExpectKnownIssue(t, violation)

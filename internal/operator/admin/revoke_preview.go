@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
 	"custody/internal/protocol"
 )
@@ -60,7 +61,7 @@ func splitByHolder(copies []RecordedCopy, holders []protocol.PeerID) [][]Recorde
 	return lists
 }
 
-// listHeldCopies returns the copies that a group records on the sorted holders.
+// listHeldCopies returns the copies of documents that a group records on the sorted holders.
 func (a *Admin) listHeldCopies(ctx context.Context, group protocol.GroupID, holders []protocol.PeerID) (current, kept []RecordedCopy, isComplete bool, err error) {
 	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
 	if err != nil {
@@ -78,5 +79,6 @@ func (a *Admin) listHeldCopies(ctx context.Context, group protocol.GroupID, hold
 	if err == nil && slices.ContainsFunc(status.KeptHolders, isSelected) {
 		kept, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, isSelected)
 	}
-	return current, kept, err == nil && !status.Recovering, err
+	isMarker := func(held RecordedCopy) bool { return sealing.IsBucketMarker(held.ref.Object) }
+	return slices.DeleteFunc(current, isMarker), slices.DeleteFunc(kept, isMarker), err == nil && !status.Recovering, err
 }
