@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -81,5 +82,45 @@ func InheritDirectoryOwner(path string) {
 	var file, directory unix.Stat_t
 	if unix.Fstat(descriptor, &file) == nil && unix.Stat(filepath.Dir(path), &directory) == nil && file.Nlink == 1 && file.Uid == 0 && directory.Uid != 0 {
 		_ = errors.Join(unix.Fchown(descriptor, int(directory.Uid), int(directory.Gid)), unix.Fsync(descriptor)) // Some file systems have no owners.
+	}
+}
+
+// InheritTreeOwner is InheritDirectoryOwner for the files of directory, the named subdirectories, and their files.
+// It does nothing unless the owner of directory also owns the file referenceName in it.
+func InheritTreeOwner(directory, referenceName string, subdirectoryNames ...string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return
+	}
+	defer parent.Close()
+	var owner, reference unix.Stat_t
+	if unix.Fstat(int(parent.Fd()), &owner) == nil && owner.Uid != 0 &&
+		unix.Fstatat(int(parent.Fd()), referenceName, &reference, 0) == nil && reference.Uid == owner.Uid {
+		changeEntryOwners(parent, &owner, subdirectoryNames)
+	}
+}
+
+// changeEntryOwners uses descriptors and follows no link, because owner may replace any entry by a link to a file of root.
+func changeEntryOwners(parent *os.File, owner *unix.Stat_t, subdirectoryNames []string) {
+	names, _ := parent.Readdirnames(0) // An entry that keeps its owner fails when that user opens it.
+	for _, name := range names {
+		descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			continue
+		}
+		entry := os.NewFile(uintptr(descriptor), name)
+		if status := (unix.Stat_t{}); unix.Fstat(descriptor, &status) == nil {
+			isSubdirectory := status.Mode&unix.S_IFMT == unix.S_IFDIR && slices.Contains(subdirectoryNames, name)
+			if status.Uid == 0 && (isSubdirectory || status.Mode&unix.S_IFMT == unix.S_IFREG && status.Nlink == 1) {
+				_ = errors.Join(entry.Chown(int(owner.Uid), int(owner.Gid)), entry.Sync()) // Some file systems have no owners.
+			}
+			if isSubdirectory {
+				changeEntryOwners(entry, owner, nil)
+			}
+		}
+		_ = entry.Close()
 	}
 }

@@ -61,3 +61,6 @@ func preserveOwner(*os.File, string) {}
 
 // InheritDirectoryOwner does nothing, because a new file inherits the access rights of its directory.
 func InheritDirectoryOwner(string) {}
+
+// InheritTreeOwner does nothing, because a new file inherits the access rights of its directory.
+func InheritTreeOwner(string, string, ...string) {}

@@ -116,6 +116,7 @@ func (d *Directory) Lock() (*Locked, error) {
 		fsutil.RemoveTemporaryFiles(d.getFilePath(identityFileName)),
 		d.createSubdirectories(),
 		fsutil.SyncDirectory(d.Path))
+	d.restoreOwner()
 	if fsutil.IgnoreUnwritable(err) != nil {
 		lock.Close()
 		return nil, err
@@ -127,4 +128,12 @@ func (d *Directory) Lock() (*Locked, error) {
 func (l *Locked) CheckPresent() error { return l.lock.Check() }
 
 // Close releases the lock.
-func (l *Locked) Close() error { return l.lock.Close() }
+func (l *Locked) Close() error {
+	l.restoreOwner()
+	return l.lock.Close()
+}
+
+// restoreOwner gives the peer's user whatever root has created in the directory.
+func (d *Directory) restoreOwner() {
+	fsutil.InheritTreeOwner(d.Path, identityFileName, copiesName, witnessName)
+}

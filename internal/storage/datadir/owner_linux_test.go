@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -26,4 +27,33 @@ func TestFilesThatRootCreatesBelongToTheOwnerOfTheDirectory(t *testing.T) {
 			t.Errorf("the owner of %s is %d, expected %d", name, actual, ownerID)
 		}
 	}
+}
+
+func TestLockOfRootLeavesEveryEntryToTheOwnerOfTheDirectory(t *testing.T) {
+	const ownerID = 1000
+	created, _ := createLocked(t)
+	testassert.RequireNoError(t, errors.Join(created.Close(), os.RemoveAll(created.GetCopiesPath()), os.RemoveAll(created.GetWitnessPath()),
+		os.Remove(created.getFilePath(fsutil.LockFileName))))
+	if err := filepath.Walk(created.Path, func(path string, _ fs.FileInfo, _ error) error { return os.Chown(path, ownerID, ownerID) }); err != nil {
+		testassert.SkipOutsideCI(t, "changing the owner needs root: %v", err)
+	}
+	expectOwner := func(directory string, expected uint32) {
+		t.Helper()
+		testassert.RequireNoError(t, filepath.Walk(directory, func(path string, information fs.FileInfo, err error) error {
+			if actual := information.Sys().(*syscall.Stat_t).Uid; actual != expected && filepath.Ext(path) != ".link" {
+				t.Errorf("the owner of %s is %d, expected %d", path, actual, expected)
+			}
+			return err
+		}))
+	}
+	locked, foreignDirectory := testassert.RequireValue(created.Lock()), t.TempDir()
+	expectOwner(locked.Path, ownerID)
+	hardTarget, symbolicTarget := filepath.Join(foreignDirectory, "hard"), filepath.Join(foreignDirectory, "symbolic")
+	for _, path := range []string{hardTarget, symbolicTarget, locked.getFilePath(orderFileName), filepath.Join(locked.GetCopiesPath(), "ballast")} {
+		testassert.RequireNoError(t, os.WriteFile(path, nil, fileMode))
+	}
+	testassert.RequireNoError(t, errors.Join(os.Link(hardTarget, locked.getFilePath("hard.link")), os.Symlink(symbolicTarget, locked.getFilePath("file.link")),
+		os.Symlink(foreignDirectory, locked.getFilePath("directory.link")), locked.Close()))
+	expectOwner(locked.Path, ownerID)
+	expectOwner(foreignDirectory, 0)
 }
