@@ -236,6 +236,51 @@ func TestInvitationOfADepartedPeerLeavesAgainAfterAnOfflineStart(t *testing.T) {
 	waitForRepeatedDeparture(t, cluster, second)
 }
 
+// restorePeerThatLeftUnderPreviousRelease returns a stopped peer, whose CommandPrefix selects that release.
+func restorePeerThatLeftUnderPreviousRelease(t *testing.T) (*testcluster.Cluster, *testcluster.Peer) {
+	binaryPath := buildPreviousRelease(t)
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1})
+	peer := listNonWitnesses(cluster)[0]
+	peer.Kill()
+	backupPath := cluster.CopyDataDirectory(peer)
+	peer.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
+	cluster.StartPeer(peer)
+	runOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
+	cluster.WaitUntil("the peer has exited, and the others have saved its departure", func(context.Context) error {
+		if peer.IsRunning() || slices.ContainsFunc(cluster.GetPeers(), func(other *testcluster.Peer) bool {
+			return other != peer && !readSavedTable(t, other).IsRetired(peer.ID)
+		}) {
+			return errors.New("it is running, or a table lacks the departure")
+		}
+		return nil
+	})
+	cluster.RestoreDataDirectory(peer, backupPath)
+	return cluster, peer
+}
+
+func TestPeerThatLeftUnderThePreviousReleaseLeavesAgain(t *testing.T) {
+	t.Parallel()
+	cluster, peer := restorePeerThatLeftUnderPreviousRelease(t)
+	peer.CommandPrefix = nil
+	cluster.StartPeer(peer)
+	waitForRepeatedDeparture(t, cluster, peer)
+}
+
+func TestKnownIssueDepartedPeerRejoinsUnderThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	cluster, peer := restorePeerThatLeftUnderPreviousRelease(t)
+	waitForListedPeer(cluster, peer, "the peer has left", func(row admin.Peer) bool { return row.State == admin.StateLeft })
+	cluster.StartPeer(peer)
+	var violation error
+	waitForListedPeer(cluster, peer, "the peer is active or has exited", func(row admin.Peer) bool {
+		if row.State == admin.StateActive {
+			violation = errors.New("a peer that had left is active")
+		}
+		return violation != nil || !peer.IsRunning()
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {
 	t.Parallel()
 	const domain = "198.51.100.7"
