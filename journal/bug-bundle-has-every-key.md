@@ -2,10 +2,8 @@
 
 - **Found by:** A reading of the code.
 - **Symptom:** One seized machine gave away the identity of every founder.
-- **Cause:** The guide said to copy the bundle to each machine.
-- **Fix:** The guide and the help of `host` and `init` now create each machine's directories on the administrator's machine, with `host --create-only`, and the bundle stays there.
-- **No fix for a bundle that is copied anyway:** Before its first start a machine has no secret of its own. If one file and a host name give machine A its keys, they give machine B those keys too.
-  Encrypting the bundle under the CA key would make whoever copies it copy `ca.key` as well, which is worse. One bundle for each host has the same keys as that host's directory,
-  and could create its replicas twice after the loss of a disk. Neither was built.
-- **Cost:** None.
-- **Test:** `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestKnownIssueBundleHasTheKeysOfOtherMachines`.
+- **Cause:** The one file that each machine needed had all private keys.
+- **Fix:** The bundle, now at version 2, has none. `init` writes those of each host to `founders.keys/HOST`, and `host` reads only the files of the directories that it creates. Its command line is unchanged, and a bundle of version 1 still opens.
+- **Rejected:** A first fix changed only the guide. Encrypting the bundle under the CA key would make whoever copies it copy `ca.key` as well.
+- **Cost:** A second file to copy. An earlier release refuses the new bundle. An existing bundle keeps its keys.
+- **Test:** `TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile`, `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestVersion1OperatorFilesOpen`, `TestVersion2BundleOpens`.

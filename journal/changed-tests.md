@@ -55,6 +55,15 @@ A reader who wrote none of them compared each modified or deleted test with its 
 | Skips | They fail with `CI=true`. |
 | `TestKnownIssueRcloneSkipsALostDocument…`, `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueNewWitnessKeepsItsGroupInAPause` | They follow their issues. Each part that was fixed has an ordinary test. |
 
+## Changed with the later fixes of the operator's commands
+
+Their author lists these.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssueBundleHasTheKeysOfOtherMachines` | It became `TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile`. | Fixed. |
+| `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly` | They read, and expect, `founders.keys`. | The keys have moved there. |
+
 ## Changed with the later fixes of stores and recoveries
 
 The author of the changes wrote this section.

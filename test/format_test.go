@@ -83,6 +83,7 @@ func writeArchiveFixture(t *testing.T) {
 	testassert.RequireNoError(t, errors.Join(
 		invitationErr, bundleErr, issuer.WriteKeyBackup(filepath.Join(directory, keyBackupName), fixturePassphrase),
 		os.Rename(bundled.GetBundlePath(), cluster.GetBundlePath()), os.RemoveAll(cluster.GetLogDirectory()), os.RemoveAll(cluster.GetCacheDirectory()),
+		os.Rename(filepath.Join(string(bundled), "founders.keys"), filepath.Join(directory, "founders.keys")),
 		writer.AddFS(os.DirFS(directory)), writer.Close(), file.Close()))
 }
 
@@ -222,6 +223,7 @@ func TestVersion1OperatorFilesOpen(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	bundle, err := admin.ReadBundle(layout.GetBundlePath())
 	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), admin.Layout(t.TempDir()), bundle.ListIndexes(), admin.CreateWithoutReplicas))
 	if bootstrapMemberCount := len(bundle.ListIndexes()); invitation.Domain != "north" || bootstrapMemberCount != fixturePeerCount {
 		t.Errorf("the invitation has domain %q and the bundle has %d bootstrap members, expected north and %d", invitation.Domain, bootstrapMemberCount, fixturePeerCount)
 	}

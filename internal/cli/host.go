@@ -41,8 +41,8 @@ func newHostCommand(app *application) *cobra.Command {
 a line that starts with "ready", and runs until it is interrupted. It does not restart a peer that exits.
 
 With --bundle and --create-only it creates the data directories of a new archive. Do that once: after the loss of a disk,
-pass --bundle and --rejoin instead. The bundle holds the private key of every bootstrap peer, so keep it with ca.key:
-run --create-only there, also with --rejoin, and move DIR to its machine, where the command needs only --dir.`,
+pass --bundle and --rejoin instead. Both read the private keys from founders.keys/HOST beside the bundle: give a machine
+only its own file. A bundle of an earlier release holds the key of every bootstrap peer, so keep that one with ca.key.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() == 0 {
 				return nil

@@ -45,7 +45,8 @@ FILE has one bootstrap peer a line: "host:port [failure_domain]". The default do
 lines and comments, which start with #, are ignored. An archive needs at least --witnesses + 2 peers.
 
 DIR receives admin.toml, client.toml (a writer), ca.key, credentials.jsonl, and the data directory peers/N
-of the Nth peer, from 0. With --no-peer-directories it receives founders.bundle instead of peers, for 'custody host'.`,
+of the Nth peer, from 0. With --no-peer-directories it receives founders.bundle and founders.keys/HOST
+instead of peers, for 'custody host'.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if spec.BootstrapMembers, err = parseListFile(app, peerListPath, roster.ParseBootstrapMembers); err != nil {

@@ -53,16 +53,24 @@ func (m *Membership) GetArchive() directory.Archive {
 
 // LoadIdentity validates the membership and returns its identity.
 func (m *Membership) LoadIdentity() (*identity.Identity, error) {
-	if err := m.Archive.validateFields(); err != nil {
+	if err := m.ValidateArchive(); err != nil {
 		return nil, err
+	}
+	return identity.Load(m.Credentials)
+}
+
+// ValidateArchive checks the archive's parameters and contacts.
+func (m *Membership) ValidateArchive() error {
+	if err := m.Archive.validateFields(); err != nil {
+		return err
 	}
 	for index, contact := range m.Contacts {
 		if _, _, err := net.SplitHostPort(contact.Address); err != nil || contact.ID == 0 {
-			return nil, fmt.Errorf("contact %d has id %s and address %q: expected a peer's ID and host:port",
+			return fmt.Errorf("contact %d has id %s and address %q: expected a peer's ID and host:port",
 				index+1, contact.ID, contact.Address)
 		}
 	}
-	return identity.Load(m.Credentials)
+	return nil
 }
 
 func (a Archive) validateFields() error {

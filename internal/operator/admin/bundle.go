@@ -23,18 +23,20 @@ import (
 )
 
 const (
-	bundleVersion = 1
+	// bundleVersion 1 had the private keys in the bundle, and no key files.
+	bundleVersion = 2
 	// maxBundleSize bounds the decompressed contents. It fits directory.MaxPeerCount bootstrap members.
 	maxBundleSize = 512 << 20
 	// creationConcurrency lets the file system merge the fsyncs of many data directories into one journal commit.
 	creationConcurrency = 128
 )
 
-// Bundle holds what the data directories of the bootstrap peers are made from, including their private keys.
-// It has no CA key and no sealing key.
+// Bundle holds what the data directories of the bootstrap peers are made from. Its file goes to every machine,
+// so the private keys of each host are in a key file of their own. Neither has the CA key or the sealing key.
 type Bundle struct {
 	contents bundleContents
 	table    *directory.Table
+	layout   Layout // The directory of the file.
 }
 
 // bundleContents is stored as gzipped JSON.
@@ -50,10 +52,17 @@ type bundleContents struct {
 type bundledBootstrapMember struct {
 	ID          protocol.PeerID `json:"id"`
 	Certificate string          `json:"certificate"`
-	PrivateKey  string          `json:"private_key"`
+	PrivateKey  string          `json:"private_key,omitempty"` // Empty if it is in a key file.
 }
 
-func (b *Bundle) writeFile(path string) error {
+func (b *Bundle) writeFile(ctx context.Context, path string) error {
+	b.layout = Layout(filepath.Dir(path))
+	if err := b.writeKeyFiles(ctx); err != nil {
+		return err
+	}
+	for index := range b.contents.BootstrapMembers {
+		b.contents.BootstrapMembers[index].PrivateKey = ""
+	}
 	return fsutil.ReplaceFile(path, secretFileMode, func(file io.Writer) error {
 		compressed := gzip.NewWriter(file)
 		return errors.Join(json.NewEncoder(compressed).Encode(b.contents), compressed.Close())
@@ -71,6 +80,7 @@ func ReadBundle(path string) (*Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not an intact bundle of 'custody init --no-peer-directories': %w", path, err)
 	}
+	bundle.layout = Layout(filepath.Dir(path))
 	return bundle, nil
 }
 
@@ -87,14 +97,14 @@ func parseBundle(reader io.Reader) (*Bundle, error) {
 	if err := json.Unmarshal(text, &contents); err != nil {
 		return nil, err
 	}
-	if contents.Version != bundleVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", contents.Version, bundleVersion)
+	if contents.Version < 1 || contents.Version > bundleVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1 to %d", contents.Version, bundleVersion)
 	}
 	if len(contents.BootstrapMembers) == 0 {
 		return nil, errors.New("it has no bootstrap member")
 	}
 	membership := contents.getMembership(0)
-	if _, err := membership.LoadIdentity(); err != nil {
+	if err := membership.ValidateArchive(); err != nil {
 		return nil, err
 	}
 	table := directory.NewTable(membership.GetArchive())
@@ -206,6 +216,10 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	if len(indexes) == 0 {
 		return nil
 	}
+	memberships, err := b.loadMemberships(indexes)
+	if err != nil {
+		return err
+	}
 	routesByMember := map[protocol.PeerID][]protocol.Route{}
 	if includesReplicas {
 		routesByMember = b.indexRoutesByMember()
@@ -213,7 +227,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	createDirectory := func(index int, sibling *datadir.Directory) (*datadir.Directory, error) {
 		record := b.getRecord(index)
 		return datadir.Create(layout.GetPeerDirectory(index), datadir.Spec{
-			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: b.contents.getMembership(index)},
+			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: memberships[index]},
 			Table:          b.contents.Table,
 			Config:         datadir.NewBootstrapConfig(record.Address),
 			WitnessRecords: witness.CreateBootstrapRecords(record.ID, routesByMember[record.ID]),

@@ -92,7 +92,7 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 func writeArchive(ctx context.Context, layout Layout, issuer *Issuer, bundle *Bundle, spec ArchiveSpec) error {
 	var err error
 	if spec.WritesBundle {
-		err = bundle.writeFile(layout.GetBundlePath())
+		err = bundle.writeFile(ctx, layout.GetBundlePath())
 	} else {
 		err = bundle.createDataDirectories(ctx, layout, bundle.ListIndexes(), true)
 	}

@@ -76,7 +76,7 @@ func TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly(t *testing.T) {
 		existing, _ := createTestBundle(t)
 		t.Chdir(string(existing))
 		_, err := CreateArchive(t.Context(), path, newTestSpec())
-		requireArchiveFiles(t, existing, "admin.toml", "ca.key", "client.toml", "credentials.jsonl", "founders.bundle")
+		requireArchiveFiles(t, existing, "admin.toml", "ca.key", "client.toml", "credentials.jsonl", "founders.bundle", "founders.keys")
 		testassert.RequireErrorText(t, err, expected)
 	}
 }

@@ -34,6 +34,8 @@ func (l Layout) GetAuthorityPath() string { return filepath.Join(string(l), "ca.
 // GetBundlePath returns the path of the bootstrap bundle, which exists only if no data directories were created.
 func (l Layout) GetBundlePath() string { return filepath.Join(string(l), "founders.bundle") }
 
+func (l Layout) getKeyDirectory() string { return filepath.Join(string(l), "founders.keys") }
+
 // GetPeerDirectory returns the data directory of the bootstrap peer with an index.
 func (l Layout) GetPeerDirectory(index int) string {
 	return filepath.Join(string(l), "peers", strconv.Itoa(index))
@@ -139,7 +141,7 @@ func (l Layout) reserveEmptyDirectory() (release func(), err error) {
 // removeArchive removes what a failed CreateArchive has written. The caller must have reserved the directory.
 func (l Layout) removeArchive() error {
 	return errors.Join(
-		os.RemoveAll(filepath.Dir(l.GetPeerDirectory(0))), os.RemoveAll(l.GetBundlePath()),
+		os.RemoveAll(filepath.Dir(l.GetPeerDirectory(0))), os.RemoveAll(l.GetBundlePath()), os.RemoveAll(l.getKeyDirectory()),
 		os.RemoveAll(l.GetAuthorityPath()), os.RemoveAll(l.GetClientProfilePath()), os.RemoveAll(l.getRegisterPath()))
 }
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,22 +44,46 @@ func TestMachineDirectoryHasOnlyTheKeysOfItsPeers(t *testing.T) {
 		}
 		return err
 	}))
-	for index, member := range bundle.contents.BootstrapMembers {
-		encodedKey := strings.Split(member.PrivateKey, "\n")[1]
+	for index := range bundle.contents.BootstrapMembers {
+		encodedKey := strings.Split(testassert.RequireValue(bundle.loadMemberships([]int{index}))[index].Credentials.PrivateKey, "\n")[1]
 		if actual, expected := strings.Contains(string(contents), encodedKey), slices.Contains(indexes, index); actual != expected {
 			t.Errorf("the directory of host0 has the key of bootstrap member %d: %t, expected %t", index, actual, expected)
 		}
 	}
 }
 
-// Each machine needs only the keys of its own peers, but they all get one bundle.
-func TestKnownIssueBundleHasTheKeysOfOtherMachines(t *testing.T) {
-	_, bundle := createTestBundle(t)
-	var violation error
-	for _, member := range bundle.contents.BootstrapMembers {
-		if record, _ := bundle.table.GetPeer(member.ID); !strings.HasPrefix(record.Address, "host0:") && member.PrivateKey != "" {
-			violation = fmt.Errorf("the bundle that host0 gets has the private key of the peer at %s", record.Address)
-		}
+func TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile(t *testing.T) {
+	source, original := createTestBundle(t)
+	machine := Layout(t.TempDir())
+	testassert.RequireNoError(t, os.Link(source.GetBundlePath(), machine.GetBundlePath()))
+	bundle := testassert.RequireValue(ReadBundle(machine.GetBundlePath()))
+	if slices.ContainsFunc(bundle.contents.BootstrapMembers, func(member bundledBootstrapMember) bool { return member.PrivateKey != "" }) {
+		t.Error("the bundle has a private key")
 	}
-	testassert.ExpectKnownIssue(t, violation)
+	createDirectories := func(indexes []int) error {
+		return bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateWithReplicas)
+	}
+	indexes, keyPath := bundle.ListIndexesOnHost("host0"), bundle.getKeyPath(0)
+	_, foreign := createTestBundle(t)
+	testassert.RequireNoError(t, os.Mkdir(filepath.Dir(keyPath), secretDirectoryMode))
+	for _, wrongPath := range []string{foreign.getKeyPath(0), original.getKeyPath(2), source.GetBundlePath()} {
+		testassert.RequireNoError(t, os.Link(wrongPath, keyPath))
+		testassert.RequireErrorText(t, createDirectories(indexes), keyPath)
+		testassert.RequireNoError(t, os.Remove(keyPath))
+	}
+	testassert.RequireNoError(t, os.Link(original.getKeyPath(0), keyPath))
+	if count := strings.Count(string(testassert.RequireValue(os.ReadFile(keyPath))), "BEGIN PRIVATE KEY"); count != len(indexes) {
+		t.Errorf("the key file of host0 has %d keys, expected %d", count, len(indexes))
+	}
+	testassert.RequireErrorText(t, createDirectories(bundle.ListIndexes()), "host1")
+	requireArchiveFiles(t, machine, "founders.bundle", "founders.keys")
+	testassert.RequireNoError(t, createDirectories(indexes))
+	// Existing data directories need no key file.
+	testassert.RequireNoError(t, os.Remove(keyPath))
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), machine, indexes, CreateNothing))
+}
+
+func TestVersion2BundleOpens(t *testing.T) {
+	bundle := testassert.RequireValue(ReadBundle(Layout("testdata/bundle_v2").GetBundlePath()))
+	testassert.RequireNoError(t, bundle.ProvideDataDirectories(t.Context(), Layout(t.TempDir()), []int{0}, CreateWithReplicas))
 }
