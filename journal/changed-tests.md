@@ -63,6 +63,7 @@ Their author lists these.
 |---|---|---|
 | `TestKnownIssueBundleHasTheKeysOfOtherMachines` | It became `TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile`. | Fixed. |
 | `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly` | They read, and expect, `founders.keys`. | The keys have moved there. |
+| `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit` | It became `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`. The order must stand. The access must end only with `--force`, or after the split. | [No command can do both.](bug-suspension-ignored-by-earlier-releases.md) |
 
 ## Changed with the later fixes of stores and recoveries
 

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -135,30 +134,30 @@ func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 	waitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
 }
 
-// It also asserts that the administrator loses its access to the peers of the previous release.
-func TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit(t *testing.T) {
+func TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce(t *testing.T) {
 	t.Parallel()
 	binaryPath := buildPreviousRelease(t)
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
+	forced := inviteProfile(t, cluster, "admin")
 	deputy, stolen, farSide := revokeBeyondSplit(t, cluster, func(peers []*testcluster.Peer) {
 		for _, peer := range peers[1:] {
 			peer.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
 		}
 		startEachPeer(cluster, peers)
 	})
-	expectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr, "cut off and revoked")
-	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, true)
-	waitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", deputy.Path)
+	refusal := cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr
+	if expectOutputText(t, refusal, "KEEPS ITS ACCESS", "--force"); strings.Contains(refusal, "cut off") {
+		t.Errorf("the refusal %q calls the administrator cut off", refusal)
+	}
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
+	cluster.RunCommand("revoke", forced.ID.String(), "--force").ExpectExitCode(0)
+	waitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", forced.Path)
 
 	startEachPeer(cluster, farSide)
-	synchronizeOrders(t, cluster)
-	var violation error
-	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-		if !table.IsRevoked(stolen.ID) {
-			violation = errors.New("the confirmed revocation of the writer is void")
-		}
-	})
-	testassert.ExpectKnownIssue(t, violation)
+	waitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
+	waitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", deputy.Path)
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, true)
+	waitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
 }
 
 func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {

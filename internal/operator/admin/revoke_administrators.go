@@ -11,7 +11,7 @@ import (
 
 // revokeAdministrators voids every order of the administrators that the local directory lacks. It therefore suspends
 // them first, so that no peer confirms another of their orders, and then collects those that peers have confirmed.
-// If the error matches ErrUnchecked, the administrators have nevertheless lost their access to the peers that answer.
+// If the error matches ErrUnchecked, the administrators are only suspended, and no order is void.
 func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []protocol.PeerID, mode RevokeMode) error {
 	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: issuer.authority.GetKey()}
 	publish := func(order protocol.Order) error {
@@ -28,16 +28,14 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 	if err := checkReplyCount(ctx, len(responsive)); err != nil {
 		return err
 	}
-	var uncheckedErr error
 	if silent := subtractIDs(a.listUnretiredPeers(), responsive); len(silent) >= orderConfirmationCount && mode != RevokeForced {
-		uncheckedErr = fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has", ErrUnchecked, len(silent))
-		ignoringCount := a.countPeersWithoutSuspension(ctx, responsive, silent)
-		if ignoringCount == 0 {
-			return fmt.Errorf("%w. It is cut off from the peers that answer, but not yet revoked: "+
-				"repeat the command when the others answer, or pass --force to void such orders", uncheckedErr)
+		err := fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has", ErrUnchecked, len(silent))
+		if ignoringCount := a.countPeersWithoutSuspension(ctx, responsive, silent); ignoringCount > 0 {
+			return fmt.Errorf("%w. It is not yet revoked, and KEEPS ITS ACCESS through %d peers that may run an earlier release. "+
+				"If its profile may be stolen, pass --force now, which voids such orders. Otherwise repeat the command when the others answer", err, ignoringCount)
 		}
-		uncheckedErr = fmt.Errorf("%w. It is cut off and revoked, because %d peers may run an earlier release, which cannot suspend it. "+
-			"Such orders are void: check 'custody credentials', 'custody peers' and 'custody settings get', and repeat any that is missing", uncheckedErr, ignoringCount)
+		return fmt.Errorf("%w. It is cut off from the peers that answer, but not yet revoked: "+
+			"repeat the command when the others answer, or pass --force to void such orders", err)
 	}
 	// The upheld orders precede the IDs if one order cannot hold both.
 	upheld := readTable(a, func(table *directory.Table) []byte { return table.ListUpheldOrders(ids) })
@@ -51,7 +49,7 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 			return err
 		}
 	}
-	return uncheckedErr
+	return nil
 }
 
 // countPeersWithoutSuspension returns how many peers may run a release that confirms an OrderSuspend and ignores it.
