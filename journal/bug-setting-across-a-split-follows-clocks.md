@@ -7,6 +7,8 @@
 - **Rejected:** Changing nothing without a majority would keep an administrator from pausing rotation in a split. Not counting absent peers gives both sides a majority within minutes.
 - **Cost:** Up to 127 exchanges and pushes. Without a majority the command takes one reply timeout, and after the heal its order yields even to an earlier order of the other side.
   An archive whose peers are mostly gone gets exit code 4 until they are revoked.
-- **Open:** The set of peers is not itself agreed: a side that revokes the other, or gains enough joiners during the split, becomes a second majority, and the clocks then decide.
-  So they do if the minority has a serial from a clock that the majority has not seen, from an earlier release or an interrupted command: a provisional order must exceed it to have any effect. Agreeing on the set needs a consensus group for the directory, which is a new feature.
-- **Test:** `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting`.
+- **Second fix:** That set of peers is not itself agreed, so a side that gained enough joiners became a second majority. The command now also needs most of the unretired voters of group 0, which change only by consensus.
+  It asks again if their answers reveal other voters. The group needs no leader. If most of them are on the smaller side, as five are in 32% of random 60/40 splits, both sides get only provisional settings.
+- **Open:** A side that revokes the other becomes a second majority, and the clocks then decide.
+  So they do if the minority has a serial from a clock that the majority has not seen, from an earlier release or an interrupted command: a provisional order must exceed it to have any effect. Peers of an earlier release rank orders only by serial, so another ranking would split the settings of a mixed fleet.
+- **Test:** `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestJoinersLetOnlyOneSideOfASplitConfirmASetting`, `TestKnownIssueEarlierReleaseOrdersASettingByItsClock`.

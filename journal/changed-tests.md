@@ -64,6 +64,8 @@ Their author lists these.
 | `TestKnownIssueBundleHasTheKeysOfOtherMachines` | It became `TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile`. | Fixed. |
 | `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly` | They read, and expect, `founders.keys`. | The keys have moved there. |
 | `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit` | It became `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`. The order must stand. The access must end only with `--force`, or after the split. | [No command can do both.](bug-suspension-ignored-by-earlier-releases.md) |
+| `TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting` | It became `TestJoinersLetOnlyOneSideOfASplitConfirmASetting`, and also checks the setting after the heal. | Fixed. |
+| That test, `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestOrderCountsConfirmationsAfterTheReplyTimeout` | **Weaker** in availability: the majority that must confirm includes two witnesses of group 0, and was arbitrary. | [Any other now gets exit code 4.](bug-setting-across-a-split-follows-clocks.md) |
 
 ## Changed with the later fixes of stores and recoveries
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -66,15 +67,27 @@ func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
 	}
 }
 
+// listWitnessesFirst returns all peers, beginning with the witnesses of group 0.
+func listWitnessesFirst(cluster *testcluster.Cluster) []*testcluster.Peer {
+	return slices.Concat(cluster.GetWitnesses(0), listNonWitnesses(cluster))
+}
+
+// splitSevenPeers returns three peers with one witness of group 0, and four with the other two.
+func splitSevenPeers(cluster *testcluster.Cluster) (minority, majority []*testcluster.Peer) {
+	peers := listWitnessesFirst(cluster)
+	return slices.Concat(peers[:1], peers[5:]), peers[1:5]
+}
+
 func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
-	slow := cluster.GetPeers()[2:]
+	peers := listWitnessesFirst(cluster)
+	slow := peers[2:]
 	cluster.PausePeers(slow...)
 	command := cluster.NewCommand("settings", "set", "rotation=paused")
 	testassert.RequireNoError(t, command.Start())
 	cluster.WaitUntil("the order has been pushed", func(context.Context) error {
-		if !readSavedTable(t, cluster.GetPeers()[0]).GetSettings().RotationPaused {
+		if !readSavedTable(t, peers[0]).GetSettings().RotationPaused {
 			return errors.New("peer 0 has not saved it")
 		}
 		return nil
@@ -89,7 +102,7 @@ func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
 func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1})
-	minority, majority := cluster.GetPeers()[:3], cluster.GetPeers()[3:]
+	minority, majority := splitSevenPeers(cluster)
 	runWithoutCache := func(arguments ...string) testcluster.Output {
 		command := cluster.NewCommand(arguments...)
 		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
@@ -117,10 +130,10 @@ func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
 	expectOutputText(t, provisional.ExpectExitCode(4).Stderr, "only 3 of 7")
 }
 
-func TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting(t *testing.T) {
+func TestJoinersLetOnlyOneSideOfASplitConfirmASetting(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, Weight: 9})
-	minority, majority := cluster.GetPeers()[:3], cluster.GetPeers()[3:]
+	minority, majority := splitSevenPeers(cluster)
 	joiners := []*testcluster.Peer{testassert.RequireValue(cluster.InvitePeer()), testassert.RequireValue(cluster.InvitePeer())}
 	setEpoch := func(epoch string) testcluster.Output {
 		command := cluster.NewCommand("settings", "set", "epoch="+epoch)
@@ -137,9 +150,38 @@ func TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting(t *testing.T) {
 		}
 		return nil
 	})
+	expectOutputText(t, setEpoch("3h").ExpectExitCode(4).Stderr, "1 of 3 witnesses")
+	startEachPeer(cluster, majority)
+	if epoch := getMergedEpoch(cluster); epoch != 2*time.Hour {
+		t.Errorf("the epoch is %s, expected the confirmed 2h", epoch)
+	}
+}
+
+// getMergedEpoch returns the epoch that results from the orders of all peers.
+func getMergedEpoch(cluster *testcluster.Cluster) time.Duration {
+	for _, peer := range cluster.GetPeers() {
+		cluster.WaitUntil("the peer exchanges its orders", func(ctx context.Context) error { return cluster.Admin.GetSession().Synchronize(ctx, peer.ID) })
+	}
+	return cluster.Admin.GetSettings().GetEpoch()
+}
+
+// The later command stands for an earlier one whose clock is ahead.
+func TestKnownIssueEarlierReleaseOrdersASettingByItsClock(t *testing.T) {
+	t.Parallel()
+	binaryPath := buildPreviousRelease(t)
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1})
+	minority, majority := splitSevenPeers(cluster)
+	killEachPeer(minority)
+	cluster.RunCommand("settings", "set", "epoch=2h").ExpectExitCode(0)
+	killEachPeer(majority)
+	startEachPeer(cluster, minority)
+	command := exec.CommandContext(t.Context(), binaryPath, "settings", "set", "epoch=3h", "--profile", cluster.GetAdminProfilePath())
+	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+	testassert.RequireNoError(t, command.Run())
+	startEachPeer(cluster, majority)
 	var violation error
-	if setEpoch("3h").ExitCode == 0 {
-		violation = errors.New("disjoint sets of peers have confirmed two settings, which only the clocks order")
+	if getMergedEpoch(cluster) != 2*time.Hour {
+		violation = errors.New("the setting of a minority has replaced a confirmed one by its clock")
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"custody/internal/core/directory"
@@ -11,9 +12,11 @@ import (
 
 // Settings replace each other, so their orders need a sequence that no clock decides. The signer reads the orders of a majority of
 // one set of peers, and has its own saved by such a majority. It has then seen every order that was confirmed before it began.
-// Without a majority it publishes a provisional order, which ranks just above the settings that it has seen.
+// Joiners can give both sides of a split such a majority, so it also needs one of the voters of settingsGroup, which change only by consensus.
+// Without both it publishes a provisional order, which ranks just above the settings that it has seen.
 const (
 	maxSettingsPeerCount = 127
+	settingsGroup        = 0
 	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
 	confirmedSerialStep = 1000
 	// provisionalOrderDelay bounds the time for which silent peers delay the effect of a setting.
@@ -24,6 +27,16 @@ const (
 func (a *Admin) listSettingsPeers() []protocol.PeerID {
 	ids := a.listUnretiredPeers()
 	return ids[:min(len(ids), maxSettingsPeerCount)]
+}
+
+// listSettingsVoters returns the sorted IDs of the unretired voters of settingsGroup.
+func (a *Admin) listSettingsVoters() (ids []protocol.PeerID) {
+	for _, member := range a.getRoute(settingsGroup).Members {
+		if !member.IsLearner && !a.isRetiredPeer(member.Peer) {
+			ids = append(ids, member.Peer)
+		}
+	}
+	return sortIDs(ids)
 }
 
 func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) error {
@@ -64,20 +77,41 @@ func (a *Admin) getLastSettingsSerial() (serial uint64) {
 	return serial
 }
 
-// awaitSettingsMajority runs call for all of listSettingsPeers at once, and returns as soon as it has succeeded for a majority.
+// awaitSettingsMajority repeats callSettingsPeers while its calls reveal other voters.
 func (a *Admin) awaitSettingsMajority(ctx context.Context, call func(context.Context, protocol.PeerID) (hasSucceeded bool)) error {
+	for {
+		voters := a.listSettingsVoters()
+		if err := a.callSettingsPeers(ctx, voters, call); slices.Equal(voters, a.listSettingsVoters()) {
+			return err
+		}
+	}
+}
+
+// callSettingsPeers runs call for voters and listSettingsPeers at once, and returns as soon as it has succeeded for a majority of each.
+func (a *Admin) callSettingsPeers(ctx context.Context, voters []protocol.PeerID, call func(context.Context, protocol.PeerID) (hasSucceeded bool)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, successCount := a.listSettingsPeers(), 0
-	results := make(chan bool, len(peers))
-	for _, peer := range peers {
-		go func() { results <- a.getPeerRecord(peer).Address != "" && call(ctx, peer) }()
+	peers := a.listSettingsPeers()
+	asked := append(subtractIDs(peers, voters), voters...)
+	results := make(chan protocol.PeerID, len(asked)) // Zero for a failed call.
+	for _, peer := range asked {
+		go func() {
+			if a.getPeerRecord(peer).Address == "" || !call(ctx, peer) {
+				peer = 0
+			}
+			results <- peer
+		}()
 	}
-	for range peers {
-		if successCount += countIf(<-results); 2*successCount > len(peers) {
+	var peerCount, voterCount int
+	for range asked {
+		peer := <-results
+		peerCount, voterCount = peerCount+countIf(containsID(peers, peer)), voterCount+countIf(containsID(voters, peer))
+		if 2*peerCount > len(peers) && (2*voterCount > len(voters) || len(voters) == 0) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: only %d of %d asked peers answer. The setting applies to the reachable peers, but one that the others have may replace it: "+
-		"repeat the command when they are back, or after 'custody revoke --absent-for' if they are gone for good", ErrUnchecked, successCount, len(peers))
+	return fmt.Errorf("%w: only %d of %d asked peers and %d of %d witnesses of group %d answer, expected most of each. "+
+		"The setting applies to the reachable peers, but one that the others have may replace it: "+
+		"repeat the command when they are back, or after 'custody revoke' if they are gone for good",
+		ErrUnchecked, peerCount, len(peers), voterCount, len(voters), settingsGroup)
 }
