@@ -9,7 +9,7 @@
   A monitor stores any peer's watermarks, so a trusted replica believes only those that a member of the monitor's route has reported. Ignoring them all lost evidence against the [old copy of a moved peer](bug-former-machine-vouches-for-old-disk.md). A rebooted one must believe all about itself, because it may have forgotten the reporter (`TestOutsidersWatermarkDisqualifiesOnlyAnUntrustedReplica`).
 - **Cost:** A follower decodes each entry twice. A follower that has missed the addition of its new leader accepts it up to one election timeout later.
 - **Open:** A replica that hears no leader must accept a peer that it does not know: that may be a leader that joined while it was behind.
-  Asking a known member to confirm the sender was considered and rejected. If those members have left or died, the group would wait for ever with a live majority.
+  [Two rules that ask its members were built, and failed.](bug-forged-routes.md)
   Only signed routes can tell the two cases apart, and a forged route of a later generation also stops a group. They are a new feature.
 - **Test:** `TestInvalidEntryNeverReachesTheLog`, `TestRaftPanicDisqualifiesOnlyItsReplica`, `TestGossipedRouteAdmitsNoSenderBesideALeader`, `TestEmptyReplicaAcceptsOnlyTheSnapshotOfAWitness`,
   `FuzzRaftMessages` and `TestKnownIssueForgedRouteAdmitsAnOutsiderToALeaderlessReplica`.
