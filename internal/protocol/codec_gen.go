@@ -602,8 +602,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -615,6 +615,10 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.AwaitedTransfer))
 	o = msgp.AppendBool(o, z.RequestsNotification)
 	o = msgp.AppendBool(o, z.ChecksUnservedCopies)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
+	for za0002 := range z.Digests {
+		o = msgp.AppendBytes(o, (z.Digests[za0002])[:])
+	}
 	return
 }
 
@@ -676,6 +680,27 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digests")
+			return
+		}
+		if cap(z.Digests) >= int(zb0004) {
+			z.Digests = (z.Digests)[:zb0004]
+		} else {
+			z.Digests = make(CopyDigests, zb0004)
+		}
+		for za0002 := range z.Digests {
+			bts, err = msgp.ReadExactBytes(bts, (z.Digests[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Digests", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -694,7 +719,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -1293,6 +1318,46 @@ func (z *ConfirmWipes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmWipes) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopyDigests) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendBytes(o, (z[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyDigests) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0003) {
+		(*z) = (*z)[:zb0003]
+	} else {
+		(*z) = make(CopyDigests, zb0003)
+	}
+	for zb0001 := range *z {
+		bts, err = msgp.ReadExactBytes(bts, ((*z)[zb0001])[:])
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyDigests) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -13220,8 +13285,8 @@ func (z *ReplicaWrite) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportDamage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Damage))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
@@ -13230,6 +13295,10 @@ func (z *ReportDamage) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Copies", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
+	for za0002 := range z.Digests {
+		o = msgp.AppendBytes(o, (z.Digests[za0002])[:])
 	}
 	return
 }
@@ -13276,6 +13345,27 @@ func (z *ReportDamage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digests")
+			return
+		}
+		if cap(z.Digests) >= int(zb0004) {
+			z.Digests = (z.Digests)[:zb0004]
+		} else {
+			z.Digests = make(CopyDigests, zb0004)
+		}
+		for za0002 := range z.Digests {
+			bts, err = msgp.ReadExactBytes(bts, (z.Digests[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Digests", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13294,6 +13384,7 @@ func (z *ReportDamage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -121,6 +121,8 @@ type Delete struct {
 type ReportDamage struct {
 	Damage Code // CodeMissing or CodeCorrupt.
 	Copies []CopyRef
+	// Digests is only for the leader, which omits it from the log.
+	Digests CopyDigests
 }
 
 // ConfirmWipes removes copies from the list of unconfirmed wipes. Only the leader proposes it.

@@ -105,11 +105,20 @@ type TransferID uint64
 // The versions of one object increase. Zero means that the object does not exist.
 type Version uint64
 
-// GetAlias returns the version under which a recovery keeps a second content of v. It sets the highest bit of the index, which no log reaches.
-func (v Version) GetAlias() Version { return v | Version(NewPosition(1, 0)>>1) }
+// aliasBit is the highest bit of the index, which no log reaches.
+const aliasBit = 1 << (positionIndexBits - 1)
 
-// IsAlias reports whether v is a result of GetAlias.
-func (v Version) IsAlias() bool { return v == v.GetAlias() }
+// GetAlias returns the version under which a recovery keeps the content of l, if another content has its version.
+// It is in the same generation, and depends only on the version and the digest.
+func (l Label) GetAlias() Version {
+	if l.Version.IsAlias() {
+		return l.Version
+	}
+	return (l.Version ^ Version(binary.BigEndian.Uint64(l.Digest[:])%aliasBit)) | aliasBit
+}
+
+// IsAlias reports whether v is a result of Label.GetAlias.
+func (v Version) IsAlias() bool { return v&aliasBit != 0 }
 
 // Timestamp is a wall-clock time in Unix milliseconds. No safety decision depends on one.
 type Timestamp int64

@@ -112,6 +112,19 @@ type CheckCopies struct {
 	RequestsNotification bool
 	// ChecksUnservedCopies asks for CopyStatuses.MayHoldUnservedCopy. Copies must be empty.
 	ChecksUnservedCopies bool
+	Digests              CopyDigests
+}
+
+// CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.
+// A holder sends them if a version may precede a recovery, because two histories may have used that version for different contents.
+type CopyDigests []Digest
+
+// FindDigest returns the digest of the copy at index, if the holder has sent one.
+func (d CopyDigests) FindDigest(index int) (digest Digest, isKnown bool) {
+	if index < len(d) {
+		digest = d[index]
+	}
+	return digest, digest != Digest{}
 }
 
 // CopyStatus is the status of one copy in a committed state of the ledger.

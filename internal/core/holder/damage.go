@@ -203,7 +203,8 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 		if len(selected) == 0 || !h.maySend() {
 			continue
 		}
-		h.requestCopyStatuses(g, &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected)}, selected, func(statuses []protocol.CopyStatus) {
+		report := &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected), Digests: h.getDigests(g, selected)}
+		h.requestCopyStatuses(g, report, selected, func(statuses []protocol.CopyStatus) {
 			if statuses == nil {
 				return
 			}

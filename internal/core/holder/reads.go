@@ -49,7 +49,7 @@ func (h *Holder) confirmKeptRead(request *protocol.ReadRequest, done func(confir
 	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(location *protocol.Location, err error) {
 		if err != nil {
 			done(confirmation{err: convertGroupError(err)})
-		} else if held := h.inventory.findCopy(id, location.Copy); held == nil || held.isAbsent || held.label.Version.GetAlias() != request.KeptVersion.GetAlias() {
+		} else if held := h.inventory.findCopy(id, location.Copy); held == nil || held.isAbsent || held.label.Version != request.KeptVersion && held.label.GetAlias() != request.KeptVersion {
 			done(confirmation{err: protocol.NewError(protocol.CodeMissing, "peer %s has no copy of version %d of object %s", h.reactor.Self, request.KeptVersion, request.Object)})
 		} else {
 			done(confirmation{location: *location, size: held.label.Size})

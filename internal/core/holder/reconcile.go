@@ -77,7 +77,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		done()
 		return
 	}
-	h.requestCopyStatuses(g, &protocol.CheckCopies{Copies: getRefs(copies)}, copies, func(statuses []protocol.CopyStatus) {
+	h.requestCopyStatuses(g, &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}, copies, func(statuses []protocol.CopyStatus) {
 		g.isChecking = false
 		done()
 		if statuses == nil {
@@ -92,10 +92,24 @@ func (h *Holder) sendCheck(g *group, done func()) {
 	})
 }
 
+// getDigests returns nil unless a version of copies may precede a recovery. A revoked peer learns of none.
+func (h *Holder) getDigests(g *group, copies []*heldCopy) (digests protocol.CopyDigests) {
+	first := protocol.Version(protocol.NewPosition(h.table.GetRoute(g.id).Position.GetGeneration(), 0))
+	if h.table.IsRevoked(h.reactor.Self) || slices.ContainsFunc(copies, func(held *heldCopy) bool { return held.label.Version < first }) {
+		for _, held := range copies {
+			digests = append(digests, held.label.Digest)
+		}
+	}
+	return digests
+}
+
 // requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
 func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
+	generation := h.table.GetRoute(g.id).Position.GetGeneration()
 	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) {
+		// A request from before the peer knew of a recovery lacks the digests.
+		isSameGeneration := generation == h.table.GetRoute(g.id).Position.GetGeneration()
+		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && isSameGeneration {
 			done(getEffectiveStatuses(copies, reply))
 			return
 		}

@@ -112,7 +112,8 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *object) protocol.C
 	if protocol.Position(ref.Transfer) > l.applied {
 		return protocol.CopyStatusUnknown
 	}
-	if current != nil && current.Label.Transfer == ref.Transfer && !ref.Version.IsAlias() && current.Damage != protocol.CodeUnrecovered {
+	if current != nil && current.Label.Transfer == ref.Transfer && (current.Label.Version == ref.Version || !l.mayHaveAlias(ref.Version)) &&
+		current.Damage != protocol.CodeUnrecovered {
 		if current.handoff != 0 {
 			return protocol.CopyStatusLeaving
 		}

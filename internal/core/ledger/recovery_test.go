@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -189,19 +188,49 @@ func TestRescueOfAnotherContentOpensNoTransfer(t *testing.T) {
 	}
 }
 
-// A check has no digest, and precedes the adoption that would assign an alias.
-func TestKnownIssueLateHolderWipesASecondContentOfOneVersion(t *testing.T) {
-	f := newFixture(t)
-	first := f.storeObjects(peerA, "a")
-	f.beginGeneration()
-	f.AssumeFork()
-	label := newLabel("a", first, first)
-	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{label}})
-	f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: []protocol.PeerID{peerA}, AwaitedPeers: []protocol.PeerID{peerC}, OpensGroup: true})
-	f.expectCodes(f.commitObjects(peerB, f.prepareHandoff(peerB, 1, first, "a").Transfer, "a"), protocol.CodeOK)
-	var violation error
-	if f.CheckCopies(f.ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()})).CopyStatuses[0] == protocol.CopyStatusObsolete {
-		violation = errors.New("the copy of an unasked peer is obsolete, although its content is unknown")
+func TestEachFurtherContentOfOneVersionIsKept(t *testing.T) {
+	for _, isForkAssumed := range []bool{false, true} {
+		f := newFixture(t)
+		first := f.storeObjects(peerA, "a")
+		if f.beginGeneration(); isForkAssumed {
+			f.AssumeFork()
+		}
+		label := newLabel("a", first, first)
+		expectStatus := func(expected protocol.CopyStatus) {
+			t.Helper()
+			copies := f.ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()}, protocol.CopyDigests{label.Digest})
+			if actual := f.CheckCopies(copies).CopyStatuses[0]; actual != expected {
+				t.Fatalf("the status of %+v is %d, expected %d", copies, actual, expected)
+			}
+		}
+		f.adoptLabel(peerA, label)
+		f.openGroup()
+		f.expectCodes(f.commitObjects(peerB, f.prepareHandoff(peerB, 1, first, "a").Transfer, "a"), protocol.CodeOK)
+		expectStatus(obsolete)
+		for index, content := range []string{"second", "third"} {
+			label.Digest = protocol.Digest(getDigest(content))
+			expectStatus(unknown)
+			f.adoptLabel(peerC, label)
+			expectStatus(orphaned)
+			if kept := f.ListKeptRecords(); len(kept) != index+1 {
+				t.Fatalf("the kept records are %+v, expected %d", kept, index+1)
+			}
+		}
 	}
-	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestRescueThatCommitsAfterAnAdoptionReplacesNoOtherContent(t *testing.T) {
+	f := newFixture(t)
+	lost := protocol.TransferID(f.GetApplied() + 1)
+	f.beginGeneration()
+	f.openGroup()
+	rescued, adopted := newLabel("a", lost, lost), newLabel("a", lost, lost)
+	adopted.Digest = protocol.Digest(getDigest("second"))
+	rescue := &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: []protocol.CopyRef{rescued.GetRef()}, Labels: []protocol.Label{rescued}}
+	transfer := f.applyCommand(peerB, f.ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
+	f.adoptLabel(peerA, adopted)
+	f.commitObjects(peerC, transfer, "a")
+	if served, kept := f.expectLookup("a", protocol.CodeOK), f.ListKeptRecords(); served.Label != adopted || len(kept) != 1 || kept[0].Label.Digest != rescued.Digest {
+		t.Errorf("the record is %+v and the kept ones are %+v, expected both contents", served, kept)
+	}
 }

@@ -209,7 +209,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 			outcome.Codes[index] = l.commitStoreItem(pending, &pending.Items[index], entry.Time, outcome)
 		case pending.movesKeptVersion(index):
 			delete(l.recovery.undecided, protocol.CopyRef{Object: pending.Objects[index], Transfer: pending.ID})
-			l.addCopy(pending.KeptLabels[index], pending.Receiver, protocol.CodeOK, entry.Time)
+			l.addCopy(l.resolveLabel(pending.KeptLabels[index]), pending.Receiver, protocol.CodeOK, entry.Time)
 			outcome.Codes[index] = protocol.CodeUnrecovered // The receiver must ask whether its copy is current.
 		default:
 			l.commitHandoffObject(pending, pending.handoffObjects[index], entry.Time)

@@ -6,79 +6,80 @@ import (
 	"custody/internal/protocol"
 )
 
-// Two histories can store different contents under one version. The ledger keeps the second under the alias of that version.
-// Its label on the disk does not change, so the leader translates the requests of its holder.
+// Two histories can store different contents under one version, so only its digest identifies an inherited content.
+// The ledger lists each further one under its alias. The label on the disk does not change, so the leader translates the requests of its holder.
 
-// assignAlias returns label, with the alias of its version if known has that version of a forked generation with another digest.
+// assignAlias returns label with the version under which known lists its content, or would list it.
 func (l *Ledger) assignAlias(label protocol.Label, known source) protocol.Label {
-	if listed := findVersion(known.versions, label.Version); listed != nil && l.isOtherContent(label, listed.Record.Label) {
-		label.Version = label.Version.GetAlias()
+	listed := findVersion(known.versions, label.Version)
+	if listed != nil && l.isOtherContent(label, listed.Record.Label) || listed == nil && findVersion(known.versions, label.GetAlias()) != nil {
+		label.Version = label.GetAlias()
 	}
 	return label
 }
 
-func (l *Ledger) mayHaveFork() bool {
-	return len(l.recovery.forks) > 0 || l.recovery.uncomparedBelow != 0
+func (l *Ledger) resolveLabel(label protocol.Label) protocol.Label {
+	if !l.mayHaveAlias(label.Version) {
+		return label
+	}
+	return l.assignAlias(label, l.getSource(label.Object, l.findObject(label.Object)))
+}
+
+func (l *Ledger) mayHaveAlias(version protocol.Version) bool {
+	return l.recovery.isExtended && l.isInherited(protocol.Position(version))
 }
 
 // isOtherContent reports whether label may be from another history than listed, which has the same version.
 func (l *Ledger) isOtherContent(label, listed protocol.Label) bool {
+	return listed.Digest != label.Digest && l.mayHaveAlias(label.Version)
+}
+
+// NeedsDigest reports whether the recovery has seen signs of two histories, so that ref may not be the listed content of its version.
+func (l *Ledger) NeedsDigest(ref protocol.CopyRef) bool {
 	isForked := func(fork protocol.Position) bool {
-		return fork.GetGeneration() == protocol.Position(label.Version).GetGeneration()
+		return fork.GetGeneration() == protocol.Position(ref.Version).GetGeneration()
 	}
-	return listed.Digest != label.Digest && (label.Version < l.recovery.uncomparedBelow || slices.ContainsFunc(l.recovery.forks, isForked))
+	return (ref.Version < l.recovery.uncomparedBelow || slices.ContainsFunc(l.recovery.forks, isForked)) &&
+		findVersion(l.getSource(ref.Object, l.findObject(ref.Object)).versions, ref.Version) != nil
 }
 
-// isAliased reports whether the copy of holder is kept under an alias, or was until its handoff.
-func (l *Ledger) isAliased(holder protocol.PeerID, ref protocol.CopyRef) bool {
-	kept := findVersion(l.recovery.kept[ref.Object], ref.Version.GetAlias())
-	if kept == nil {
-		return false
-	}
-	if other, otherHolder := l.FindListedCopy(ref.Object, ref.Version); other == ref {
-		return otherHolder != holder
-	}
-	return kept.Record.Label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder
+// IsUnasked reports whether a running recovery has not been offered the labels of peer.
+func (l *Ledger) IsUnasked(peer protocol.PeerID) bool {
+	_, isAsked := slices.BinarySearch(l.recovery.askedPeers, peer)
+	return l.recovery.isActive && !isAsked
 }
 
-// ResolveCopyAliases is ResolveAliases for a list of copies.
-func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef) []protocol.CopyRef {
-	if !l.mayHaveFork() {
+// ResolveCopyAliases returns copies with the versions under which the ledger lists their contents. It does not modify copies.
+// A copy without a digest has an alias only if the ledger lists that very copy on holder.
+func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef, digests protocol.CopyDigests) []protocol.CopyRef {
+	if !l.recovery.isExtended {
 		return copies
 	}
 	resolved := slices.Clone(copies)
 	for index, ref := range copies {
-		if l.isAliased(holder, ref) {
-			resolved[index].Version = ref.Version.GetAlias()
+		if digest, isKnown := digests.FindDigest(index); isKnown {
+			resolved[index].Version = l.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
+			continue
+		}
+		for _, kept := range l.recovery.kept[ref.Object] {
+			if label := kept.Record.Label; label.Version.IsAlias() && label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder {
+				resolved[index].Version = label.Version
+			}
 		}
 	}
 	return resolved
 }
 
-// ResolveAliases returns request with the versions under which the ledger lists the copies of holder. It does not modify request.
-func (l *Ledger) ResolveAliases(holder protocol.PeerID, request protocol.Message) protocol.Message {
-	if !l.mayHaveFork() {
-		return request
+// ResolveRescueAliases is ResolveCopyAliases for a valid command.
+func (l *Ledger) ResolveRescueAliases(command *protocol.PrepareHandoff) *protocol.PrepareHandoff {
+	if len(command.Labels) == 0 {
+		return command
 	}
-	switch request := request.(type) {
-	case *protocol.CheckCopies:
-		resolved := *request
-		resolved.Copies = l.ResolveCopyAliases(holder, request.Copies)
-		return &resolved
-	case *protocol.ReportDamage:
-		resolved := *request
-		resolved.Copies = l.ResolveCopyAliases(holder, request.Copies)
-		return &resolved
-	case *protocol.PrepareHandoff:
-		resolved := *request
-		resolved.Copies, resolved.Labels = l.ResolveCopyAliases(holder, request.Copies), slices.Clone(request.Labels)
-		for index := range min(len(resolved.Copies), len(resolved.Labels)) {
-			if resolved.Copies[index] != request.Copies[index] {
-				resolved.Labels[index].Version = resolved.Labels[index].Version.GetAlias()
-			}
-		}
-		return &resolved
-	default:
-		return request
+	resolved := *command
+	resolved.Copies, resolved.Labels = slices.Clone(command.Copies), slices.Clone(command.Labels)
+	for index, label := range command.Labels {
+		resolved.Labels[index] = l.resolveLabel(label)
+		resolved.Copies[index] = resolved.Labels[index].GetRef()
 	}
+	return &resolved
 }

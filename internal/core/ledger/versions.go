@@ -78,7 +78,7 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 		damage = protocol.CodeUnrecovered
 	}
 	for index, label := range command.Labels {
-		label = l.assignAlias(label, l.getSource(label.Object, l.findObject(label.Object)))
+		label = l.resolveLabel(label)
 		listed := findVersion(l.getSource(label.Object, l.findObject(label.Object)).versions, label.Version)
 		isUnread := listed == nil || listed.Record.Damage == protocol.CodeUnrecovered
 		switch {

@@ -56,20 +56,38 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 	})
 }
 
+// reportDamage answers like a check once the report has applied.
+func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.ReportDamage, reply replyFunc) {
+	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
+	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
+		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
+			result = c.getCopyStatuses(waitingCheck{holder: caller.ID, request: &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests}})
+		}
+		reply(result)
+	})
+}
+
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
-// and for a copy that a survivor with another history may record.
+// and for a copy that may be from another history.
 func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses {
-	// A handoff may have given a copy its alias since the check arrived.
-	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies)
+	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
 		if ref.Object.GetGroup(groupCount) != c.group ||
-			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && c.leader.GetLedger().MayBeInOtherHistory(ref) {
+			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && (c.leader.GetLedger().MayBeInOtherHistory(ref) || c.isContentUnknown(check, index)) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}
 	c.retainLastCopies(copies, reply.CopyStatuses)
 	return reply
+}
+
+// isContentUnknown reports whether the group needs the digest of the copy at index, and has it neither from the check nor from a listing.
+// A holder of an earlier release sends none.
+func (c *copyChecker) isContentUnknown(check waitingCheck, index int) bool {
+	_, hasDigest := check.request.Digests.FindDigest(index)
+	state := c.leader.GetLedger()
+	return !hasDigest && state.NeedsDigest(check.request.Copies[index]) && (state.IsUnasked(check.holder) || c.table.IsRevoked(check.holder))
 }
 
 // finishChecks answers the checks whose transfer has ended or whose wait has expired.

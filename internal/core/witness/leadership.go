@@ -103,7 +103,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}
-	switch request := l.leader.GetLedger().ResolveAliases(caller.ID, body).(type) {
+	switch request := body.(type) {
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
@@ -138,6 +138,10 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			limit = min(limit, l.leader.GetLedger().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
+		command = l.leader.GetLedger().ResolveRescueAliases(request)
+	case *protocol.ReportDamage:
+		l.checker.reportDamage(caller, request, reply)
+		return
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
@@ -41,16 +42,17 @@ func (r *audit) checkDisk(ctx context.Context, peer protocol.PeerID) error {
 // checkDiskPage reports the copies that stay on the disk for the recheck period without being current or pending.
 func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies []protocol.ListedCopy) error {
 	groupCount := r.admin.GetArchive().GroupCount
-	remaining := make([]protocol.CopyRef, len(copies))
+	remaining, digests := make([]protocol.CopyRef, len(copies)), map[protocol.CopyRef]protocol.Digest{}
 	for index, listed := range copies {
 		remaining[index] = listed.Label.GetRef()
+		digests[remaining[index]] = listed.Label.Digest
 	}
 	// Only the pauses count towards the period: a call may wait out an outage, during which the peer cannot wipe.
 	remainingPeriod, pausedAt := r.options.RecheckPeriod, time.Now()
 	return pollUntil(ctx, func() (bool, error) {
 		remainingPeriod -= time.Since(pausedAt)
 		isFinal := remainingPeriod < 0
-		suspects, err := r.findSuspects(ctx, peer, remaining)
+		suspects, err := r.findSuspects(ctx, peer, remaining, digests)
 		if err != nil {
 			return false, err
 		}
@@ -75,7 +77,9 @@ func (r *audit) checkDiskPage(ctx context.Context, peer protocol.PeerID, copies 
 
 // findSuspects returns the copies on a peer that are not known to be current or pending, with the finding that each would be.
 // It omits the copies of groups without a majority, which the audit of their records reports as a whole.
-func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef) (map[protocol.CopyRef]FindingKind, error) {
+func (r *audit) findSuspects(
+	ctx context.Context, peer protocol.PeerID, copies []protocol.CopyRef, digests map[protocol.CopyRef]protocol.Digest,
+) (map[protocol.CopyRef]FindingKind, error) {
 	groupCount := r.admin.GetArchive().GroupCount
 	copiesByGroup := map[protocol.GroupID][]protocol.CopyRef{}
 	for _, ref := range copies {
@@ -85,7 +89,13 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 	groups := slices.Collect(maps.Keys(copiesByGroup))
 	statuses := make([][]protocol.CopyStatus, len(groups))
 	err := concurrency.VisitItems(ctx, groups, copyCheckConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
-		statuses[index], err = r.getCopyStatuses(ctx, group, peer, copiesByGroup[group])
+		query := &protocol.CheckCopies{Copies: copiesByGroup[group]}
+		if readTable(r.admin, func(table *directory.Table) bool { return table.GetRoute(group).Position.GetGeneration() > 0 }) {
+			for _, ref := range query.Copies {
+				query.Digests = append(query.Digests, digests[ref])
+			}
+		}
+		statuses[index], err = r.getCopyStatuses(ctx, group, peer, query)
 		return r.recordMajorityLoss(group, err)
 	})
 	suspects := map[protocol.CopyRef]FindingKind{}
@@ -104,8 +114,9 @@ func (r *audit) findSuspects(ctx context.Context, peer protocol.PeerID, copies [
 
 // getCopyStatuses returns the group's statuses of copies that a peer has. A copy status ignores where a copy is, so a clone of
 // another peer's current copy would pass. A transfer has one receiver, so one record per transfer exposes such clones.
-func (r *audit) getCopyStatuses(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, copies []protocol.CopyRef) ([]protocol.CopyStatus, error) {
-	reply, err := callGroup[*protocol.CopyStatuses](ctx, r.admin, group, &protocol.CheckCopies{Copies: copies})
+func (r *audit) getCopyStatuses(ctx context.Context, group protocol.GroupID, peer protocol.PeerID, query *protocol.CheckCopies) ([]protocol.CopyStatus, error) {
+	copies := query.Copies
+	reply, err := callGroup[*protocol.CopyStatuses](ctx, r.admin, group, query)
 	if err != nil {
 		return nil, err
 	}
