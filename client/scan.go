@@ -155,6 +155,7 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 		return nil, err
 	}
 	s.pageWeight.Store(min(max(int64(len(page.Records)+len(page.Directories)), minPageWeight), maxPageWeight))
+	s.readMissingNames(ctx, page)
 	entries := s.openPage(page, reportUnreadable)
 	if len(entries) == 0 {
 		return page, nil

@@ -4,5 +4,5 @@
 - **Symptom:** After `recover-group --accept-stale --accept-loss`, a healthy holder returned, and every listing failed. The changelog advised `rm --object-id`, which deleted the only copy.
 - **Cause:** The leader adopts the copies of a returning peer, but has no sealing key for their names. The error message named `recover-group` first, whereas two documents named only the delete.
 - **Fix:** They advise `recover-group`.
-- **Still open:** Listings are refused until that run. No peer can end that, since none has the sealing key, and a listing without the name would be wrong. A listing client could read each such header itself and merge the names into its order; that was not built.
-- **Test:** `TestKnownIssueReturningHolderLeavesARecordWithoutAName`. `TestListingsAreIncompleteWhileARecordHasNoName` covers the refusal.
+- **Later:** [A listing reads such names itself.](bug-returning-holder-fails-listings.md)
+- **Test:** `TestListingsAreIncompleteWhileARecordHasNoName` covers the refusal.

@@ -10,7 +10,6 @@
   It now translates when it answers. `TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe` shows the race; that it caused that run's loss is inferred.
 - **Two finds of a further tester:** Recording the assumed fork as a real one discarded the evidence of a ledger that was merged later, so deleted documents were served. Aliases now depend on `uncomparedBelow` instead (`TestAssumedForkKeepsTheDeleteOfAMergedLedger`).
   And 105 copies became 50,224: a former copy of an alias counted as a spare, and each failed rescue left another. The leader now refuses a rescue with another digest (`TestRescueOfAnotherContentOpensNoTransfer`).
-- **Open:** A holder that returns after `--accept-stale` asks about its copy before any adoption, and wipes it (`TestKnownIssueLateHolderWipesASecondContentOfOneVersion`). Answering *unknown* to an unasked peer has not been tried.
-  That tester also saw a listed alias wiped after the race was fixed.
-- **Cost:** None without a fork. There is one alias, so a third content of one version is still ignored.
+- **Not enough:** A check could precede the adoption that assigned the alias. [Checks now carry the digest](bug-check-precedes-alias.md), which replaced the conditions above.
+- **Cost:** None without a fork.
 - **Test:** `TestEqualVersionsOfTwoHistoriesKeepOneCopyEach`. The seeds now also rotate. No test saves such a copy on real processes.

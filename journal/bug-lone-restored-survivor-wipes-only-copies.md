@@ -6,5 +6,5 @@
 - **Fix:** The first rule needs no detection: no ledger judges a version beyond the last store that it has prepared, so elections decide nothing. Without a fork, no such version has ended. Second, silence only withholds whenever no survivor reaches the route, which covers restored witnesses that have prepared stores or loaded a later snapshot.
 - **Cost:** A survivor that has merely missed a replacement looks the same. The remaining copies of deleted versions are then kept until the administrator discards them.
 - **Rejected:** Never wiping on silence. A ledger has no tombstones, so every recovery would keep those copies.
-- **Still open:** A holder that has not saved the newer route can obey a restored leader before gossip reaches either. A tester saw that once. It is part of [the limit on restored witnesses](bug-restored-witnesses-answer.md).
+- **Fixed later:** A holder that had not saved the newer route [obeyed a restored leader](bug-restored-leader-wipes-foreign-copy.md) before gossip reached either.
 - **Test:** `TestRecoveryFromOneRestoredWitnessAdoptsTheStoresThatItLacks`, `TestRecoveryFromASurvivorBehindTheRouteWipesNothingOnSilence`.

@@ -87,3 +87,14 @@ The author of the changes wrote this section.
 | The mutation "skipped number awaits no witness" | A scripted test catches it, by a new assertion. | Its 2,000 random seeds no longer did. A closed group also merges a ledger that it does not await, which probably hides the bug. |
 | `TestSharesFollowUplinks` | **Weaker** for a single seed at high load: 75 s instead of 70. | [No build meets 70 s on every seed.](lateness-at-high-load.md) |
 | `TestAuditShardDialsOnlyThePeersThatItNeeds` | A run that dials every peer is repeated if it took over 250 ms. An audit that always does so still fails. | It failed 2 of 25 runs under load. After that delay, the comparison of views asks every peer by design. |
+
+## Changed with the checks of digests and foreign copies
+
+The author of the changes wrote this section.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssueLateHolderWipesASecondContentOfOneVersion`, `TestKnownIssueReturningHolderLeavesARecordWithoutAName` | Ordinary tests replace them. The second asserted a name in the ledger; its successor lists the documents on real processes. | [Both](bug-check-precedes-alias.md) are [fixed](bug-returning-holder-fails-listings.md). |
+| The oracle of the recovery seeds | Stricter. An ended version may be kept only if it precedes a generation that did start from a log that ends before the route. | `hasOutdatedOrigin` excused all later versions too, and also a log that had merely not applied the route. |
+| `TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness` | It checks the run's report instead of the ledger. | The report is what its mutation changes for a user. The witness is also an unasked peer, which keeps the group closed until its ledger is merged. |
+| Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |

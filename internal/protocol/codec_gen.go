@@ -12008,8 +12008,8 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
@@ -12029,6 +12029,7 @@ func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.MayBeForked)
+	o = msgp.AppendBool(o, z.AcceptsLostWrites)
 	return
 }
 
@@ -12115,6 +12116,14 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsLostWrites, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsLostWrites")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12137,7 +12146,7 @@ func (z *RecoverGroup) Msgsize() (s int) {
 	for za0002 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

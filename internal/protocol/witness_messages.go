@@ -188,4 +188,6 @@ type RecoverGroup struct {
 	AwaitedWitnesses []Member
 	// MayBeForked means that the survivors may have continued a restored log, at positions that another history has used.
 	MayBeForked bool
+	// AcceptsLostWrites is required. An earlier release neither asks the administrator, nor looks for a fork.
+	AcceptsLostWrites bool
 }

@@ -47,8 +47,9 @@ type oracle struct {
 	verifiedCopies map[copyKey]bool
 	// hasForked is set once a rollback has given a log two histories. No state is then the committed one, and the test must judge.
 	hasForked bool
-	// hasOutdatedOrigin is set once a generation starts from a ledger behind the route. That may be a restored one, so ended versions may be kept.
-	hasOutdatedOrigin bool
+	// unprovenBelow is the start of the last generation whose origin had a log that ended before the route.
+	// That may be a restored one, so lower versions may be kept although they have ended.
+	unprovenBelow protocol.Version
 }
 
 // groupState is the newest state that any replica of a group has applied.

@@ -82,7 +82,7 @@ func (o *oracle) mayBeKept(label protocol.Label, position protocol.Position) boo
 		return false
 	}
 	origin := o.origins[generation]
-	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || o.hasOutdatedOrigin || len(o.groups) > 1 || !hasSeenEnd(origin, label))
+	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || label.Version < o.unprovenBelow || len(o.groups) > 1 || !hasSeenEnd(origin, label))
 }
 
 func hasSeenEnd(known *ledger.Ledger, label protocol.Label) bool {
@@ -198,8 +198,12 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	}
 	previous, err := ledger.DecodeSnapshot(survivor.EncodeSnapshot())
 	o.cluster.assertNoError(err)
-	o.hasOutdatedOrigin = o.hasOutdatedOrigin || previous.GetApplied() < o.groups[0].route.Position
+	generation := previous.GetApplied().GetGeneration()
+	isOutdated := protocol.NewPosition(generation, h.node.Witness.GetReplicaState(0).LastIndex) < o.groups[0].route.Position
 	return func() {
+		if started := survivor.GetApplied().GetGeneration(); isOutdated && started > generation {
+			o.unprovenBelow = max(o.unprovenBelow, protocol.Version(protocol.NewPosition(started, 0)))
+		}
 		// A bootstrap member converts the ledger of its replica without copying it.
 		if survivor.GetApplied().GetGeneration() != previous.GetApplied().GetGeneration()+1 {
 			return
@@ -215,7 +219,7 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 				ref := label.GetRef()
 				wasRecorded := ref.Version == versions[ref.Object] || isKeptVersion(survivor, ref) && !hasSeenEnd(previous, label)
 				if !wasRecorded && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) &&
-					(!o.hasOutdatedOrigin || o.wouldRecord(survivor, holder, label)) {
+					(label.Version >= o.unprovenBelow || o.wouldRecord(survivor, holder, label)) {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)
 				}
 			}

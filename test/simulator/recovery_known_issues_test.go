@@ -113,30 +113,3 @@ func TestKnownIssueRecoveryWithoutAnAbsentHolderAnswersNotFound(t *testing.T) {
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
-
-// A record without a name fails every listing, and the leader has no sealing key to read it.
-func TestKnownIssueReturningHolderLeavesARecordWithoutAName(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
-		c.setRotationPaused(true)
-		c.loadObjects(smallObjectSize)
-		holder := c.getHolder(c.objects[0])
-		holder.crashPeer(false)
-		c.destroyWitnesses()
-		c.oracle.acceptsStale = true
-		c.startRecovery(c.findRunningHost(), recovery.Options{AcceptsStale: true, AcceptsLoss: true}).requireThrough(recovery.StepFinish)
-		holder.startPeer()
-		c.RunFor(5 * time.Minute)
-		c.assertResult(c.readFirstObject(), resultOK)
-		countNamelessRecords := func() int64 {
-			return c.oracle.groups[0].ledger.GetStatus(&protocol.GetGroupStatus{}, 0, 0).NamelessCount
-		}
-		if countNamelessRecords() > 0 {
-			violation = errors.New("a readable document has no name 5 minutes after its holder's return")
-		}
-		c.resumeRecovery(holder)
-		c.assertTrue(countNamelessRecords() == 0, "another run has not restored the name")
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}

@@ -129,7 +129,7 @@ func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
 // checkKnowledgeIsKept checks that the recovered group has no version that known saw end, and lacks none that known records.
 func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
 	for _, kept := range s.group.ledger.ListKeptRecords() {
-		s.assertTrue(s.oracle.hasOutdatedOrigin || !hasSeenEnd(known, kept.Label), "copy %+v is kept, although a witness knew its version to be gone", kept.Label.GetRef())
+		s.assertTrue(kept.Label.Version < s.oracle.unprovenBelow || !hasSeenEnd(known, kept.Label), "copy %+v is kept, although a witness knew its version to be gone", kept.Label.GetRef())
 	}
 	for _, id := range s.objects {
 		expected, _ := known.GetRecord(id)

@@ -27,7 +27,7 @@ func (c *cluster) recoverGroup(bootstrapMember *host) *client {
 	replaced := c.oracle.groups[0].position.GetGeneration()
 	c.requireGrant(administrator, bootstrapMember, replaced)
 	administrator.process.Run(func() {
-		request := &protocol.RecoverGroup{Generation: replaced + 1}
+		request := &protocol.RecoverGroup{Generation: replaced + 1, AcceptsLostWrites: true}
 		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.Route, err error) {
 			c.assertNoError(err)
 			administrator.table.MergeRoute(*route)
@@ -211,7 +211,7 @@ func TestBootstrapMemberOfAbandonedRecoveryDoesNotFormSecondGroup(t *testing.T) 
 		c.requireGrant(administrator, abandoned, 0)
 		c.holdMessages(func(from, _ *host, _ protocol.Message) bool { return from == abandoned })
 		administrator.process.Run(func() {
-			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1})
+			administrator.process.Reactor.Notify(abandoned.record.ID, &protocol.RecoverGroup{Generation: 1, AcceptsLostWrites: true})
 		})
 		c.waitForCondition(5*time.Second, "the first bootstrap member leads", func() bool { return isLeader(abandoned) })
 		abandoned.process.Pause()

@@ -81,7 +81,8 @@ func TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness(t *testing.T) {
 			}
 			result := c.requirePlan().requireThrough(recovery.StepRecord).getResult()
 			c.assertTrue(result.Generation == 2, "the result is %+v, expected generation 2", result)
-			c.assertTrue(returnsBeforeSecondRun || c.oracle.groups[0].ledger.IsAwaitingWitness(), "generation 2 does not await the ledger of the stopped witness")
+			c.assertTrue(returnsBeforeSecondRun || slices.Contains(result.UnreachableWitnesses, witness.record.ID),
+				"the report is %+v, expected it to name the stopped witness", result)
 			witness.startPeer()
 			c.resumeRecovery(witness)
 			c.assertResult(c.readFirstObject(), resultNotFound)
@@ -278,5 +279,23 @@ func TestReportShowsAGroupThatOpenedByItselfDuringTheRun(t *testing.T) {
 		c.waitUntilOpen()
 		report := run.requireThrough(recovery.StepReport).getResult()
 		c.assertTrue(report.IsOpen && len(report.UnreachablePeers) == 0, "the report is %+v, expected an open group", report)
+	})
+}
+
+func TestCommandOfAnEarlierReleaseStartsNoGeneration(t *testing.T) {
+	t.Parallel()
+	runScript(t, getRecoveryShape(), func(c *cluster) {
+		c.RunFor(5 * time.Second)
+		survivor := c.listWitnesses()[0]
+		c.destroyWitnesses(survivor)
+		run, code := c.requirePlan().requireThrough(recovery.StepClaim), protocol.CodeInternal
+		run.process.Run(func() {
+			reactor.Call(run.process.Reactor, survivor.record.ID, &protocol.RecoverGroup{Generation: 1}, time.Second, func(_ *protocol.Route, err error) {
+				code = protocol.GetCode(err)
+			})
+		})
+		c.RunFor(2 * time.Second)
+		c.assertTrue(code == protocol.CodeIneligible, "the request has code %s, expected ineligible", code)
+		run.requireFinish()
 	})
 }

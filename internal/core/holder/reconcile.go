@@ -92,10 +92,14 @@ func (h *Holder) sendCheck(g *group, done func()) {
 	})
 }
 
-// getDigests returns nil unless a version of copies may precede a recovery. A revoked peer learns of none.
+// hasInheritedVersion reports whether a version of copies precedes a known recovery. A revoked peer learns of one only from replies.
+func (h *Holder) hasInheritedVersion(g *group, copies []*heldCopy) bool {
+	generation := max(h.table.GetRoute(g.id).Position, h.router.GetApplied(g.id)).GetGeneration()
+	return slices.ContainsFunc(copies, func(held *heldCopy) bool { return protocol.Position(held.label.Version).GetGeneration() < generation })
+}
+
 func (h *Holder) getDigests(g *group, copies []*heldCopy) (digests protocol.CopyDigests) {
-	first := protocol.Version(protocol.NewPosition(h.table.GetRoute(g.id).Position.GetGeneration(), 0))
-	if h.table.IsRevoked(h.reactor.Self) || slices.ContainsFunc(copies, func(held *heldCopy) bool { return held.label.Version < first }) {
+	if h.hasInheritedVersion(g, copies) {
 		for _, held := range copies {
 			digests = append(digests, held.label.Digest)
 		}
@@ -105,11 +109,10 @@ func (h *Holder) getDigests(g *group, copies []*heldCopy) (digests protocol.Copy
 
 // requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
 func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
-	generation := h.table.GetRoute(g.id).Position.GetGeneration()
+	hasDigests := h.hasInheritedVersion(g, copies)
 	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-		// A request from before the peer knew of a recovery lacks the digests.
-		isSameGeneration := generation == h.table.GetRoute(g.id).Position.GetGeneration()
-		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && isSameGeneration {
+		lacksDigests := !hasDigests && h.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
+		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
 			done(getEffectiveStatuses(copies, reply))
 			return
 		}

@@ -234,3 +234,15 @@ func TestRescueThatCommitsAfterAnAdoptionReplacesNoOtherContent(t *testing.T) {
 		t.Errorf("the record is %+v and the kept ones are %+v, expected both contents", served, kept)
 	}
 }
+
+func TestReusedAttemptPreparesNoOtherObject(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a", "b")
+	prepareObject := func(name string) protocol.Message {
+		return f.applyCommand(peerA, &protocol.PrepareHandoff{Receiver: peerB, Copies: []protocol.CopyRef{newLabel(name, first, first).GetRef()}})
+	}
+	f.expectCodes(prepareObject("a"), protocol.CodeOK)
+	if prepared, isPrepared := prepareObject("b").(*protocol.Prepared); isPrepared {
+		t.Errorf("the reply is %+v, expected a refusal", prepared)
+	}
+}

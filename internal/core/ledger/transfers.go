@@ -89,6 +89,10 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 	sender := entry.Caller.ID
 	for _, pending := range l.transfers {
 		if !pending.isStore() && pending.Sender == sender && pending.Attempt == command.Attempt {
+			// A restored sender can reuse an attempt, and would then stream copies that no entry has prepared.
+			if !slices.EqualFunc(pending.Objects, command.Copies, func(id protocol.ObjectID, ref protocol.CopyRef) bool { return id == ref.Object }) {
+				return protocol.NewError(protocol.CodeSuperseded, "attempt %d is already pending with other objects", command.Attempt.Number)
+			}
 			return pending.getPrepared()
 		}
 	}

@@ -200,6 +200,7 @@ func (r *Replica) evaluatePoll(round *poll) {
 	}
 	switch {
 	case r.isCheckingRestart() && isSufficient:
+		r.mayShareRollback = !r.isTrusted && r.sequence > 0 && !tally.hasLeader
 		r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))
 		r.startRaft()
 		r.announceBoot()

@@ -257,6 +257,7 @@ func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
 		request := &protocol.RecoverGroup{
 			Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
+			AcceptsLostWrites: r.options.AcceptsLostWrites,
 		}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
 			if err != nil {

@@ -40,10 +40,14 @@ func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.Chec
 	}
 }
 
-// answerCheck orders no wipe without a majority's confirmation. A stale ledger may lack the damage that makes a copy the last intact one.
+// answerCheck orders no wipe without a majority's confirmation. A stale ledger may lack the damage that makes a copy the last intact one,
+// or the transfer of a copy that seems foreign.
 func (c *copyChecker) answerCheck(check waitingCheck) {
-	statuses := c.getCopyStatuses(check)
-	if c.leader.IsConfirmedSince(check.arrivedAt) || !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
+	if c.leader.IsConfirmedSince(check.arrivedAt) {
+		c.answerConfirmedCheck(check)
+		return
+	}
+	if statuses, hasForeignCopy := c.getCopyStatuses(check); !hasForeignCopy && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
 		check.reply(statuses)
 		return
 	}
@@ -51,9 +55,16 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		if err != nil {
 			check.reply(err)
 		} else {
-			check.reply(c.getCopyStatuses(check))
+			c.answerConfirmedCheck(check)
 		}
 	})
+}
+
+func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
+	statuses, hasForeignCopy := c.getCopyStatuses(check)
+	if check.reply(statuses); hasForeignCopy && !c.table.IsRevoked(check.holder) {
+		c.reactor.Defer(func() { c.leader.DisqualifyGroup(check.holder) })
+	}
 }
 
 // reportDamage answers like a check once the report has applied.
@@ -61,15 +72,16 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
 	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
 		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
-			result = c.getCopyStatuses(waitingCheck{holder: caller.ID, request: &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests}})
+			c.answerConfirmedCheck(waitingCheck{holder: caller.ID, request: &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests}, reply: reply})
+		} else {
+			reply(result)
 		}
-		reply(result)
 	})
 }
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
 // and for a copy that may be from another history.
-func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses {
+func (c *copyChecker) getCopyStatuses(check waitingCheck) (_ *protocol.CopyStatuses, hasForeignCopy bool) {
 	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
@@ -79,7 +91,14 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses
 		}
 	}
 	c.retainLastCopies(copies, reply.CopyStatuses)
-	return reply
+	foreignIndexes := c.leader.ListForeignCopies(copies, func(index int) bool {
+		status := reply.CopyStatuses[index]
+		return copies[index].Object.GetGroup(groupCount) == c.group && (status == protocol.CopyStatusObsolete || status == protocol.CopyStatusUnknown)
+	})
+	for _, index := range foreignIndexes {
+		reply.CopyStatuses[index] = protocol.CopyStatusUnknown
+	}
+	return reply, len(foreignIndexes) > 0
 }
 
 // isContentUnknown reports whether the group needs the digest of the copy at index, and has it neither from the check nor from a listing.

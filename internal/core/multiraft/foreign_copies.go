@@ -1,0 +1,68 @@
+package multiraft
+
+import "custody/internal/protocol"
+
+// A receiver stores a copy only after the entry that prepares its transfer has committed. A copy that
+// the committed log has not prepared is therefore foreign: it proves that every voter with that entry has lost it.
+
+// ListForeignCopies returns the indexes of the foreign ones among the copies that isSelected accepts. It cannot judge a transfer
+// whose entry is compacted. The result is proof only if the ledger reflects every entry that was committed before the copies were named.
+func (l *Leader) ListForeignCopies(copies []protocol.CopyRef, isSelected func(index int) bool) (indexes []int) {
+	applied := l.GetLedger().GetApplied()
+	firstIndex, err := l.replica.entries.FirstIndex()
+	assertNoError(err)
+	isPrepared := map[protocol.Position]map[protocol.ObjectID]bool{}
+	for index, ref := range copies {
+		position := protocol.Position(ref.Transfer)
+		if position.GetGeneration() != applied.GetGeneration() || position.GetIndex() < firstIndex || !isSelected(index) {
+			continue
+		}
+		if isPrepared[position] == nil && position <= applied {
+			isPrepared[position] = l.listPreparedObjects(position.GetIndex())
+		}
+		if !isPrepared[position][ref.Object] {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (l *Leader) listPreparedObjects(entryIndex uint64) map[protocol.ObjectID]bool {
+	objects := map[protocol.ObjectID]bool{}
+	decoded, err := decodeEntry(l.replica.getEntries(entryIndex, entryIndex)[0])
+	if assertNoError(err); decoded.command == nil {
+		return objects
+	}
+	switch command := decoded.command.Command.Message.(type) {
+	case *protocol.PrepareStore:
+		for index := range command.Items {
+			objects[command.Items[index].Object] = true
+		}
+	case *protocol.PrepareHandoff:
+		for _, ref := range command.Copies {
+			objects[ref.Object] = true
+		}
+	}
+	return objects
+}
+
+// DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.
+// Any peer can claim one. So it does nothing unless the leader's replica resumed after a reboot in a group without a leader.
+func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
+	r := l.replica
+	if !l.IsCurrent() || !r.mayShareRollback {
+		return
+	}
+	l.reactor.Logger.Error("the witnesses of a group have lost entries, probably by a restore: run 'custody recover-group --all --accept-lost-writes'",
+		"group", r.group, "remote_id", holder)
+	proof := &protocol.RecordWatermarks{Group: r.group}
+	for _, member := range l.GetRoute().Members {
+		proof.Watermarks = append(proof.Watermarks, protocol.Watermark{Replica: member.Replica, Sequence: rolledBackSequence})
+	}
+	for _, member := range l.GetRoute().Members {
+		if member.Replica != r.id {
+			l.reactor.Notify(member.Peer, proof)
+		}
+	}
+	r.mergeWatermarks(proof.Watermarks)
+}

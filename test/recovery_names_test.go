@@ -1,0 +1,37 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testcluster"
+)
+
+func TestListingsNameTheDocumentsOfAHolderThatReturnsAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	holder := cluster.GetHolder("papers/0")
+	holder.Kill()
+	destroyPeers(cluster, cluster.GetWitnesses(0)...)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss", "--accept-stale")
+	cluster.PutDocuments(testcluster.GenerateDocuments("other", 1, 100))
+	cluster.StartPeer(holder)
+	cluster.WaitUntil("the leader adopts the copy", func(ctx context.Context) error {
+		_, status, err := cluster.Admin.GetGroupStatus(ctx, 0, protocol.GetGroupStatus{})
+		if err == nil && status.NamelessCount == 0 {
+			return errors.New("no record is nameless")
+		}
+		return err
+	})
+	expectOutputText(t, cluster.RunCommand("ls", "papers/").ExpectExitCode(0).Stdout, "papers/0")
+	if output := cluster.RunCommand("ls", "other/").ExpectExitCode(0).Stdout; strings.Contains(output, "papers") {
+		t.Errorf("ls printed %q, expected only the prefix other/", output)
+	}
+	cluster.RunCommand("verify", "papers").ExpectExitCode(0)
+	gateway := startGateway(t, cluster.GetClientProfilePath())
+	expectOutputText(t, gateway.sendRequest("GET", "/", "").body, "<Name>papers</Name>")
+	expectOutputText(t, gateway.sendRequest("GET", "/papers?list-type=2&delimiter=/", "").body, "<Key>0</Key>")
+}

@@ -1,0 +1,223 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
+)
+
+func (c *cluster) getLeader() *host {
+	c.waitForCondition(time.Minute, "a witness leads", func() bool { return len(c.listHosts(isLeader)) > 0 })
+	return c.listHosts(isLeader)[0]
+}
+
+func (c *cluster) listOracleRecords() (records []protocol.Record) {
+	for _, object := range c.objects {
+		records = append(records, c.oracle.objects[object].record)
+	}
+	return records
+}
+
+// restoreAfterPowerFailure starts the witnesses from backups, and the other peers once the group has committed entryCount further entries.
+func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int) {
+	c.oracle.hasForked = true
+	for _, h := range c.hosts {
+		h.cutPower()
+	}
+	c.RunFor(time.Minute)
+	restored := c.restoreWitnesses(backups)
+	c.RunFor(10 * time.Second)
+	for range entryCount {
+		c.proposeEntry(c.getLeader())
+	}
+	c.startPeersExcept(c.listHosts(func(h *host) bool { return h.isDestroyed || slices.Contains(restored, h) })...)
+	c.RunFor(time.Minute)
+}
+
+func TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup(t *testing.T) {
+	t.Parallel()
+	size := threeVoterShape
+	size.objectCount = 10
+	for _, losesStores := range []bool{false, true} {
+		for _, entryCount := range []int{0, 200} {
+			t.Run(fmt.Sprintf("losesStores=%t,entryCount=%d", losesStores, entryCount), func(t *testing.T) {
+				runScript(t, size, func(c *cluster) {
+					c.setRotationPaused(true)
+					c.loadObjects(smallObjectSize)
+					c.RunFor(5 * time.Second)
+					backups := c.backUpWitnesses()
+					if losesStores {
+						c.loadObjects(smallObjectSize)
+					} else {
+						c.setRotationPaused(false)
+						c.RunFor(25 * time.Second)
+						c.setRotationPaused(true)
+					}
+					c.RunFor(time.Minute)
+					stored := c.listOracleRecords()
+					c.restoreAfterPowerFailure(backups, entryCount)
+					c.assertCopiesExist(stored)
+					c.assertResult(c.readFirstObject(), resultRefused)
+					c.requirePlan().requireFinish()
+					for _, expected := range stored {
+						actual, err := c.getLeader().node.Witness.GetLedger(0).GetRecord(expected.Label.Object)
+						c.assertTrue(err == nil && actual.Label.Digest == expected.Label.Digest, "the record is %+v with error %v, expected %+v", actual.Label, err, expected.Label)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, threeVoterShape, func(c *cluster) {
+		claimant := c.getHolder(c.objects[0])
+		query := &protocol.CheckCopies{Copies: []protocol.CopyRef{{Object: c.objects[0], Transfer: 1 << 30, Version: 1 << 30}}}
+		claimant.process.Run(func() {
+			routing.Call(claimant.node.Router, 0, query, operationTimeout, func(_ *protocol.CopyStatuses, err error) { c.assertNoError(err) })
+		})
+		c.RunFor(10 * time.Second)
+		c.assertResult(c.readFirstObject(), resultOK)
+	})
+}
+
+// The restored log has prepared the receiver's copy, and aborts its transfer.
+func TestKnownIssueRestoreDuringAHandoffWipesItsCopy(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.waitForStep(stepBytesReceived)
+		sender := c.getHolder(c.objects[0])
+		backups := c.backUpWitnesses()
+		c.setRotationPaused(true)
+		c.RunFor(5 * time.Second)
+		sender.destroyHost() // It would report its copy as missing, which makes the other one a spare.
+		stored := c.listOracleRecords()
+		c.restoreAfterPowerFailure(backups, 0)
+		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// TestEqualVersionSeeds gives other peers further contents of each recorded version, as other histories would.
+// Each of those peers is present during the recovery, returns after a rotation, or is revoked and salvaged.
+func TestEqualVersionSeeds(t *testing.T) {
+	t.Parallel()
+	runEveryFifthSeed(t, func(world *simnet.World) shape {
+		size := threeVoterShape
+		size.peerCount, size.objectCount = 16, 1+world.Random.IntN(4)
+		return size
+	}, runEqualVersionScenario)
+}
+
+// A holder of an earlier release sends no digests.
+func TestUnaskedPeerGetsNoWipeWithoutADigestAfterAFork(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		restored, replacement := c.restoreBeforeReplacement(0)
+		stored := c.listOracleRecords()[0]
+		if stored.GetHolder() == replacement.record.ID {
+			return // It stays off.
+		}
+		late := c.listHosts(func(h *host) bool { return h.isRunning() && !slices.Contains(restored, h) && len(h.disk.copies) == 0 })[0]
+		c.holdMessages(func(_, to *host, message protocol.Message) bool {
+			_, isListing := message.(*protocol.ListCopies)
+			return isListing && to == late
+		})
+		c.startRecovery(restored[1], recovery.Options{AcceptsStale: true}).requireThrough(recovery.StepFinish)
+		holder := c.hostsByID[stored.GetHolder()]
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "a handoff verifies the content", holder.node.Holder.IsEmpty)
+		expectStatus := func(digests protocol.CopyDigests, expected protocol.CopyStatus) {
+			var actual []protocol.CopyStatus
+			late.process.Run(func() {
+				query := &protocol.CheckCopies{Copies: []protocol.CopyRef{stored.Label.GetRef()}, Digests: digests}
+				routing.Call(late.node.Router, 0, query, operationTimeout, func(reply *protocol.CopyStatuses, err error) {
+					c.assertNoError(err)
+					actual = reply.CopyStatuses
+				})
+			})
+			c.waitForCondition(time.Minute, "the check is answered", func() bool { return actual != nil })
+			c.assertTrue(actual[0] == expected, "with %d digests the status is %d, expected %d", len(digests), actual[0], expected)
+		}
+		expectStatus(nil, protocol.CopyStatusUnknown)
+		expectStatus(protocol.CopyDigests{stored.Label.Digest}, protocol.CopyStatusObsolete)
+	})
+}
+
+// addSecondContents writes another content of each of records to the disk of h, which it stops.
+func (c *cluster) addSecondContents(h *host, records []protocol.Record) (added []protocol.Record) {
+	h.crashPeer(false)
+	for _, record := range records {
+		record.Label.Digest = value(1<<20 + c.Random.IntN(1<<30)).getDigest()
+		h.disk.copies[getCopyKey(record.Label.GetRef())], added = storedCopy{label: record.Label}, append(added, record)
+	}
+	return added
+}
+
+func runEqualVersionScenario(c *cluster) {
+	c.setRotationPaused(true)
+	c.loadObjects(smallObjectSize)
+	c.RunFor(5 * time.Second)
+	recorded, survivors := c.listOracleRecords(), c.listWitnesses()[:c.Random.IntN(2)]
+	stored := slices.Clone(recorded)
+	c.oracle.hasForked = true
+	c.destroyWitnesses(survivors...)
+	var late, revoked []*host
+	for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && len(h.disk.copies) == 0 })[:1+c.Random.IntN(3)] {
+		switch stored = append(stored, c.addSecondContents(h, recorded)...); {
+		case c.DrawChance(0.4):
+			late = append(late, h)
+		case c.DrawChance(0.5):
+			revoked = append(revoked, h)
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
+		default:
+			h.startPeer()
+		}
+	}
+	c.RunFor(10 * time.Second)
+	contact := c.findRunningHost()
+	runRecovery := func(options recovery.Options) {
+		for deadline := c.GetNow() + recoveryTimeout; !c.startRecovery(contact, options).runThrough(recovery.StepFinish); c.RunFor(time.Second) {
+			c.assertTrue(c.GetNow() < deadline, "no run has succeeded after %s", recoveryTimeout)
+		}
+	}
+	runRecovery(recovery.Options{AcceptsStale: true, AcceptsLoss: c.DrawChance(0.5)})
+	c.setRotationPaused(false)
+	c.RunFor(c.DrawDuration(10*time.Second, 40*time.Second))
+	for _, h := range slices.Concat(late, revoked) {
+		h.startPeer()
+	}
+	c.RunFor(20 * time.Second)
+	for _, h := range revoked {
+		contact.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{h.record.ID, contact.record.ID}}))
+	}
+	for range 10 {
+		c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
+		running := c.listRunningHosts()
+		running[c.Random.IntN(len(running))].restartPeer()
+	}
+	c.RunFor(time.Minute)
+	runRecovery(recovery.Options{AcceptsLoss: true})
+	contact.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSettings, Epoch: c.epoch, RotationPaused: true}))
+	c.RunFor(4 * time.Minute)
+	c.assertCopiesExist(stored)
+	copyCount := 0
+	for _, h := range c.hosts {
+		copyCount += len(h.disk.copies)
+		c.assertTrue(len(h.disk.copies) == 0 || !slices.Contains(revoked, h), "peer %s is not salvaged", h)
+	}
+	keptCount := len(c.getLeader().node.Witness.GetLedger(0).ListKeptRecords())
+	c.assertTrue(copyCount == len(stored) && keptCount == len(stored)-len(recorded),
+		"%d contents of %d objects have %d copies, of which %d are kept", len(stored), len(recorded), copyCount, keptCount)
+}
