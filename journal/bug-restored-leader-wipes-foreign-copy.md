@@ -4,6 +4,7 @@
 - **Symptom:** A holder wiped the only copy of an acknowledged store, before any recovery.
 - **Cause:** An election of the restored witnesses took the position of the store. The ledger calls each unrecorded copy below its position obsolete.
 - **Fix:** A copy exists only after its transfer's entry has committed, so the leader looks that entry up. If its confirmed log is shorter, or the entry does not prepare that object, the copy is foreign and its status is *unknown*. That alone would last only until the log is compacted, and would leave the wrong answers. So a leader that resumed untrusted in a leaderless group also disqualifies every member, durably. One holder thus protects all, and `recover-group --accept-lost-writes` adopts the copies.
+- **Result:** The tester's script passed 15 of 15 runs.
 - **Forgery:** This evidence [was rejected before](bug-restored-witnesses-answer.md), because anybody could forge it. A client no longer can, since the leader confirms each store. A peer can stop only a group that has had a common reboot, as it can with a watermark at a monitor. A reused `Attempt` of a restored sender could have made an honest foreign copy, so the ledger refuses one with other objects.
 - **Rejected:** A mark on the holder once it has seen *unknown*: it may first ask after the position is reused. A bound at the last store: it covers no handoff, and rotation makes most copies the result of one.
 - **Cost:** The leader decodes one retained entry for each batch that it calls obsolete; not measured. A copy that a modified peer has streamed under another transfer's ID stays until that entry is compacted, and delays its receiver's evacuation.

@@ -73,6 +73,7 @@ background garbage collection 1.4% and handshakes 0.6%.
 
 `--peers 15 --groups 10 --objects 15000 --epoch 10s --warmup 30s --reads 0 --writes 0 --fragment 0.3`, one run each on a busy machine, costs 316 µs and 1.81 disk bytes
 per payload byte. A deferrable `PrepareHandoff` gave 295 µs and 1.73. It is not shipped, because three simulator seeds failed with its timing.
+Those seeds were not recorded. Rebuilt on `0a44776`, the variant fails two simulator tests, neither on a safety check: a peer measures 1.15 times its uplink, and a hold lasts 72 s. `2d7c183` removed deferred appends.
 
 In another run of that variant, `strace` counted 1.25 written bytes per payload byte, against 1.41 accounted: objects 1.01, labels 0.05 and the witness log 0.19, half of which are the zeros
 that extend its file. The difference is consistent with the [accounting of large folios](copy-storage.md). With 4,000 objects a peer, 1.25 was accounted.

@@ -54,6 +54,30 @@ var mutations = []mutation{
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
 	},
 	{
+		name: "check omits the digests", file: "core/holder/reconcile.go", tests: "EqualVersionSeeds",
+		original: "if h.hasInheritedVersion(g, copies) {", replacement: "if false {",
+	},
+	{
+		name: "answer to a check without digests wipes", file: "core/holder/reconcile.go", tests: "EqualVersionSeeds",
+		original: "lacksDigests := !hasDigests", replacement: "lacksDigests := false && !hasDigests",
+	},
+	{
+		name: "unasked peer wipes without a digest", file: "core/witness/checks.go", tests: "UnaskedPeerGetsNoWipe",
+		original: "return !hasDigest &&", replacement: "return false && !hasDigest &&",
+	},
+	{
+		name: "foreign copy is wiped", file: "core/witness/checks.go", tests: "CopyThatRestoredWitnesses",
+		original: "range foreignIndexes {", replacement: "range foreignIndexes[:0] {",
+	},
+	{
+		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
+		original: "|| !r.mayShareRollback", replacement: "|| true",
+	},
+	{
+		name: "any peer can stop a running group", file: "core/multiraft/foreign_copies.go", tests: "ClaimOfAForeignCopy",
+		original: " || !r.mayShareRollback", replacement: "",
+	},
+	{
 		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "InterruptedRecoverySeeds",
 		original: "return code == protocol.CodePreconditionFailed || code == protocol.CodeDenied", replacement: "return code == protocol.CodeInternal",
 	},
