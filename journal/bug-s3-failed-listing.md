@@ -6,4 +6,4 @@
 - **Fix:** That client may only create objects under the prefix until it lists it.
 - **Cost:** Overwrites get 409 meanwhile.
 - **Test:** `TestGatewayAndTokensReportWhatWasStored`.
-- **Still open:** A gateway that was down, or has restarted since, does not know of the failure. A file would cover only the restart. Requiring a listing or HEAD before each overwrite would cover both, but `rclone rcat` and `--no-check-dest` send the same bare PUT, and could never overwrite. The listing of a second rclone on the same machine also ends the guard, because it looks like the first one's retry. `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Still open:** The listing of a second rclone on the same machine ends the guard. Its requests equal those of the first one's retry, which must end it. `TestKnownIssueGatewayForgetsAFailedListing`. A restart has [its own rule](bug-s3-restart-forgets-guards.md).

@@ -9,4 +9,4 @@
   3. A restarted gateway has seen no break. But rclone always lists or HEADs an object before it reads it, and does neither before it resumes. So it gets a range inside a version of the last hour only if this process has described that version to it.
 - **Cost:** Up to 512 MiB, and 20 s before the first byte. Up to two million hashes for rule 3. After a restart, or with two gateways behind one address, `rclone mount` can get 412 for a seek in a new document until it lists it again.
 - **Test:** `TestGatewayFinishesTheDownloadOfAReplacedVersion`, `TestBrokenDownloadHasNoContinuationInAnotherVersion`, `TestGatewayRefusesRcloneTheRestOfAnotherVersion`, `TestRcloneJoinsNoVersionsAfterAGatewayRestart`.
-- **Still open:** If its connection breaks and the new version is shorter than what it has received, boto3's `download_file` keeps the old tail, and `download_fileobj` to a pipe appends any new version. Its second request equals any first `get_object`, so refusing it would refuse every read after a client has closed a response early. `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload`. Rule 3 also cannot tell two rclone processes of one machine apart: one that lists the new version between the restart and the resumption admits the other.
+- **Still open:** Rule 3 cannot tell two rclone processes of one machine apart: one that lists the new version between the restart and the resumption admits the other. A broken connection of boto3 has [its own rule](bug-s3-boto3-keeps-tail.md).

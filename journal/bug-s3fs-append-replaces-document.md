@@ -7,6 +7,6 @@
   Refusing it until s3fs had been idle for 10 minutes blocked a periodic writer for good, as a further tester showed, and the shell ignored each failed close.
   Refusing those two lookups while the last one of `KEY` had failed lost the document again, if another process's `stat` succeeded in between.
 - **Fix:** s3fs gets 404 for those two names only if `KEY` is absent too. That needs no state. The open fails with EIO, and works again as soon as the group answers.
-- **Cost:** Two more lookups for each absent path. A name that is both a file and a directory stalls `ls` for 90 s (`TestKnownIssueS3fsRetriesADirectoryWithTheNameOfAFile`). Answering 404 for it was tried, and a tester then lost that file by an append. A successful listing of `KEY/` had the same effect, and is refused too. An empty `KEY` is exempt, because s3fs accepts it as the marker of a directory.
-- **Open:** With `enable_noobj_cache`, s3fs remembers a lookup that failed while the gateway was down as an absence. A gateway [cannot know of that](bug-s3-failed-listing.md).
+- **Cost:** Two more lookups for each absent path. A directory that has the name of a file cannot be opened (`TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile`); a POSIX path can be only one of them. Answering 404 for it was tried, and a tester then lost that file by an append. A listing of `KEY/` with entries had the same effect, and is refused too. An empty `KEY` is exempt, because s3fs accepts it as the marker of a directory.
+- **Open:** With `enable_noobj_cache`, s3fs remembers a failed lookup as an absence. [An attempt failed](bug-s3-restart-forgets-guards.md).
 - **Test:** `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`.

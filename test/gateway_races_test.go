@@ -11,12 +11,15 @@ import (
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/textproto"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"custody/client"
 	"custody/test/breakpoint"
@@ -225,18 +228,128 @@ func TestRcloneJoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBoto3KeepsTheTailOfABrokenDownload(t *testing.T) {
-	t.Parallel()
+// findJoinedDownload returns an error if boto3 reports success for a broken download, and its file is not the second version.
+func findJoinedDownload(t *testing.T, environment ...string) error {
+	t.Helper()
 	python, path := findTool(t, "python3"), filepath.Join(t.TempDir(), "download")
 	proxy := startReplacedDownload(t, strings.Repeat("a", 4<<20), "second")
 	const program = `import boto3, sys; boto3.client("s3").download_file("bucket", "key", sys.argv[1])`
-	var violation error
-	if _, err := proxy.tryTool(nil, "sh", "-c", `. "$0" && exec "$@"`, proxy.writeConfig("env"), python, "-c", program, path); err == nil {
-		if contents := testassert.RequireValue(os.ReadFile(path)); string(contents) != "second" {
-			violation = fmt.Errorf("the file has %d bytes and begins with %.10q", len(contents), contents)
+	arguments := []string{"-c", `. "$0" && exec "$@"`, proxy.writeConfig("env"), python, "-c", program, path}
+	if _, err := proxy.tryTool(environment, "sh", arguments...); err != nil {
+		proxy.runTool(environment, "sh", arguments...)
+	}
+	if contents := testassert.RequireValue(os.ReadFile(path)); string(contents) != "second" {
+		return fmt.Errorf("the file has %d bytes and begins with %.10q", len(contents), contents)
+	}
+	return nil
+}
+
+func TestBoto3JoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findJoinedDownload(t))
+}
+
+// With this setting boto3 sends no HeadObject, so its retry equals its first request.
+func TestKnownIssueBoto3KeepsTheTailOfABrokenDownload(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findJoinedDownload(t, "AWS_RESPONSE_CHECKSUM_VALIDATION=when_required"))
+}
+
+func TestGatewayRefusesARepeatedTransferAnotherVersion(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const transferAgent, plainAgent = "User-Agent: Boto3/1.43.0 m/Z,G,b cfg/retry-mode#legacy", "User-Agent: Boto3/1.43.0 m/Z,AG,b"
+	for _, request := range []string{"HEAD /bucket/key", "GET /bucket"} {
+		method, path, _ := strings.Cut(request, " ")
+		gateway.storeObject(t, "/bucket/key", method+" first")
+		gateway.repeatRequest(method, path, "", "User-Agent: Boto3/1.43.0 m/C,G").expectResult(t, http.StatusOK, "")
+		gateway.storeObject(t, "/bucket/key", method+" second")
+		for range 2 {
+			gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, method+" second")
+		}
+		gateway.storeObject(t, "/bucket/key", method+" third")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", plainAgent).expectBody(t, method+" third")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+	}
+}
+
+func TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed(t *testing.T) {
+	t.Parallel()
+	rclone, source := findTool(t, "rclone"), t.TempDir()
+	cluster, _ := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := testcluster.Documents{"bucket/small": []byte("hello"), "bucket/multipart": []byte("hello")}
+	cluster.PutDocuments(documents)
+	writeFileTree(t, source, testcluster.Documents{"bucket/small": []byte("draft"), "bucket/multipart": make([]byte, 2048)})
+	for name := range documents {
+		testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, name), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	for _, flags := range [][]string{{"--ignore-existing"}, {"--update", "--no-traverse"}} {
+		gateway := startGateway(t, cluster.GetClientProfilePath())
+		forwarder := httputil.NewSingleHostReverseProxy(testassert.RequireValue(url.Parse(gateway.Endpoint)))
+		var hasWritten atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPut || request.Method == http.MethodPost {
+				hasWritten.Store(true)
+			}
+			if !hasWritten.Load() {
+				writer.WriteHeader(http.StatusBadRequest) // rclone would repeat a refused connection for minutes.
+				return
+			}
+			forwarder.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(server.Close)
+		gateway.Endpoint = server.URL
+		gateway.runTool(nil, rclone, append(flags, "copy", filepath.Join(source, "bucket"), "custody:bucket", "--config", gateway.writeConfig("rclone"))...)
+		cluster.ExpectDocuments(documents)
+	}
+}
+
+func TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	for index, testCase := range []struct {
+		request   string // DIR stands for the directory of the case, which has the key DIR/inner/key.
+		isRefused bool
+	}{
+		{"HEAD /bucket/DIR/inner/key", false},
+		{"GET /bucket/DIR/inner/key", false},
+		{"HEAD /bucket/DIR", false},
+		{"GET /bucket?prefix=DIR%2F", false},
+		{"GET /bucket?prefix=DIR%2Finner%2F&delimiter=%2F", false},
+		{"GET /bucket?prefix=DIR%2F&delimiter=%2F", true},
+		{"HEAD /bucket/DIR/inner/ke", true},
+	} {
+		for writeMethod, status := range map[string]int{http.MethodPut: http.StatusOK, http.MethodDelete: http.StatusNoContent} {
+			directory := fmt.Sprint(writeMethod, index)
+			keyPath := "/bucket/" + directory + "/inner/key"
+			gateway.storeObject(t, keyPath, "hello")
+			method, path, _ := strings.Cut(strings.ReplaceAll(testCase.request, "DIR", directory), " ")
+			gateway.repeatRequest(method, path, "", rcloneUserAgent)
+			if testCase.isRefused {
+				gateway.repeatRequest(writeMethod, keyPath, "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+				gateway.repeatRequest(http.MethodGet, keyPath, "").expectBody(t, "hello")
+				gateway.repeatRequest(writeMethod, keyPath+"-absent", "", rcloneUserAgent).expectResult(t, status, "")
+			}
+			gateway.repeatRequest(writeMethod, keyPath, "", rcloneUserAgent).expectResult(t, status, "")
 		}
 	}
-	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestRcloneOverwritesWithoutALookupOnANewGateway(t *testing.T) {
+	t.Parallel()
+	rclone, source := findTool(t, "rclone"), t.TempDir()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	writeFileTree(t, source, testcluster.Documents{"key": []byte("draft")})
+	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "key"), time.Time{}, time.Now().Add(-time.Hour)))
+	for path, arguments := range map[string]string{
+		"/bucket/stream":    `rcat custody:bucket/stream < "$1/key"`,
+		"/bucket/key":       `copy --no-check-dest "$1" custody:bucket`,
+		"/bucket/inner/key": `copy --no-check-dest --retries 1 "$1" custody:bucket/inner`,
+	} {
+		gateway.storeObject(t, path, "hello")
+		gateway.runTool([]string{"RCLONE_CONFIG=" + gateway.writeConfig("rclone")}, "sh", "-c", `"$0" `+arguments, rclone, source)
+		gateway.repeatRequest(http.MethodGet, path, "").expectBody(t, "draft")
+	}
 }
 
 func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
@@ -245,12 +358,18 @@ func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
 	gateway.storeObject(t, "/bucket/key", "hello")
 	gateway.sendRequest(http.MethodGet, "/bucket?max-keys=-1", "", rcloneUserAgent).expectResult(t, http.StatusBadRequest, "InvalidArgument")
 	gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
-	gateway.listPage(t, "/bucket", rcloneUserAgent)
-	for cause, target := range map[string]*s3Gateway{"the listing of another process": gateway, "a restart": startGateway(t, cluster.GetClientProfilePath())} {
+	expectOverwrite := func(cause string, target *s3Gateway, headers ...string) {
+		t.Helper()
 		var violation error
-		if target.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).status == http.StatusOK {
-			violation = fmt.Errorf("after %s, a client whose listing has failed overwrote a document", cause)
+		if target.repeatRequest(http.MethodPut, "/bucket/key", "draft", headers...).status == http.StatusOK {
+			violation = fmt.Errorf("after %s, a client whose lookup has failed overwrote a document", cause)
 		}
 		testassert.ExpectKnownIssue(t, violation)
 	}
+	gateway.listPage(t, "/bucket", rcloneUserAgent)
+	expectOverwrite("the listing of another process", gateway, rcloneUserAgent)
+	restarted := startGateway(t, cluster.GetClientProfilePath())
+	expectOverwrite("a restart and an edit of the file", restarted, rcloneUserAgent, fmt.Sprintf("X-Amz-Meta-Mtime: %f", float64(time.Now().UnixMicro())/1e6))
+	restarted.repeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent) // s3fs 1.90 sends this before each flush.
+	expectOverwrite("a restart beside s3fs with enable_noobj_cache", restarted, s3fsUserAgent)
 }

@@ -2,8 +2,13 @@ package test
 
 import (
 	"context"
+	"encoding/xml"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"custody/test/testassert"
@@ -57,25 +62,86 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
 	gateway.storeObject(t, "/bucket/log", "hello")
 	for _, suffix := range []string{"/", "_$folder$"} {
-		gateway.sendRequest(http.MethodHead, "/bucket/log"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "")
+		gateway.repeatRequest(http.MethodHead, "/bucket/log"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
 		gateway.repeatRequest(http.MethodHead, "/bucket/log"+suffix, "").expectResult(t, http.StatusNotFound, "")
 		gateway.repeatRequest(http.MethodHead, "/bucket/absent"+suffix, "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
 	}
 	gateway.storeObject(t, "/bucket/empty", "")
 	gateway.repeatRequest(http.MethodGet, "/bucket?prefix=empty%2F", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
 	gateway.storeObject(t, "/bucket/log/annex", "hello")
-	gateway.sendRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "")
-	gateway.sendRequest(http.MethodGet, "/bucket?prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+	gateway.repeatRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
+	gateway.repeatRequest(http.MethodGet, "/bucket?prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
 }
 
-func TestKnownIssueS3fsRetriesADirectoryWithTheNameOfAFile(t *testing.T) {
+func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
 	gateway.storeObject(t, "/bucket/log", "hello")
 	gateway.storeObject(t, "/bucket/log/annex", "hello")
 	var violation error
-	if status := gateway.sendRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).status; status != http.StatusNotFound {
+	if status := gateway.repeatRequest(http.MethodHead, "/bucket/log/", "", s3fsUserAgent).status; status != http.StatusNotFound {
 		violation = fmt.Errorf("a healthy archive answers %d for the directory, expected 404", status)
 	}
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+// s3fs checks that the destination of a rename is no directory with entries.
+func TestGatewayLetsS3fsRenameOntoAFile(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	gateway.storeObject(t, "/bucket/log", "hello")
+	gateway.repeatRequest(http.MethodGet, "/bucket?delimiter=%2F&max-keys=2&prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
+}
+
+func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const zeros = "\x00\x00\x00\x00\x00"
+	gateway.storeObject(t, "/bucket/log", "hello")
+	for _, contents := range []string{zeros[:2], zeros, zeros + zeros, zeros + "line"} {
+		gateway.repeatRequest(http.MethodPut, "/bucket/log", contents, s3fsUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	}
+	gateway.repeatRequest(http.MethodGet, "/bucket/log", "").expectBody(t, "hello")
+	for _, contents := range []string{"hello" + zeros, "\x00\x00llo", "", zeros, zeros + "line"} {
+		gateway.storeObject(t, "/bucket/log", contents, s3fsUserAgent)
+	}
+	gateway.storeObject(t, "/bucket/new", zeros, s3fsUserAgent)
+	gateway.storeObject(t, "/bucket/log", zeros)
+}
+
+// After a failed rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
+func TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/log", "hello")
+	gateway.repeatRequest(http.MethodHead, "/bucket/log", "", s3fsUserAgent)
+	var violation error
+	if gateway.repeatRequest(http.MethodPut, "/bucket/log", "H\x00\x00\x00\x00", s3fsUserAgent).status == http.StatusOK {
+		violation = errors.New("a write of the first byte replaced the other 4 by zeros")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	similarKey := "a-custody-page-" + strings.Repeat("A", 26)
+	keys := []string{similarKey, fmt.Sprintf("%s-%08x", similarKey, crc32.ChecksumIEEE([]byte(similarKey))), "b"}
+	for _, key := range keys {
+		gateway.storeObject(t, "/bucket/"+key, "hello")
+	}
+	expectPage := func(query, expectedKey string) (nextMarker string) {
+		t.Helper()
+		var page struct {
+			NextMarker string
+			Keys       []string `xml:"Contents>Key"`
+		}
+		testassert.RequireNoError(t, xml.Unmarshal([]byte(gateway.repeatRequest(http.MethodGet, "/bucket?max-keys=1&"+query, "").body), &page))
+		if !slices.Equal(page.Keys, []string{expectedKey}) {
+			t.Fatalf("page for %s has %q, expected %s", query, page.Keys, expectedKey)
+		}
+		return page.NextMarker
+	}
+	expectPage("marker="+expectPage("marker="+keys[0], keys[1]), keys[2])
+	expectPage("list-type=2&start-after="+keys[1], keys[2])
 }

@@ -26,13 +26,15 @@ const (
 // call is the state of one request that the interfaces of gofakes3 do not carry.
 // Only the request's goroutine may modify it.
 type call struct {
-	logger      *slog.Logger
-	method      string
-	query       url.Values
-	operation   operation
-	bucket, key string
-	caller      callerID
-	response    *responseWriter
+	logger       *slog.Logger
+	method       string
+	query        url.Values
+	operation    operation
+	bucket, key  string
+	caller       callerID
+	response     *responseWriter
+	signedAt     time.Time // On the client's clock.
+	invocationID string    // The same in all attempts of one call of an Amazon SDK; otherwise empty.
 
 	// From the handler to the backend.
 	body            *payload.Reader // nil unless method is PUT or POST.
@@ -40,6 +42,7 @@ type call struct {
 	conditions      writeConditions
 	readConditions  readConditions // Of the object that the call reads: its own, or the source of a copy.
 	ifRange         string         // The If-Range header of GetObject; empty if absent.
+	hasRange        bool
 
 	// About the attempts of a write. See retries.go.
 	writeID       string         // The same in all attempts of one write; empty if they cannot be recognized.
@@ -78,6 +81,7 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
 	normalizeCopySource(header)
+	c.signedAt, _ = time.Parse("20060102T150405Z", header.Get("X-Amz-Date")) // The header may be absent.
 	switch c.operation {
 	case createBucket:
 		for name := range header {
@@ -93,7 +97,7 @@ func (c *call) adaptHeaders(request *http.Request) error {
 		c.conditions, c.objectChecksum = takeWriteConditions(header), takeObjectChecksum(header)
 	case getObject, headObject:
 		c.readConditions, c.ifRange = takeReadConditions(header, ""), header.Get("If-Range")
-		if header.Get("Range") != "" {
+		if c.hasRange = header.Get("Range") != ""; c.hasRange {
 			request.Method = http.MethodGet // gofakes3 evaluates Range only for GET. net/http still sends no body.
 		}
 	}

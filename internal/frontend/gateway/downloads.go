@@ -42,13 +42,12 @@ type download struct {
 func (b *backend) startDownload(current *call, reader *client.Reader, deadline time.Time) (*download, error) {
 	d := &download{backend: b, caller: current.caller, reader: reader, response: current.response}
 	b.downloads.addDownload(reader.Name)
-	described := description{current.caller, reader.Name, reader.GetETag()}
 	var err error
 	switch isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; {
 	case !isConditional && b.downloads.refuseContinuation(current.caller, reader):
 		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed,
 			"the object was replaced during a download by this client, which this request may continue: send If-Match, or wait for %s", brokenDownloadTimeout)
-	case !isConditional && reader.Offset > 0 && b.descriptions.isUnexpected(described, reader.ModifiedAt):
+	case !isConditional && b.descriptions.isUnexpected(current, reader):
 		err = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed,
 			"this request may continue the download of an earlier version: start the download again, list the object, or send If-Match")
 	default:
@@ -58,7 +57,7 @@ func (b *backend) startDownload(current *call, reader *client.Reader, deadline t
 		_ = d.Close()
 		return nil, err
 	}
-	b.descriptions.recordDescription(described, reader.ModifiedAt)
+	b.descriptions.recordDownload(current.caller, &reader.Info)
 	return d, nil
 }
 

@@ -1,8 +1,9 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"maps"
-	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +14,10 @@ const (
 	failedListingIdleTimeout = 10 * time.Minute
 	maxFailedListingCount    = 4096
 	maxLaterLookupCount      = 1 << 16
+	// maxFailedCallCount limits the calls that one failure counts, and so the refusals of a name that it can cause.
+	maxFailedCallCount = 16
+	// refusalRetryWindow covers the automatic retry of a write whose refusal has not reached the caller.
+	refusalRetryWindow = 30 * time.Second
 )
 
 // scopeDepth tells which of the names that start with a prefix a lookup covers.
@@ -37,32 +42,49 @@ func (l lookup) coversName(caller callerID, name string) bool {
 		(l.depth == allNames || l.depth == directoryNames && !strings.Contains(rest, "/") || rest == "")
 }
 
-type failedLookup struct{ failedAt, usedAt time.Time }
+type failedLookup struct {
+	calls  []failedCall // Oldest first.
+	usedAt time.Time
+}
+
+type failedCall struct {
+	idHash   uint64    // Of its invocation ID.
+	failedAt time.Time // Of its latest attempt.
+}
+
+// refusedWrite has the refusals of one name. A failed call misleads rclone into at most one write of each name, because
+// its next attempt repeats the lookup. So each refusal accounts for one failed call, and a write beyond those, such as
+// the write-back of a mount, rests on none.
+type refusedWrite struct {
+	accountedUntil time.Time // The failedAt of the latest call that is accounted for.
+	refusedAt      time.Time
+}
 
 // failedListingTable has the prefixes that a caller has failed to list. rclone takes such a prefix for empty, and would
 // overwrite every document in it, even with --ignore-existing. It, s3fs and restic likewise take a failed HeadObject for an
-// absent file. The overwrite may follow after any time, so only a successful lookup ends a failure. The zero value is ready for use.
+// absent file. The overwrite may follow after any time, so only a successful lookup or a refusedWrite ends a failure. The zero value is ready for use.
 type failedListingTable struct {
 	mutex       sync.Mutex
 	failures    map[lookup]failedLookup
-	succeededAt recentMap[lookup, time.Time] // Only while there are failures.
+	succeededAt recentMap[lookup, time.Time]    // Only while there are failures.
+	refusals    recentMap[lookup, refusedWrite] // Likewise.
 }
 
 // recordLookup follows each call. Only a listing knows whether it is complete, so ListBucket records its own success.
 func (t *failedListingTable) recordLookup(current *call, status int) {
-	isAnswered := status < http.StatusBadRequest || status == http.StatusNotFound
+	isAnswered := isAnswerStatus(status)
 	switch object := (lookup{current.caller, current.getName(), exactName}); {
 	case current.caller.isBotocore(): // It reports every failure to its user.
 	case current.operation == listObjects && !isAnswered:
-		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames})
+		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, current.invocationID)
 	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
-		t.recordFailure(object)
+		t.recordFailure(object, current.invocationID)
 	case current.operation == headObject && isAnswered && t.hasFailure(object.caller, object.prefix, false): // Others would only displace listings.
 		t.recordSuccess(object)
 	}
 }
 
-func (t *failedListingTable) recordFailure(failure lookup) {
+func (t *failedListingTable) recordFailure(failure lookup, invocationID string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.expireFailures(len(t.failures) >= maxFailedListingCount)
@@ -71,7 +93,31 @@ func (t *failedListingTable) recordFailure(failure lookup) {
 	} else if len(t.failures) >= maxFailedListingCount {
 		failure = lookup{}
 	}
-	t.failures[failure] = failedLookup{time.Now(), time.Now()}
+	latest := failedCall{maphash.String(setSeed, invocationID), time.Now()}
+	calls := slices.DeleteFunc(t.failures[failure].calls, func(failed failedCall) bool { return invocationID != "" && failed.idHash == latest.idHash })
+	t.failures[failure] = failedLookup{append(calls[max(len(calls)+1-maxFailedCallCount, 0):], latest), time.Now()}
+}
+
+// recordRefusal accounts for the oldest failed call that may have caused a write of object.
+func (t *failedListingTable) recordRefusal(object lookup) {
+	if !object.caller.isRclone() { // s3fs and restic repeat a write without its lookup.
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	refusal, _ := t.refusals.findValue(object)
+	succeededAt := t.findLatestSuccess(object.caller, object.prefix)
+	var failureTimes []time.Time
+	for failure, times := range t.failures {
+		for _, failed := range times.calls {
+			if failure.coversName(object.caller, object.prefix) && !succeededAt.After(failed.failedAt) && failed.failedAt.After(refusal.accountedUntil) {
+				failureTimes = append(failureTimes, failed.failedAt)
+			}
+		}
+	}
+	if len(failureTimes) > 0 {
+		t.refusals.setValue(object, refusedWrite{slices.MinFunc(failureTimes, time.Time.Compare), time.Now()}, maxLaterLookupCount)
+	}
 }
 
 // recordSuccess lets the caller overwrite the names that success covers, until it fails again.
@@ -96,10 +142,13 @@ func (t *failedListingTable) hasFailure(caller callerID, name string, restartsTi
 		return false
 	}
 	succeededAt := t.findLatestSuccess(caller, name)
+	refusal, _ := t.refusals.findValue(lookup{caller, name, exactName})
 	for failure, times := range t.failures {
-		if failure.coversName(caller, name) && !succeededAt.After(times.failedAt) {
+		failedAt := times.calls[len(times.calls)-1].failedAt
+		isAccountedFor := !failedAt.After(refusal.accountedUntil) && time.Since(refusal.refusedAt) > refusalRetryWindow
+		if failure.coversName(caller, name) && !succeededAt.After(failedAt) && !isAccountedFor {
 			if isFound = true; restartsTimeout {
-				t.failures[failure] = failedLookup{times.failedAt, time.Now()}
+				t.failures[failure] = failedLookup{times.calls, time.Now()}
 			}
 		}
 	}
@@ -124,6 +173,6 @@ func (t *failedListingTable) expireFailures(isFull bool) {
 		return (isFull || failure == lookup{}) && time.Since(times.usedAt) > failedListingIdleTimeout
 	})
 	if len(t.failures) == 0 {
-		t.succeededAt = recentMap[lookup, time.Time]{}
+		t.succeededAt, t.refusals = recentMap[lookup, time.Time]{}, recentMap[lookup, refusedWrite]{}
 	}
 }

@@ -79,7 +79,7 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		var table failedListingTable
 		rclone, other := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "other"}
 		for index := range maxFailedListingCount + 1 {
-			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName})
+			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName}, "")
 		}
 		if !table.isBlind(other, "c/key") {
 			t.Error("a failure beyond maxFailedListingCount guards nothing")
@@ -87,7 +87,7 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		time.Sleep(failedListingIdleTimeout)
 		table.recordLookup(&call{caller: rclone, operation: headObject, bucket: "b", key: "read"}, http.StatusOK)
 		time.Sleep(time.Second)
-		table.recordFailure(lookup{rclone, "b/last", exactName})
+		table.recordFailure(lookup{rclone, "b/last", exactName}, "")
 		if table.isBlind(other, "c/key") || !table.isBlind(rclone, "b/last") {
 			t.Error("idle failures have made no room for a new one")
 		}
@@ -98,7 +98,7 @@ func TestLaterLookupsDisplaceNoSuccessfulListing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table failedListingTable
 		rclone := callerID{userAgent: "rclone/v1"}
-		table.recordFailure(lookup{rclone, "b/", allNames})
+		table.recordFailure(lookup{rclone, "b/", allNames}, "")
 		time.Sleep(time.Second)
 		table.recordSuccess(lookup{rclone, "b/", directoryNames})
 		for index := range 2 * maxLaterLookupCount {
@@ -107,5 +107,40 @@ func TestLaterLookupsDisplaceNoSuccessfulListing(t *testing.T) {
 		if table.isBlind(rclone, "b/key") {
 			t.Error("a name in the listed directory is guarded again")
 		}
+	})
+}
+
+func TestEachFailedCallCausesOneRefusalOfAName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table failedListingTable
+		rclone, restic := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "MinIO"}
+		failListings := func(caller callerID, invocationIDs ...string) {
+			for _, id := range invocationIDs {
+				time.Sleep(time.Second)
+				table.recordFailure(lookup{caller, "b/", allNames}, id)
+			}
+		}
+		const attemptCount = 20
+		expectRefusals := func(caller callerID, name string, interval time.Duration, expectedCount int) {
+			t.Helper()
+			count := 0
+			for ; count < attemptCount && table.isBlind(caller, name); count++ {
+				table.recordRefusal(lookup{caller, name, exactName})
+				time.Sleep(interval)
+			}
+			if count != expectedCount {
+				t.Errorf("%s got %d refusals of %s, expected %d", caller.userAgent, count, name, expectedCount)
+			}
+		}
+		failListings(rclone, "first", "second", "first", "second")
+		expectRefusals(rclone, "b/saved", time.Minute, 2)
+		expectRefusals(rclone, "b/retried", time.Second, attemptCount)
+		failListings(rclone, "second")
+		expectRefusals(rclone, "b/saved", time.Minute, 1)
+		expectRefusals(rclone, "b/other", time.Minute, 2)
+		failListings(rclone, make([]string, 2*maxFailedCallCount)...)
+		expectRefusals(rclone, "b/saved", time.Minute, maxFailedCallCount)
+		failListings(restic, "")
+		expectRefusals(restic, "b/config", time.Minute, attemptCount)
 	})
 }

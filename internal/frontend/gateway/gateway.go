@@ -63,6 +63,7 @@ type backend struct {
 	// markerSuffix ends each marker that may continue a snapshot of this process.
 	markerSuffix     string
 	failedListings   failedListingTable
+	observedLookups  observedLookupTable
 	downloads        downloadTable
 	descriptions     descriptionTable
 	falseComparisons falseComparisonTable
@@ -80,6 +81,7 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 	storage := &backend{
 		client: config.Client, buckets: newBucketCache(config.Client), markerSuffix: newMarkerSuffix(),
 		spoolBytes: semaphore.NewWeighted(maxSpooledSize), heldBytes: semaphore.NewWeighted(maxHeldSize),
+		observedLookups: observedLookupTable{startedAt: time.Now()},
 	}
 	library := gofakes3.New(storage,
 		gofakes3.WithMetadataSizeLimit(maxMetadataSize),

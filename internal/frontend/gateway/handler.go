@@ -27,7 +27,7 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := &call{method: request.Method, logger: h.config.Logger, caller: getCallerID(request)}
+	current := &call{method: request.Method, logger: h.config.Logger, caller: getCallerID(request), invocationID: request.Header.Get(invocationIDHeader)}
 	// A retained write token references the context, and must not keep the request's buffers alive through it.
 	defer func() { *current = call{} }()
 	defer current.endAttempt()
@@ -39,6 +39,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		response.writeError(current.convertError(err))
 	}
 	h.backend.failedListings.recordLookup(current, cmp.Or(response.status, http.StatusOK))
+	h.backend.observedLookups.recordLookup(current, cmp.Or(response.status, http.StatusOK))
 	response.finishResponse()
 	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)
 }

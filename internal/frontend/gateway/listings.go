@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"hash/crc32"
 	"regexp"
 	"strings"
 	"time"
@@ -17,30 +19,48 @@ import (
 // no older than the first page of the listing; any other gathers a new one. The suffix needs no encoding in XML or a URL.
 const markerSuffixPrefix = "-custody-page-"
 
-var markerSuffixPattern = regexp.MustCompile(markerSuffixPrefix + "[A-Z2-7]{26,}$")
+// markerPattern matches a key, a suffix and their checksum, which tells a marker from a key of the same form.
+var markerPattern = regexp.MustCompile("(?s)^(.*)(" + markerSuffixPrefix + "[A-Z2-7]{26,})-[0-9a-f]{8}$")
 
 func newMarkerSuffix() string { return markerSuffixPrefix + rand.Text() }
+
+func formatMarker(key, suffix string) string {
+	return fmt.Sprintf("%s%s-%08x", key, suffix, crc32.ChecksumIEEE([]byte(key+suffix)))
+}
+
+// parseMarker returns an empty suffix if marker is a plain key.
+func parseMarker(marker string) (key, suffix string) {
+	if fields := markerPattern.FindStringSubmatch(marker); fields != nil && marker == formatMarker(fields[1], fields[2]) {
+		return fields[1], fields[2]
+	}
+	return marker, ""
+}
+
+func hasMarkerSuffix(marker string) bool {
+	_, suffix := parseMarker(marker)
+	return suffix != ""
+}
 
 // ListBucket implements ListObjects and ListObjectsV2.
 func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes3.Prefix, request gofakes3.ListBucketPage) (*gofakes3.ObjectList, error) {
 	current := getCall(ctx)
-	suffix := markerSuffixPattern.FindString(request.Marker)
+	markerKey, suffix := parseMarker(request.Marker)
+	if current.query.Get("start-after") == request.Marker {
+		markerKey, suffix = request.Marker, ""
+	}
 	if token := current.query.Get("continuation-token"); token != "" && suffix == "" {
 		return nil, gofakes3.ErrorInvalidArgument("continuation-token", token, "expected the NextContinuationToken of an earlier page")
 	}
-	if current.caller.isS3fs() {
-		if err := b.checkFallbackLookup(ctx, bucket, prefix.Prefix); err != nil {
-			return nil, current.convertError(err)
-		}
-	}
 	page, err := b.listings.GetPage(ctx, listing.Request{
 		Query:          listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter},
-		Marker:         strings.TrimSuffix(request.Marker, suffix),
+		Marker:         markerKey,
 		MaxCount:       int(request.MaxKeys),
-		IsContinuation: suffix == b.markerSuffix && current.query.Get("start-after") != request.Marker,
+		IsContinuation: suffix == b.markerSuffix,
 	})
 	if err == nil && len(page.Entries) == 0 {
 		err = b.buckets.confirmBucket(ctx, bucket)
+	} else if err == nil && current.caller.isS3fs() { // An empty page is harmless, and precedes each rename onto a file.
+		err = b.checkFallbackLookup(ctx, bucket, prefix.Prefix)
 	}
 	if err != nil {
 		return nil, current.convertError(err)
@@ -49,19 +69,24 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	if page.IsTruncated {
 		result.NextMarker = page.Entries[len(page.Entries)-1].Key
 		// The marker of ListObjects is visible, and stays a plain key if gathering each page costs little.
-		if current.query.Get("list-type") == "2" || page.SnapshotSize > gofakes3.MaxBucketKeys {
-			result.NextMarker += b.markerSuffix
+		if current.query.Get("list-type") == "2" || page.SnapshotSize > gofakes3.MaxBucketKeys || hasMarkerSuffix(result.NextMarker) {
+			result.NextMarker = formatMarker(result.NextMarker, b.markerSuffix)
 		}
 		current.nextMarker = result.NextMarker
-	} else if depth, isKnown := map[string]scopeDepth{"": allNames, "/": directoryNames}[prefix.Delimiter]; isKnown {
-		b.failedListings.recordSuccess(lookup{current.caller, joinName(bucket, prefix.Prefix), depth})
+	}
+	if depth, isKnown := map[string]scopeDepth{"": allNames, "/": directoryNames}[prefix.Delimiter]; isKnown {
+		scope := lookup{current.caller, joinName(bucket, prefix.Prefix), depth}
+		b.observedLookups.recordScope(scope)
+		if !page.IsTruncated {
+			b.failedListings.recordSuccess(scope)
+		}
 	}
 	for _, entry := range page.Entries {
 		if entry.IsCommonPrefix() {
 			result.AddPrefix(entry.Key)
 			continue
 		}
-		b.descriptions.recordDescription(description{current.caller, joinName(bucket, entry.Key), entry.ETag}, time.UnixMilli(entry.ModifiedAt))
+		b.descriptions.recordLookup(current.caller, joinName(bucket, entry.Key), entry.ETag, time.UnixMilli(entry.ModifiedAt))
 		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
 			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
 		}

@@ -33,7 +33,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
-	b.descriptions.recordDescription(description{current.caller, record.Name, record.GetETag()}, record.ModifiedAt)
+	b.descriptions.recordLookup(current.caller, record.Name, record.GetETag(), record.ModifiedAt)
 	return current.checkRecord(key, &record)
 }
 
@@ -48,7 +48,8 @@ func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) e
 	if errors.Is(err, client.ErrNotFound) || err == nil && record.Size == 0 { // An empty object may stand for the directory.
 		return nil
 	}
-	return cmp.Or(err, gofakes3.ErrorMessage(errServiceUnavailable, "a file has the name of this directory; repeat its HeadObject"))
+	// A listing of the parent makes this lookup too, and s3fs would repeat it for 90 s after a 503.
+	return cmp.Or(err, gofakes3.ErrorMessage(errOperationAborted, "a file has the name of this directory; repeat its HeadObject"))
 }
 
 // checkRecord returns an object without contents, or the error of a read condition.

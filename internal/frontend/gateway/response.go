@@ -134,7 +134,7 @@ func (c *call) correctBody(body string) string {
 	case isVersion2 && !strings.Contains(body, "<KeyCount>"):
 		// gofakes3 omits a KeyCount of zero, which programs read without checking for its presence.
 		return appendElements("ListBucketResult", "<KeyCount>0</KeyCount>")
-	case !isVersion2 && markerSuffixPattern.MatchString(c.nextMarker) && !strings.Contains(body, "<NextMarker>"):
+	case !isVersion2 && hasMarkerSuffix(c.nextMarker) && !strings.Contains(body, "<NextMarker>"):
 		// Without a delimiter gofakes3 omits NextMarker, and each page would gather the listing again.
 		marker := c.nextMarker
 		if c.query.Get("encoding-type") == "url" {

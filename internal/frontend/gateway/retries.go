@@ -78,7 +78,7 @@ func (t *attemptTable) getMemberToken(series *attemptSeries, key string) *client
 
 // identifyWrite must precede every change of the headers. It leaves writeID empty unless the request is a write that can be recognized again.
 func (c *call) identifyWrite(header http.Header) {
-	id := header.Get(invocationIDHeader)
+	id := c.invocationID
 	switch c.operation {
 	case completeMultipartUpload:
 		id = c.query.Get("uploadId") // S3 lets any later call repeat a completion.
