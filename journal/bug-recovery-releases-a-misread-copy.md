@@ -8,7 +8,5 @@
   After it has dropped a missing copy, it asks that group again before it releases anything.
 - **Cost:** One query every 10 s for each such group. The free slots of an earlier release look the same, so a healthy upgraded peer is not safe meanwhile: `TestKnownIssueUnrecoveredRecordRetainsTheBytesOfUnmarkedSlots`.
   Its disk and the ledger are the same whether the copy was wiped after a forgotten delete or is misread, so it refuses, and names `--discard-damaged`. A leader of an earlier release ignores the field.
-- **Limit:** If no surviving ledger lists the copy on that peer, the recovery finishes without it, and the bytes are released: `TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAZeroedLabel`.
-  Nothing then distinguishes the holder from any other peer with unmarked slots, and none of those could ever become safe.
-  Not tried: counting such peers as unasked, like those with a damaged label. Each peer that is upgraded while the group is down would then block its recovery.
+- **Limit:** A copy that no surviving ledger lists needed [a further rule](bug-recovery-misses-a-zeroed-label.md).
 - **Test:** `TestBytesOfAKeptVersionWithAZeroedLabelStay`, `TestBytesOfAZeroedLabelStayIfARecoveryLeavesItsRecordUnrecovered`.

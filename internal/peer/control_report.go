@@ -54,7 +54,7 @@ func (p *Peer) applyDamageOrders(request control.Request) (err error) {
 	}
 	if request.ClearDamage {
 		p.host.Run(p.node.Holder.ClearDamage)
-		err = errors.Join(err, p.disk.saveDamageRecord())
+		err = errors.Join(err, p.disk.saveDamageRecord(), p.disk.store.ClearZeroedLabels())
 	}
 	return err
 }

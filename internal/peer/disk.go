@@ -90,7 +90,10 @@ func (d *disk) openStore(config Config) (stored []holder.StoredBatch, err error)
 	}
 	if count := d.store.GetUsage().DamagedLabelCount; count > 0 {
 		config.Logger.Error("damaged labels are set aside; their copies are unavailable", "label_count", count)
+	} else if d.store.HasZeroedLabels() {
+		config.Logger.Warn("slots of the label file read as zeros; their copies, if any, are unavailable")
 	}
+	_ = d.store.MarkFreeSlots() // Each ReleaseUnlabelledSpace repeats it.
 	return convertBatches(batches), nil
 }
 
@@ -185,12 +188,17 @@ func (s copyStore) HasUnlabelledBytes() bool { return s.peer.disk.store.GetUsage
 
 func (s copyStore) HasUnverifiedSlots() bool { return s.peer.disk.store.GetUsage().HasUnverifiedSlots }
 
+func (s copyStore) HasZeroedLabels() bool { return s.peer.disk.store.HasZeroedLabels() }
+
 func (s copyStore) RetainUnlabelledSpace(isRetained bool) {
 	s.peer.disk.store.RetainUnlabelledSpace(isRetained)
 }
 
 func (s copyStore) ReleaseUnlabelledSpace() {
-	s.peer.tasks.Go(s.peer.disk.store.ReleaseUnlabelledSpace)
+	s.peer.tasks.Go(func() {
+		s.peer.disk.store.ReleaseUnlabelledSpace()
+		_ = s.peer.disk.store.MarkFreeSlots() // The next sweep of the holder repeats it.
+	})
 }
 
 func (s copyStore) LoadDamageRecord() holder.DamageRecord { return s.peer.disk.savedDamage }

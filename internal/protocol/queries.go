@@ -157,6 +157,8 @@ type CopyStatuses struct {
 	IsNotificationDue bool
 	// MayHoldUnservedCopy tells that the group may need a copy on the caller that no notification names. RequestsNotification is then ignored.
 	MayHoldUnservedCopy bool
+	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group was never rebuilt.
+	ListsNoCopy bool
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

@@ -20,6 +20,7 @@ type diskDamage struct {
 	damageRecord         holder.DamageRecord
 
 	zeroedLabels           []copyKey // They read as zeros every time.
+	isMarked               bool      // Otherwise they resemble the free slots of an earlier release.
 	retainsUnlabelledSpace bool
 	permitsRelease         bool // Otherwise the release of their bytes fails the run.
 }
@@ -107,6 +108,9 @@ func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 }
 
 // HasUnverifiedSlots implements holder.Store.
 func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 }
+
+// HasZeroedLabels implements holder.Store.
+func (d *disk) HasZeroedLabels() bool { return d.isMarked && len(d.readAsFree) > 0 }
 
 // RetainUnlabelledSpace implements holder.Store.
 func (d *disk) RetainUnlabelledSpace(isRetained bool) { d.retainsUnlabelledSpace = isRetained }

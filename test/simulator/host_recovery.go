@@ -17,8 +17,8 @@ func (h *host) ListCopies(after protocol.CopyRef, limit int, done func([]protoco
 		var listed []protocol.ListedCopy
 		for _, key := range h.disk.listCopyKeys() {
 			if h.disk.isLabelHidden(key) {
-				// A recovery waits neither for a label that reads as free, nor for one that the volunteer has given up.
-				if slices.Contains(h.disk.readAsFree, key) || len(h.disk.setAside) <= h.disk.damageRecord.ClearedLabelCount {
+				// A recovery waits neither for a label that reads as a free slot of an earlier release, nor for one that the volunteer has given up.
+				if !h.disk.HasZeroedLabels() && (slices.Contains(h.disk.readAsFree, key) || len(h.disk.setAside) <= h.disk.damageRecord.ClearedLabelCount) {
 					h.cluster.oracle.lostCopies[key], h.cluster.oracle.unlistedCopies[key] = true, true
 				}
 			} else if compareCopyKeys(key, getCopyKey(after)) > 0 && len(listed) < limit {

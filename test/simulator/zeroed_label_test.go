@@ -121,6 +121,29 @@ func expectRetention(t *testing.T, survivorCount int, isExpected bool) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+func TestRecoveryWithoutALedgerWaitsForAZeroedLabel(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		victim.disk.isMarked = true
+		victim.restartWithZeroedLabel(ref)
+		c.RunFor(time.Minute)
+		c.destroyWitnesses()
+		c.endFaults()
+		c.assertTrue(!c.requirePlan().finishRun(), "the recovery has finished beside a zeroed label")
+		c.RunFor(5 * time.Minute)
+		_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
+		c.assertTrue(err != nil && err.Code == protocol.CodeUnrecovered, "the record has the error %v, expected unrecovered", err)
+		victim.disk.zeroedLabels = nil
+		c.waitForCondition(3*time.Minute, "the copy is adopted", func() bool {
+			_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
+			return err == nil
+		})
+		c.requirePlan().requireFinish()
+	})
+}
+
+// The store has never been free of the unmarked slots of an earlier release.
 func TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAZeroedLabel(t *testing.T) {
 	t.Parallel()
 	expectRetention(t, 0, true)

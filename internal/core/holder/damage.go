@@ -84,9 +84,9 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 		mayHaveMisread := h.mayHaveMisreadLabels(check)
 		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-			// No group notifies a revoked peer, so it keeps the bytes until it has read their labels.
-			isUnanswered := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check)
-			if hasFailed = hasFailed || isUnanswered; isUnanswered || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
+			// No group notifies a revoked peer, so it keeps the bytes until no record names it.
+			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check) && !reply.ListsNoCopy
+			if hasFailed = hasFailed || err != nil; mayLackCopy || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
 				check.unresolved = append(check.unresolved, id)
 			}
 			if err == nil && reply.MayHoldUnservedCopy {

@@ -28,6 +28,8 @@ type Store interface {
 	HasUnlabelledBytes() bool
 	// HasUnverifiedSlots reports whether a label may refer to that space, because a slot is neither valid nor marked as free.
 	HasUnverifiedSlots() bool
+	// HasZeroedLabels reports whether such a slot cannot be a free one of an earlier release, and the volunteer has not cleared it.
+	HasZeroedLabels() bool
 	// RetainUnlabelledSpace prevents or permits the release of that space. Without unverified slots, a transfer that needs it still gets it.
 	RetainUnlabelledSpace(isRetained bool)
 	// ReleaseUnlabelledSpace frees that space, unless it is retained or has a label now.

@@ -49,9 +49,9 @@ func (h *Holder) GetRefusalReason() protocol.RefusalReason {
 
 func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h.damage.labelCount) }
 
-// HasUnclearedLabels reports whether the disk has damaged labels that the volunteer has neither cleared nor discarded.
+// HasUnclearedLabels reports whether the disk has damaged or zeroed labels that the volunteer has neither cleared nor discarded.
 func (h *Holder) HasUnclearedLabels() bool {
-	return h.damage.labelCount > h.damage.record.ClearedLabelCount
+	return h.damage.labelCount > h.damage.record.ClearedLabelCount || h.store.HasZeroedLabels()
 }
 
 // announceDamage must follow each change of isDiskDamaging.

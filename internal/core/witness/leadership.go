@@ -108,7 +108,9 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
 		switch {
-		case request.ChecksUnservedCopies && !l.table.IsRevoked(caller.ID) && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID):
+		case request.ChecksUnservedCopies && l.table.IsRevoked(caller.ID):
+			l.checker.checkRevokedHolder(caller.ID, reply)
+		case request.ChecksUnservedCopies && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID):
 			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
 		case request.RequestsNotification && l.notifier.requestNotification(caller.ID):
 			reply(&protocol.CopyStatuses{IsNotificationDue: true})

@@ -27,3 +27,22 @@ func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []pro
 		})
 	})
 }
+
+// checkRevokedHolder answers with CopyStatuses.ListsNoCopy. A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
+func (c *copyChecker) checkRevokedHolder(holder protocol.PeerID, reply replyFunc) {
+	listsNoCopy := func() bool {
+		return c.leader.GetRoute().Position.GetGeneration() == 0 &&
+			!c.leader.GetLedger().HasCustody(func(recorded protocol.PeerID, _ protocol.Timestamp) bool { return recorded == holder })
+	}
+	if !listsNoCopy() {
+		reply(&protocol.CopyStatuses{})
+		return
+	}
+	c.leader.ConfirmRead(func(err *protocol.Error) {
+		if err != nil {
+			reply(err)
+		} else {
+			reply(&protocol.CopyStatuses{ListsNoCopy: listsNoCopy()})
+		}
+	})
+}

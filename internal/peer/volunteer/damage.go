@@ -128,5 +128,5 @@ func clearStoppedDisk(directory *datadir.Directory) error {
 	for _, found := range scan.Unreadable {
 		record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
 	}
-	return locked.WriteDamageRecord(record)
+	return errors.Join(locked.WriteDamageRecord(record), blobstore.RemoveMarkedFile(directory.GetCopiesPath()))
 }

@@ -31,6 +31,7 @@ type allocator struct {
 	ballast ballastFile
 	// unverifiedSlots are set aside, have a disk block, and have been read neither as a label nor as marked.
 	unverifiedSlots extentSet
+	unmarkedPages   extentSet // They had unverified slots, which have been released.
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64

@@ -16,7 +16,12 @@ const maxAvoidedBackupCount = 3
 
 // zeroSlots rewrites the pages of slots without them. It requires wipeMutex.
 func (s *Store) zeroSlots(slots extentSet, mark writeMark) error {
-	encoded, exposed := s.encodeRemainingSlots(slots.getOuterPages(), slots)
+	return s.rewritePages(slots.getOuterPages(), slots, mark)
+}
+
+// rewritePages durably writes pages from memory, without the erased slots. It requires wipeMutex.
+func (s *Store) rewritePages(pages, erased extentSet, mark writeMark) error {
+	encoded, exposed := s.encodeRemainingSlots(pages, erased)
 	defer clearPages(encoded...)
 	defer clear(exposed)
 	if len(exposed) > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -70,6 +71,8 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
 		ballast:                newBallastFile(directory, options.QuotaBytes),
 	}
+	_, err := os.Stat(s.getMarkedFilePath())
+	s.isMarked.Store(!errors.Is(err, os.ErrNotExist))
 	return fsutil.IgnoreUnwritable(fsutil.SyncDirectory(directory))
 }
 

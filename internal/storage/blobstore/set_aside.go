@@ -106,7 +106,7 @@ func (s *Store) freeSetAsideSpace() {
 	if listing := s.listSetAsideSlots(); len(listing.valid)+len(listing.damaged) == 0 {
 		a.labels.freeSetAside()
 		a.objects.freeSetAside()
-		a.unverifiedSlots = nil
+		a.unmarkedPages, a.unverifiedSlots = a.unverifiedSlots.getOuterPages(), nil
 		// Releasing the free pages makes the accounting exact, because some of them are already holes.
 		// A full file system may refuse; the pages then stay counted.
 		_ = a.releaseIdlePages()

@@ -96,7 +96,8 @@ type Store struct {
 	wipeQueue    wipeQueue
 
 	retainsUnlabelledSpace atomic.Bool
-	isDiscardingLabels     bool // Guarded by allocator.mutex.
+	isMarked               atomic.Bool // Whether markedFileName exists.
+	isDiscardingLabels     bool        // Guarded by allocator.mutex.
 
 	mutex          sync.RWMutex // Never held during a system call.
 	batches        map[batchID]*storedBatch

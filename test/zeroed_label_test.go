@@ -1,0 +1,65 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestRecoveryWithoutALedgerWaitsUntilAZeroedLabelIsReadOrCleared(t *testing.T) {
+	t.Parallel()
+	for _, remedy := range []string{"read", "cleared while running", "cleared while stopped"} {
+		t.Run(remedy, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
+			documents := storeGeneratedDocuments(cluster, 1)
+			holder := cluster.GetHolder("papers/0")
+			killAndRevokePeers(cluster, cluster.GetWitnesses(0)...)
+			holder.Kill()
+			labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+			testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), make([]byte, len(labels)), 0o600))
+			cluster.StartPeer(holder)
+			arguments := []string{"recover-group", "0", "--accept-lost-writes", "--accept-loss"}
+			expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(4).Stderr, holder.ID.String(), "--clear-damage")
+			switch remedy {
+			case "read":
+				testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), labels, 0o600))
+				cluster.RestartPeer(holder)
+			case "cleared while running":
+				runOnPeerDirectory(cluster, holder, "doctor", "--clear-damage").ExpectExitCode(0)
+			default:
+				holder.Kill()
+				runOnPeerDirectory(cluster, holder, "doctor", "--clear-damage").ExpectExitCode(0)
+				cluster.StartPeer(holder)
+			}
+			cluster.RunCommand(arguments...).ExpectExitCode(0)
+			if remedy == "read" {
+				cluster.ExpectDocuments(documents)
+			}
+		})
+	}
+}
+
+func TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage(t *testing.T) {
+	t.Parallel()
+	const labelSize = 128
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 40, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 10)
+	revoked, _ := findLargestHolder(cluster, documents)
+	killAndRevokePeers(cluster, revoked)
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(revoked)))
+	for slot := range slices.Chunk(labels, labelSize) {
+		if bytes.Count(slot, []byte{0}) == labelSize-1 {
+			clear(slot)
+		}
+	}
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(revoked), labels, 0o600))
+	cluster.StartPeer(revoked)
+	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
+	runOnPeerDirectory(cluster, revoked, "danger", "--wait", "--timeout", "90s").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}
