@@ -47,10 +47,34 @@ func TestRetryAfterDiscardedOutcomesIsAcceptedOnlyIfNothingWasApplied(t *testing
 	}
 }
 
+func (f *fixture) abortStore(store *protocol.PrepareStore) *protocol.PrepareStore {
+	applyNext(f.Ledger, peerA, &protocol.Abort{Transfer: applyNext(f.Ledger, writer, store).(*protocol.Prepared).Transfer})
+	return store
+}
+
+func TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied(t *testing.T) {
+	f := newFixture(t)
+	plain, keyed := f.abortStore(f.newStore(peerA, "a")), f.abortStore(f.newKeyedStore(peerA, "b"))
+	abortedTwice, committed := f.abortStore(f.newStore(peerA, "c")), f.abortStore(f.newStore(peerA, "d"))
+	besideKey := f.abortStore(f.newKeyedStore(peerA, "e", "f"))
+	f.applyCommand(peerA, &protocol.Abort{Transfer: f.retryStore(abortedTwice).(*protocol.Prepared).Transfer})
+	f.commitObjects(peerA, f.retryStore(committed).(*protocol.Prepared).Transfer, "d")
+	f.commitObjects(peerB, f.prepareStore(f.newKeyedStore(peerB, "f")), "f")
+	f.displaceOutcomes()
+	for _, unapplied := range []*protocol.PrepareStore{plain, keyed, abortedTwice} {
+		f.expectCodes(f.retryStore(unapplied), protocol.CodeOK)
+	}
+	for _, applied := range []*protocol.PrepareStore{committed, besideKey} {
+		f.expectCodes(f.retryStore(applied), protocol.CodeOutcomeUnknown)
+	}
+}
+
 func TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved(t *testing.T) {
 	f := newFixture(t)
-	store := f.newStore(peerA, "a")
-	f.applyCommand(peerA, &protocol.Abort{Transfer: f.prepareStore(store)})
+	store := f.abortStore(f.newStore(peerA, "a"))
+	for range maxAbortedIDCount {
+		f.abortStore(f.newStore(peerA, "other"))
+	}
 	f.displaceOutcomes()
 	var violation error
 	if refusal, isRefusal := f.retryStore(store).(*protocol.Error); isRefusal && refusal.Code == protocol.CodeOutcomeUnknown {

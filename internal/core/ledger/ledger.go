@@ -55,7 +55,7 @@ type Ledger struct {
 	droppedWipes   map[protocol.PeerID]DroppedWipe
 	// lastStore bounds the versions that this log has created: it is the position of its last PrepareStore, or else of its snapshot.
 	lastStore     protocol.Position
-	abortedStores outcomeWindow // Has only requests and positions.
+	abortedStores abortedStoreWindow
 }
 
 // DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.

@@ -30,6 +30,7 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 		return err
 	}
 	l.cancelPendingKeys(command.Items)
+	l.abortedStores.recordAttempt(command, l.applied-1)
 	l.lastStore = l.applied
 	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Items))
 	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, restrictItems(entry.Caller.Role, command.Items), earlierVersions
