@@ -81,12 +81,12 @@ func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish fu
 	}
 	startedAt, replied, finished := time.Now(), make(chan struct{}), make(chan struct{})
 	var repliedAt time.Time // May be read once finished is closed.
-	byteCount := w.getReceivedByteCount()
+	initialByteCount := w.getReceivedByteCount()
 	go func() {
-		for {
+		for byteCount := initialByteCount; ; {
 			select {
 			case <-finished:
-				w.releaseSlot(startedAt, repliedAt)
+				w.releaseSlotWithin(startedAt, repliedAt, getGrowthLimit(w.getReceivedByteCount()-initialByteCount, time.Since(startedAt)))
 				return
 			case <-time.After(idleCheckInterval):
 			}
@@ -106,4 +106,13 @@ func (w downloadWindow) startDownload(ctx context.Context) (markReply, finish fu
 	}()
 	markReply = sync.OnceFunc(func() { repliedAt = time.Now(); close(replied) })
 	return markReply, func() { markReply(); close(finished) }
+}
+
+// getGrowthLimit returns the window size at which each download still gets idleByteCount per idleCheckInterval,
+// if the link has delivered byteCount bytes during a download of that duration. A prompt download limits nothing.
+func getGrowthLimit(byteCount uint64, duration time.Duration) float64 {
+	if duration <= minQueuedDownloadDuration {
+		return maxWindowSize
+	}
+	return float64(byteCount) / idleByteCount * float64(idleCheckInterval) / float64(duration)
 }

@@ -1,14 +1,11 @@
 package client
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"custody/test/testassert"
 )
 
 // downloadPages returns the longest time for one of 200 pages of 256 KiB, which share a link of bytesPerSecond.
@@ -77,8 +74,8 @@ func TestOutageDoesNotMultiplyTheDownloads(t *testing.T) {
 	})
 }
 
-// The window grows with each prompt first reply, although the bodies that follow fill the link.
-func TestKnownIssueDownloadsCrowdAVerySlowLink(t *testing.T) {
+// Each first reply is prompt, although the bodies that follow fill the link.
+func TestWindowDoesNotGrowOnAVerySlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const documentSize, packetSize, bytesPerSecond = 100_000, 1000, 256_000 / 8
 		var receivedByteCount atomic.Uint64
@@ -100,10 +97,8 @@ func TestKnownIssueDownloadsCrowdAVerySlowLink(t *testing.T) {
 			})
 		}
 		downloads.Wait()
-		var violation error
 		if count := lateCount.Load(); count > 0 {
-			violation = fmt.Errorf("%d downloads of 3 s each took over %s, expected none", count, DefaultTimeout/3)
+			t.Errorf("%d downloads of 3 s each took over %s, expected none", count, DefaultTimeout/3)
 		}
-		testassert.ExpectKnownIssue(t, violation)
 	})
 }

@@ -72,6 +72,11 @@ func (w *transferWindow) releaseIdleSlot() {
 
 // releaseSlot records a transfer that ran from start to end.
 func (w *transferWindow) releaseSlot(start, end time.Time) {
+	w.releaseSlotWithin(start, end, maxWindowSize)
+}
+
+// releaseSlotWithin is releaseSlot for a window that must gain no slot beyond growthLimit.
+func (w *transferWindow) releaseSlotWithin(start, end time.Time, growthLimit float64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	duration, wasFull := end.Sub(start), w.runningCount >= int(w.size)
@@ -81,7 +86,7 @@ func (w *transferWindow) releaseSlot(start, end time.Time) {
 	switch isQueued := duration > max(w.minQueuedDuration, queuedDurationRatio*w.fastest); {
 	case isQueued && start.After(w.shrunkAt):
 		w.size, w.shrunkAt = max(w.size*3/4, w.minSize), end
-	case isQueued || !wasFull:
+	case isQueued || !wasFull || int(w.size) >= int(growthLimit):
 	case w.shrunkAt.IsZero():
 		w.size = min(w.size+1, maxWindowSize)
 	default:

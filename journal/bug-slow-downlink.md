@@ -7,5 +7,8 @@
 - **Cost:** A client starts with two downloads, and doubles that in each round.
 - **Test:** `TestDownloadsDoNotQueueOnASlowLink`, `TestStalledDownloadsDoNotBlockOthers`.
 - **Found in the first fix** by an independent tester: Each idle second doubled the window, so an outage of 4 s flooded the link. An idle slot no longer grows it, and a download counts again from its first reply. `TestOutageDoesNotMultiplyTheDownloads`.
-- **Open:** Another tester saw `verify` fail up to 5 of 16 documents of 100 kB at 256 kbit/s, and none at 512. In one run beside 100 stalled downloads it failed up to 8, probably through the holder's short timeout for its last slots.
-  The inferred cause is that only the first reply sizes the window. `TestKnownIssueDownloadsCrowdAVerySlowLink` shows that on a model of the link. No fix has been tried.
+- **At 256 kbit/s:** Another tester saw `verify` fail up to 5 of 16 documents of 100 kB at 256 kbit/s, and none at 512. In one run beside 100 stalled downloads it failed up to 8, probably through the holder's short timeout for its last slots.
+  The window grew until a download took three times as long as the fastest, which was 4 s. Handshakes then timed out on the full queue.
+  It now grows only while each download gets 16 KiB/s (`TestWindowDoesNotGrowOnAVerySlowLink`). No window suits every link, so `verify` and `export` also repeat refused reads at their end, one at a time (`TestVerifyRepeatsTheReadsThatFailedBesideOthers`).
+  They first check all those holders at once, so absent ones cost one more timeout in all, and they stop after three refusals in a row. A `BulkReader` of the Go package leaves the repetition to its caller.
+- **Result:** Of six clients at 256 kbit/s, all failed 3 to 8 documents before, and none fails now, nor in exports of 15 kB and 300 kB documents. At 128 kbit/s five passed, and the script's limit of 180 s ended the sixth.

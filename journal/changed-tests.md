@@ -100,3 +100,5 @@ The author of the changes wrote this section.
 | Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |
 | `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | Their cases of a plain restart are ordinary tests. They now run the cases that remain. | Those cases are fixed. |
 | `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bug-s3fs-listing-stalls.md) |
+| `TestKnownIssueDownloadsCrowdAVerySlowLink` | It is `TestWindowDoesNotGrowOnAVerySlowLink`, with the same case and limit. | It is fixed. |
+| `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved` | 8,192 other stores abort before the retry. Its former case is in `TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied`. | That case is fixed. |

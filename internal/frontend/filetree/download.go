@@ -126,24 +126,6 @@ func readVersion(
 	}
 }
 
-// readListedDocument is readVersion with the first attempt queued in bulk. The info that done receives always has its Name.
-func readListedDocument(
-	ctx context.Context, archive *client.Client, bulk *client.BulkReader, record client.Record,
-	consume func(*client.Reader) error, done func(client.Info, error),
-) {
-	name := record.Name
-	bulk.Get(record, func(reader *client.Reader, err error) {
-		var info client.Info
-		if err == nil {
-			if info, err = reader.Info, consume(reader); client.GetCode(err) == client.CodeSuperseded {
-				info, err = readVersion(ctx, archive, name, client.GetOptions{}, consume)
-			}
-		}
-		info.Name = name
-		done(info, err)
-	})
-}
-
 type progressWriter struct {
 	destination     io.Writer
 	byteCount, size int64

@@ -39,7 +39,7 @@ type exporter struct {
 	ExportOptions
 	id          exportID
 	archive     *client.Client
-	reader      *client.BulkReader
+	reader      *bulkDownloader
 	checker     *client.CopyChecker
 	root        *os.Root // Confines every operation to the output directory, also through symbolic links.
 	tracker     *Tracker
@@ -81,7 +81,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 		defer system.Close()
 		job.syncs = startSharedSync(system)
 	}
-	job.reader = archive.NewBulkReader(ctx)
+	job.reader = newBulkDownloader(ctx, archive)
 	documents := make(chan client.Record, exportWorkerCount)
 	var workers sync.WaitGroup
 	for range exportWorkerCount {
@@ -89,7 +89,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	}
 	err = job.listDocuments(ctx, documents)
 	workers.Wait()
-	job.reader.Close()
+	job.reader.finishReads(ctx)
 	job.syncs.drainQueue()
 	return cmp.Or(ctx.Err(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err)
 }
@@ -277,7 +277,7 @@ func (j *exporter) ignoresLetterCase() bool {
 // queueDownload makes the contents of a file durable before they get their name. finishDirectories makes the name durable.
 func (j *exporter) queueDownload(ctx context.Context, record client.Record, path string) {
 	temporaryPath, isDurable := j.id.drawTemporaryPath(path), false
-	readListedDocument(ctx, j.archive, j.reader, record, func(reader *client.Reader) (err error) {
+	j.reader.queueRead(ctx, record, func(reader *client.Reader) (err error) {
 		isDurable, err = j.writeFile(temporaryPath, reader)
 		return err
 	}, func(info client.Info, err error) {

@@ -54,8 +54,8 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 }
 
 func (j *verifier) readDocuments(ctx context.Context) error {
-	bulk := j.archive.NewBulkReader(ctx)
-	defer bulk.Close()
+	bulk := newBulkDownloader(ctx, j.archive)
+	defer bulk.finishReads(ctx)
 	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix, ContinueOnError: true, RecordsOnly: true}) {
 		if err != nil {
 			return err
@@ -64,7 +64,7 @@ func (j *verifier) readDocuments(ctx context.Context) error {
 		if j.Directory != "" {
 			j.listed[record.ObjectID] = true
 		}
-		readListedDocument(ctx, j.archive, bulk, record, func(reader *client.Reader) error {
+		bulk.queueRead(ctx, record, func(reader *client.Reader) error {
 			_, err := reader.WriteTo(io.Discard)
 			return err
 		}, func(info client.Info, err error) {

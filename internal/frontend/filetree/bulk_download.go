@@ -1,0 +1,100 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"custody/client"
+)
+
+const (
+	// maxDeferredReadCount bounds the refused reads that wait for their repetition.
+	maxDeferredReadCount = 16384
+	// maxRefusedRepetitionCount consecutive refusals end the repetitions, because each can take a timeout.
+	maxRefusedRepetitionCount = 3
+)
+
+// bulkDownloader reads documents concurrently. On a slow link they can make each other time out,
+// so it finally repeats the refused reads one at a time.
+type bulkDownloader struct {
+	archive   *client.Client
+	reader    *client.BulkReader
+	readCount atomic.Int64
+
+	mutex    sync.Mutex
+	deferred []*documentRead
+}
+
+type documentRead struct {
+	record  client.Record
+	consume func(*client.Reader) error
+	done    func(client.Info, error)
+	info    client.Info
+	err     error
+}
+
+func (r *documentRead) reportResult() {
+	r.info.Name = r.record.Name
+	r.done(r.info, r.err)
+}
+
+func newBulkDownloader(ctx context.Context, archive *client.Client) *bulkDownloader {
+	return &bulkDownloader{archive: archive, reader: archive.NewBulkReader(ctx)}
+}
+
+// queueRead is readVersion with the first attempt queued in bulk. The info that done receives always has its Name.
+func (d *bulkDownloader) queueRead(ctx context.Context, record client.Record, consume func(*client.Reader) error, done func(client.Info, error)) {
+	d.readCount.Add(1)
+	read := &documentRead{record: record, consume: consume, done: done}
+	d.reader.Get(record, func(reader *client.Reader, err error) {
+		if read.err = err; err == nil {
+			if read.info, read.err = reader.Info, consume(reader); client.GetCode(read.err) == client.CodeSuperseded {
+				read.info, read.err = readVersion(ctx, d.archive, record.Name, client.GetOptions{}, consume)
+			}
+		}
+		if !mayBeTimeout(read.err) || !d.deferRead(read) {
+			read.reportResult()
+		}
+	})
+}
+
+func mayBeTimeout(err error) bool {
+	code := client.GetCode(err)
+	return errors.Is(err, client.ErrRefused) && !client.IsLoss(code) && code != client.CodeUnrecovered && code != client.CodeSuperseded
+}
+
+func (d *bulkDownloader) deferRead(read *documentRead) (isDeferred bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isDeferred = len(d.deferred) < maxDeferredReadCount; isDeferred {
+		d.deferred = append(d.deferred, read)
+	}
+	return isDeferred
+}
+
+// finishReads returns when every done has returned. It repeats only the reads whose holders answer a check.
+// Those checks run concurrently, so that absent holders cost one timeout together.
+func (d *bulkDownloader) finishReads(ctx context.Context) {
+	d.reader.Close()
+	var records []*client.Record
+	for _, read := range d.deferred {
+		records = append(records, &read.record)
+	}
+	mayRepeat := len(records) > 0 && d.readCount.Load() > 1 && d.archive.CheckLink(d.deferred[0].err) == nil
+	if mayRepeat {
+		d.archive.NewCopyChecker(ctx).CheckRecords(records)
+	}
+	refusalCount := 0
+	for _, read := range d.deferred {
+		if mayRepeat && read.record.Damage == client.CodeOK && refusalCount < maxRefusedRepetitionCount {
+			if read.info, read.err = readVersion(ctx, d.archive, read.record.Name, client.GetOptions{}, read.consume); mayBeTimeout(read.err) {
+				refusalCount++
+			} else {
+				refusalCount = 0
+			}
+		}
+		read.reportResult()
+	}
+}
