@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"maps"
 	"sync"
 	"time"
 
@@ -75,6 +76,8 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 			return newLocalError(err)
 		}
 	}
+	// renewTime encodes the maps again, possibly after the caller has reused them.
+	attributes.Metadata, attributes.Checksums = maps.Clone(attributes.Metadata), maps.Clone(attributes.Checksums)
 	object.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
 	attributes.ModifiedAt = attributes.ModifiedAt.Truncate(time.Millisecond).UTC()
 	var err error

@@ -1,0 +1,30 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/test/testassert"
+)
+
+func TestBulkWriterRetainsNoMapOfItsCaller(t *testing.T) {
+	t.Parallel()
+	cluster, names := startSmallCluster(t, false), []string{"letters/0", "letters/1"}
+	writer, options := cluster.Client.NewBulkWriter(t.Context()), client.PutOptions{Metadata: map[string]string{}, Checksums: map[string]string{}}
+	expectOwnMaps := func(info client.Info, err error) {
+		if err != nil || info.Metadata["source"] != info.Name || info.Checksums["sha256"] != info.Name {
+			t.Errorf("%s has Metadata %v, Checksums %v and the error %v, expected its name in both", info.Name, info.Metadata, info.Checksums, err)
+		}
+	}
+	for _, name := range names {
+		options.Metadata["source"], options.Checksums["sha256"] = name, name
+		writer.Put(name, strings.NewReader(name), options, expectOwnMaps)
+	}
+	time.Sleep(2 * time.Second) // The header of a delayed write is sealed again.
+	writer.Flush()
+	for _, name := range names {
+		expectOwnMaps(testassert.RequireValue(cluster.Client.StatRecord(t.Context(), name)).Info, nil)
+	}
+}
