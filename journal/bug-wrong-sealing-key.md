@@ -8,6 +8,8 @@
   now only an administrator whose own key is confirmed adds one.
 - **Open:** A wrong key that has stored a document, under an earlier release or in an empty archive, opens a name too. An earlier archive has no record of which key is its own, so the two cases are symmetric.
   Following the majority of the names was rejected: a depositor could then lock out every intact profile.
+  Refusing a key beside any name that it cannot open was built. The wrong answer ended, but the intact earlier profiles exited with 2 as well, including the administrator's, without which none can be renewed.
+  Each check also had to list every group, which failed `TestProfileCheckAsksFewGroupsWhileRepliesAreLate`.
 - **Regression:** The search at first asked all groups after 250 ms. An independent tester showed that their replies made a `get` fail at 256 kbit/s. It now starts with two requests, and the cache keeps its result
   (`TestProfileCheckAsksFewGroupsWhileRepliesAreLate`). That tester also showed that `status` and `audit` skipped the check of the group count.
   A further tester filled that window with groups that had no majority. It now keeps doubling while nothing answers (`TestSearchPassesItemsThatNeverAnswer`).

@@ -54,7 +54,7 @@ func (d *bulkDownloader) queueRead(ctx context.Context, record client.Record, co
 				read.info, read.err = readVersion(ctx, d.archive, record.Name, client.GetOptions{}, consume)
 			}
 		}
-		if !mayBeTimeout(read.err) || !d.deferRead(read) {
+		if !mayBeTimeout(read.err) || d.archive.CheckLink(read.err) != nil || !d.deferRead(read) {
 			read.reportResult()
 		}
 	})
