@@ -236,8 +236,8 @@ func TestInvitationOfADepartedPeerLeavesAgainAfterAnOfflineStart(t *testing.T) {
 	waitForRepeatedDeparture(t, cluster, second)
 }
 
-// restorePeerThatLeftUnderPreviousRelease returns a stopped peer, whose CommandPrefix selects that release.
-func restorePeerThatLeftUnderPreviousRelease(t *testing.T) (*testcluster.Cluster, *testcluster.Peer) {
+func TestKnownIssuePeerThatLeftUnderThePreviousReleaseRejoins(t *testing.T) {
+	t.Parallel()
 	binaryPath := buildPreviousRelease(t)
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1})
 	peer := listNonWitnesses(cluster)[0]
@@ -255,20 +255,7 @@ func restorePeerThatLeftUnderPreviousRelease(t *testing.T) (*testcluster.Cluster
 		return nil
 	})
 	cluster.RestoreDataDirectory(peer, backupPath)
-	return cluster, peer
-}
-
-func TestPeerThatLeftUnderThePreviousReleaseLeavesAgain(t *testing.T) {
-	t.Parallel()
-	cluster, peer := restorePeerThatLeftUnderPreviousRelease(t)
 	peer.CommandPrefix = nil
-	cluster.StartPeer(peer)
-	waitForRepeatedDeparture(t, cluster, peer)
-}
-
-func TestKnownIssueDepartedPeerRejoinsUnderThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	cluster, peer := restorePeerThatLeftUnderPreviousRelease(t)
 	waitForListedPeer(cluster, peer, "the peer has left", func(row admin.Peer) bool { return row.State == admin.StateLeft })
 	cluster.StartPeer(peer)
 	var violation error

@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/core/directory"
@@ -19,11 +18,6 @@ const (
 	departureRevisionRange = 1 << 39 // The record of an expired peer has 42 bits for its revision.
 	// maxRepeatedDepartureStep bounds what repeated departures add to the departure revision, at about 4 each.
 	maxRepeatedDepartureStep = 1 << 10
-
-	// unkeyedDepartureRevision is the revision that other peers give a departure of an earlier release.
-	unkeyedDepartureRevision = minDepartureRevision - 1<<32
-	// Any peer can forge that record, so a process refutes it once it has run for unkeyedDeparturePeriod and has a gossip neighbor.
-	unkeyedDeparturePeriod = 10 * time.Minute
 )
 
 func computeDepartureRevision(credentials identity.Credentials) (uint64, error) {
@@ -40,39 +34,6 @@ func isAuthenticDeparture(record protocol.PeerRecord, departureRevision uint64) 
 	return record.State != protocol.PeerActive && record.Revision >= departureRevision && record.Revision-departureRevision < maxRepeatedDepartureStep
 }
 
-// raiseDepartureRevisions gives unkeyedDepartureRevision to each present and future departure in table that a start could replace.
-// deferCall must run its argument after the observers of the table have returned.
-func raiseDepartureRevisions(table *directory.Table, deferCall func(func())) {
-	isReplaceable := func(record protocol.PeerRecord) bool {
-		return record.State == protocol.PeerLeft && record.Revision < unkeyedDepartureRevision
-	}
-	raiseRevision := func(record protocol.PeerRecord) {
-		record.Revision = unkeyedDepartureRevision
-		deferCall(func() { table.MergePeer(record) })
-	}
-	for record := range table.IterateAllRecords {
-		if isReplaceable(record) {
-			raiseRevision(record)
-		}
-	}
-	table.Observe(func(change directory.Change) {
-		if change.Kind != directory.ChangePeer || !table.IsRetired(change.Peer) {
-			return
-		}
-		if record, _ := table.GetPeer(change.Peer); isReplaceable(record) {
-			raiseRevision(record)
-		}
-	})
-}
-
-// isOwnDeparture reports whether record shows that a process with this peer's ID has left.
-func (p *Peer) isOwnDeparture(record protocol.PeerRecord) bool {
-	uptime := time.Duration(p.host.Reactor.Clock.GetWallTime()-p.startedAt) * time.Millisecond
-	isEstablished := p.node != nil && p.node.Gossip.HasNeighbor() && uptime > unkeyedDeparturePeriod
-	return isAuthenticDeparture(record, p.departureRevision) ||
-		!isEstablished && record.State >= protocol.PeerLeaving && isAuthenticDeparture(record, unkeyedDepartureRevision)
-}
-
 // detectEarlierDeparture makes the peer leave again if another process with its ID has left. Stopping instead would strand
 // the copies that it may have received meanwhile. It must observe the table before the gossip, which overwrites that record.
 func (p *Peer) detectEarlierDeparture(change directory.Change) {
@@ -80,7 +41,7 @@ func (p *Peer) detectEarlierDeparture(change directory.Change) {
 		return
 	}
 	record, _ := p.table.GetPeer(p.GetID())
-	if !p.isOwnDeparture(record) || p.node != nil && p.node.Gossip.GetSelf().State == protocol.PeerLeft {
+	if !isAuthenticDeparture(record, p.departureRevision) || p.node != nil && p.node.Gossip.GetSelf().State == protocol.PeerLeft {
 		return
 	}
 	p.logger.Error("this peer has already left the archive, and leaves again: ask the administrator for a new invitation")

@@ -27,22 +27,3 @@ func TestDepartureRevisionSurvivesExpiryAndNeedsTheKey(t *testing.T) {
 		t.Errorf("the record %+v is authentic under another key", record)
 	}
 }
-
-func TestStartReplacesNoDepartureOfAnEarlierRelease(t *testing.T) {
-	const savedID, expiredID, gossipedID, activeID = 1, 2, 3, 4
-	table, revision := directory.NewTable(directory.Archive{GroupCount: 1}), uint64(protocol.NewTimestamp(time.Now()))
-	table.MergePeer(protocol.PeerRecord{ID: savedID, Address: "host:1", Revision: revision, State: protocol.PeerLeft})
-	table.MergePeer(protocol.PeerRecord{ID: expiredID, Revision: revision, State: protocol.PeerLeft, AbsentSince: 1})
-	table.MergePeer(protocol.PeerRecord{ID: activeID, Address: "host:4", Revision: revision, State: protocol.PeerLeaving})
-	var deferredCalls []func()
-	raiseDepartureRevisions(table, func(call func()) { deferredCalls = append(deferredCalls, call) })
-	table.MergePeer(protocol.PeerRecord{ID: gossipedID, Address: "host:3", Revision: revision, State: protocol.PeerLeft})
-	for _, call := range deferredCalls {
-		call()
-	}
-	for id := protocol.PeerID(savedID); id <= activeID; id++ {
-		if table.MergePeer(protocol.PeerRecord{ID: id, Address: "host:5", Revision: revision + 1000}); table.IsRetired(id) != (id != activeID) {
-			t.Errorf("after a start of peer %s, IsRetired is %t", id, table.IsRetired(id))
-		}
-	}
-}

@@ -163,7 +163,6 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 			return
 		}
 		p.tableSaver.getDueRetention() // Records an empty disk before the first request can make IsEmpty false.
-		raiseDepartureRevisions(p.table, p.host.Reactor.Defer)
 		p.registerHandlers()
 		p.applyUplinkEstimate()
 		p.maintainCertificate()
