@@ -1,11 +1,14 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"custody/internal/core/directory"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 	"custody/test/testassert"
@@ -56,5 +59,39 @@ func TestAlertWaitsForAnExpiredHolder(t *testing.T) {
 	}](command.WaitForOutput().ExpectExitCode(4)).Evacuation
 	if !slices.Equal(evacuation.RemainingPeers, []protocol.PeerID{holder.ID}) || evacuation.CopyCount != 1 || evacuation.ExpiredPeerCount != 1 {
 		t.Errorf("evacuation = %+v, expected the holder %s with 1 copy, and 1 other expired peer", evacuation, holder.ID)
+	}
+}
+
+func TestDomainAlertNamesAnExpiredHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder, witnesses := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
+	other := slices.DeleteFunc(listNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == holder })[0]
+	domain, otherDomain := getPeerDomain(t, cluster, holder), getPeerDomain(t, cluster, other)
+	holder.Kill()
+	waitForListedPeer(cluster, holder, "the holder is absent", func(row admin.Peer) bool { return row.State == admin.StateAbsent })
+	cluster.WaitUntil("the group reports the holder's domain", func(ctx context.Context) error {
+		_, status, err := cluster.Admin.GetGroupStatus(ctx, 0, protocol.GetGroupStatus{IncludeHolders: true})
+		if err == nil && status.Holders[0].Domain != domain {
+			return errors.New("it has another")
+		}
+		return err
+	})
+	// Only the witnesses keep the record of a holder.
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.ExpirePeer(holder.ID) })
+	scope := admin.AlertScope{Domain: domain}
+	for _, scope.Peers = range [][]protocol.PeerID{nil, {other.ID}} {
+		result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), scope))
+		if !slices.Equal(result.UnreachablePeers, []protocol.PeerID{holder.ID}) || len(result.Peers) != 1+len(scope.Peers) {
+			t.Fatalf("the result is %+v, expected the unreachable holder %s", result, holder.ID)
+		}
+		waitForListedPeer(cluster, holder, "the holder is alerted", func(row admin.Peer) bool { return row.IsAlerted && row.StrandedCount == 1 })
+		testassert.RequireValue(cluster.Admin.ClearAlert(t.Context(), scope))
+		waitForListedPeer(cluster, holder, "its alert has ended", func(row admin.Peer) bool { return !row.IsAlerted })
+	}
+	killEachPeer(witnesses)
+	if result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: otherDomain})); !result.MayLackExpiredHolders {
+		t.Errorf("the result is %+v, expected it to be incomplete without the group", result)
 	}
 }

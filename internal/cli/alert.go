@@ -73,8 +73,15 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 		return waitForAlertedPeers(ctx, app, archive, scope, report)
 	}
 	// A peer that lacks the clearing only stays empty for longer.
-	if err := app.printResult(report, summary, formatPeerCount(report.PeerCount)); err != nil || options.isClearing || len(result.UnreachablePeers) == 0 {
+	if err := app.printResult(report, summary, formatPeerCount(report.PeerCount)); err != nil || options.isClearing {
 		return err
+	}
+	if result.MayLackExpiredHolders {
+		return newExitError(exitRefused, errorIncomplete, "the alert is in force, but a group that is recovering or has no majority "+
+			"may have documents on long-absent peers of the domain: repeat the command when 'custody groups' shows none")
+	}
+	if len(result.UnreachablePeers) == 0 {
+		return nil
 	}
 	return newExitError(exitRefused, errorIncomplete, "the alert is in force, but %s did not confirm it, and may not be evacuating", formatPeerCount(len(result.UnreachablePeers)))
 }

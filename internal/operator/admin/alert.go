@@ -20,19 +20,35 @@ type AlertResult struct {
 	Peers []protocol.PeerID `json:"peers"` // Those in scope that are not retired.
 	// UnreachablePeers did not confirm that the order is on their disk. They get it by gossip once they reach any other peer.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
+	// MayLackExpiredHolders means that some peers have expired, and that a group could not tell which of them hold objects in the domain.
+	MayLackExpiredHolders bool `json:"-"`
 }
 
 // RaiseAlert puts peers in danger. It publishes the order, and also sends it to each of them directly.
 // The order names the present peers of the domain by ID too, because a default domain changes with the peer's address.
-func (a *Admin) RaiseAlert(ctx context.Context, scope AlertScope) (AlertResult, error) {
-	peers := a.listPeersInScope(scope).active
-	if len(peers) == 0 && scope.Domain != "" {
-		if err := a.checkHolderDomain(ctx, scope.Domain); err != nil {
-			return AlertResult{}, err
+// Only the groups know the domain of an expired holder. A second order names those, so that a silent group delays no other peer.
+func (a *Admin) RaiseAlert(ctx context.Context, scope AlertScope) (result AlertResult, err error) {
+	peers := a.listPeersInScope(scope)
+	deliverOrder := func(ids []protocol.PeerID) (AlertResult, error) {
+		domainPeers := subtractIDs(ids, scope.Peers)
+		return a.deliverAlertOrder(ctx, protocol.Order{Kind: protocol.OrderAlert, Peers: slices.Concat(scope.Peers, domainPeers), Domain: scope.Domain, DomainPeers: domainPeers})
+	}
+	if len(peers.active) > 0 || scope.Domain == "" {
+		if result, err = deliverOrder(peers.active); err != nil || len(peers.expired) == 0 {
+			return result, err
 		}
 	}
-	domainPeers := subtractIDs(peers, scope.Peers)
-	return a.deliverAlertOrder(ctx, protocol.Order{Kind: protocol.OrderAlert, Peers: slices.Concat(scope.Peers, domainPeers), Domain: scope.Domain, DomainPeers: domainPeers})
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true})
+	if err != nil {
+		return result, err
+	}
+	if holders := subtractIDs(sweep.listDomainHolders(scope.Domain), peers.active); len(holders) > 0 {
+		result, err = deliverOrder(append(slices.DeleteFunc(holders, a.isRetiredPeer), peers.active...))
+	} else if len(peers.active) == 0 {
+		err = protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", scope.Domain)
+	}
+	result.MayLackExpiredHolders = len(peers.expired) > 0 && sweep.totals.GroupsWithoutMajority+sweep.totals.RecoveringGroupCount > 0
+	return result, err
 }
 
 // ClearAlert cancels the alerts on peers that it can see. It does not clear a danger that a volunteer reported.
@@ -127,16 +143,12 @@ func (s *groupSweep) selectExpiredHolders(expired []protocol.PeerID, domain stri
 	return ids
 }
 
-// checkHolderDomain returns an error unless a group records an absent holder in domain.
-func (a *Admin) checkHolderDomain(ctx context.Context, domain string) error {
-	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true})
-	if err != nil {
-		return err
-	}
-	for _, load := range sweep.loads {
-		if isSameDomain(load.domain, domain) {
-			return nil
+// listDomainHolders returns the sorted IDs of the absent holders that a group knows to be in domain.
+func (s *groupSweep) listDomainHolders(domain string) (ids []protocol.PeerID) {
+	for id, load := range s.loads {
+		if domain != "" && isSameDomain(load.domain, domain) {
+			ids = append(ids, id)
 		}
 	}
-	return protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", domain)
+	return sortIDs(ids)
 }

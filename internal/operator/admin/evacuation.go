@@ -92,14 +92,15 @@ func (a *Admin) WaitUntilEmpty(ctx context.Context, scope AlertScope, observe fu
 
 // trackAlerts adds the peers that have joined the domain, and fails if a peer may have accepted objects since it entered the scope.
 func (p *evacuationPoller) trackAlerts() error {
-	ids := p.admin.listPeersInScope(AlertScope{Peers: slices.Concat(p.scope.Peers, slices.Collect(maps.Keys(p.clearCounts))), Domain: p.scope.Domain}).active
+	named := slices.Concat(p.scope.Peers, slices.Collect(maps.Keys(p.clearCounts)), p.sweep.listDomainHolders(p.scope.Domain))
+	ids := p.admin.listPeersInScope(AlertScope{Peers: named, Domain: p.scope.Domain}).active
 	return readTable(p.admin, func(table *directory.Table) error {
 		for _, id := range ids {
 			if _, isTracked := p.clearCounts[id]; !isTracked {
 				p.clearCounts[id] = table.CountAlertClears(id)
 			}
 			if !table.IsAlerted(id) {
-				return fmt.Errorf("the alert on peer %s was cleared, so its disk is not safe: repeat the command", id)
+				return fmt.Errorf("the alert on peer %s was cleared or never raised, so its disk is not safe: repeat the command", id)
 			}
 			if count := table.CountAlertClears(id); count != p.clearCounts[id] {
 				p.clearCounts[id], p.isEmpty[id] = count, false

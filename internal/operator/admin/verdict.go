@@ -141,7 +141,7 @@ func findUnavailableGroups(s *Survey) health.Finding {
 	return reportCount(count, "group", health.LevelFailed, "groups_without_majority",
 		"no majority answers in %s, whose documents are refused; document counts are partial",
 		"check this machine's connection, and have the unreachable witnesses switched on ('custody recover-group --all --dry-run' lists them). "+
-			"Only if they will never return, revoke them and run 'custody recover-group --all'")
+			"Only if they will never return, revoke them and run 'custody recover-group --all'. Run it too if most witnesses were restored or emptied")
 }
 
 func findBlockedEvacuations(s *Survey) health.Finding {
