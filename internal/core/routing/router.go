@@ -386,7 +386,12 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 		if !slices.Contains(c.denied, target) {
 			c.denied = append(c.denied, target)
 		}
-		if len(c.denied) <= c.router.table.GetRoute(c.request.Group).CountVoters()/2 {
+		voterCount := c.router.table.GetRoute(c.request.Group).CountVoters()
+		if voterCount == 0 && c.router.viewer != nil {
+			c.denied = nil // The target was a proxy.
+			c.failIfContactsDeny()
+		}
+		if len(c.denied) <= voterCount/2 {
 			err = protocol.NewError(protocol.CodeUnreachable, "%v", err)
 		}
 	}
@@ -405,6 +410,15 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 	default:
 		c.finishCall(nil, err)
 	}
+}
+
+// failIfContactsDeny ends a client's call if no contact sends it a view, and one denies it.
+func (c *groupCall) failIfContactsDeny() {
+	c.router.viewer.awaitFreshView(c.deadline-c.request.Timeout, func(err error) {
+		if c.callback != nil && protocol.GetCode(err) == protocol.CodeDenied {
+			c.finishCall(nil, err)
+		}
+	})
 }
 
 // recordResponse updates the hints, and returns the error that the response carries.
