@@ -90,6 +90,25 @@ func TestDomainAlertNamesAnExpiredHolder(t *testing.T) {
 		testassert.RequireValue(cluster.Admin.ClearAlert(t.Context(), scope))
 		waitForListedPeer(cluster, holder, "its alert has ended", func(row admin.Peer) bool { return !row.IsAlerted })
 	}
+	testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: domain}))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	roundCount := 0
+	progress, err := cluster.Admin.WaitUntilEmpty(ctx, admin.AlertScope{Domain: domain}, func(admin.Evacuation) {
+		if roundCount++; roundCount > 1 {
+			cancel()
+			return
+		}
+		cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+			record, _ := table.GetPeer(holder.ID)
+			table.MergePeer(protocol.PeerRecord{ID: holder.ID, Revision: record.Revision + 2, Address: holder.Host.Listen.String(), Domain: "moved", AbsentSince: record.AbsentSince})
+		})
+	})
+	if err == nil || !slices.Equal(progress.RemainingPeers, []protocol.PeerID{holder.ID}) {
+		t.Errorf("the evacuation is %+v with error %v, expected the holder although its domain has changed", progress, err)
+	}
+
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.ExpirePeer(holder.ID) })
 	killEachPeer(witnesses)
 	if result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: otherDomain})); !result.MayLackExpiredHolders {
 		t.Errorf("the result is %+v, expected it to be incomplete without the group", result)

@@ -70,6 +70,7 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 	}
 	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
 	if options.isWaiting {
+		scope.Peers = append(scope.Peers, result.Peers...) // An alerted peer stays in scope if it changes its domain.
 		return waitForAlertedPeers(ctx, app, archive, scope, report)
 	}
 	// A peer that lacks the clearing only stays empty for longer.
