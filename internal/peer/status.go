@@ -43,6 +43,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			ReplicaCount: replicas.ReplicaCount, LeaderCount: replicas.LeaderCount,
 			ElectionCount: replicas.ElectionCount, ReplacementCount: replicas.ReplacementCount, RetiredCount: replicas.RetiredCount,
 			WaitingCount: replicas.WaitingCount, AwaitedPeers: replicas.AwaitedPeers, UntrustedCount: replicas.UntrustedCount,
+			DisqualifiedCount: replicas.DisqualifiedCount,
 		},
 		Holder: protocol.HolderCounters{
 			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),

@@ -15861,8 +15861,8 @@ func (z *Watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WitnessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt(o, z.ReplicaCount)
 	o = msgp.AppendInt(o, z.LeaderCount)
 	o = msgp.AppendUint64(o, z.ElectionCount)
@@ -15874,6 +15874,7 @@ func (z *WitnessCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.AwaitedPeers[za0001]))
 	}
 	o = msgp.AppendInt(o, z.UntrustedCount)
+	o = msgp.AppendInt(o, z.DisqualifiedCount)
 	return
 }
 
@@ -15967,6 +15968,14 @@ func (z *WitnessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DisqualifiedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DisqualifiedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15981,7 +15990,7 @@ func (z *WitnessCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WitnessCounters) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -86,6 +86,8 @@ type WitnessCounters struct {
 	AwaitedPeers []PeerID
 	// UntrustedCount also includes the replicas whose restart check is still running.
 	UntrustedCount int
+	// DisqualifiedCount replicas may have lost writes, and never vote again.
+	DisqualifiedCount int
 }
 
 // ProcessCounters describes a peer's use of its machine. A value that the platform does not report is zero.

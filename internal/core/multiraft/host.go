@@ -70,6 +70,8 @@ type Status struct {
 	AwaitedPeers []protocol.PeerID
 	// UntrustedCount also includes the replicas whose restart check is still running.
 	UntrustedCount int
+	// DisqualifiedCount replicas may have lost writes, and never vote again.
+	DisqualifiedCount int
 }
 
 // NewHost restores the replicas in config.Records and starts their restart checks.
@@ -120,7 +122,9 @@ func (h *Host) GetStatus() Status {
 		if replica.leadership != nil {
 			status.LeaderCount++
 		}
-		if !replica.isTrusted && !replica.isDisqualified {
+		if replica.isDisqualified {
+			status.DisqualifiedCount++
+		} else if !replica.isTrusted {
 			status.UntrustedCount++
 		}
 		if awaited := replica.listAwaitedPeers(); len(awaited) > 0 {

@@ -162,7 +162,7 @@ func TestRaftPanicDisqualifiesOnlyItsReplica(t *testing.T) {
 	const unknownChangeType = 77
 	f.deliverRaftMessage(leaderID, newAppend(leaderTerm, raftpb.EntryConfChange, encodeChange(unknownChangeType, initialRoute.Members...)))
 	f.restartHost()
-	if !f.GetReplica(0).isDisqualified {
+	if !f.GetReplica(0).isDisqualified || f.GetStatus().DisqualifiedCount != 1 {
 		t.Error("the replica is not disqualified")
 	}
 }

@@ -86,6 +86,11 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 				"since a reboot, %d replicas do not vote until the peers %v confirm that this disk is current", witness.WaitingCount, witness.AwaitedPeers).
 				withNextStep("keep the peer running, and tell the administrator if that lasts"))
 		}
+		if count := report.Status.Witness.DisqualifiedCount; count > 0 {
+			diagnosis.Checks = append(diagnosis.Checks, newCheck("witness", health.LevelWarning,
+				"%d replicas no longer vote, because this disk was restored or has lost writes", count).
+				withNextStep("keep the peer running. If that lasts, ask the administrator to run 'custody recover-group --all --dry-run'"))
+		}
 		if report.HasSegmentLimit {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("packets", health.LevelWarning, "the network drops large packets, so this peer sends smaller ones").
 				withNextStep("turn on MSS clamping on the router, or lower this machine's MTU"))
