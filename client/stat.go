@@ -8,13 +8,17 @@ import (
 )
 
 // Stat returns the majority-confirmed record of a document, and asks the holder about its copy.
-// A document that cannot be read is no error: its record has a Damage.
+// A document that cannot be read is no error: its record has a Damage. It is an error if ctx ends before the holder's state is known.
 func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
 	record, err := c.StatRecord(ctx, name)
-	if err == nil {
-		c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
+	if err != nil {
+		return record, err
 	}
-	return record, err
+	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
+	if err := c.checkActive(ctx); err != nil && record.Damage == CodeHolderUnreachable {
+		return Record{}, wrapError("stat", name, err)
+	}
+	return record, nil
 }
 
 // StatRecord is Stat without the holder. Damage is only what the witnesses have recorded, so CodeOK proves nothing.

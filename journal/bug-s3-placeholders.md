@@ -44,3 +44,23 @@ With one group below its majority, and the gateway's `--timeout 2s`, all 33 comm
 - **`--ignore-existing`** compares nothing. Only an omitted key would be repaired, and then `sync` from the archive would delete its original.
 
 `TestKnownIssueUnreachableDocumentHasItsTrueSize` and `TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt` show these.
+
+## Two further builds
+
+Each command ran once on a directory of two documents, of which one had a killed holder that returned afterwards.
+
+| Command | Present | Size plus one | The listing is refused |
+|---|---|---|---|
+| `rclone move --size-only` | **Deletes the original** | Stores again | Fails, keeps both |
+| `aws s3 sync` to the archive | **No change, exit code 0** | Stores again | Fails |
+| That, or `rclone copy --size-only`, of an older file of the same size | No change | **Overwrites the newer document** | Fails, keeps both |
+| `cat` in `rclone mount`, after an `ls -l` and the holder's return | Right | **EIO** | Right |
+| `bisync --conflict-resolve path2 --conflict-loser delete` of an edited file | **Deletes the edit** | **Deletes the edit** | Fails, keeps both |
+| `rclone copy` to the archive | Stores again | Stores again | **No repair** |
+| `rclone copy` or `aws s3 sync` from the archive | Gets the readable document | The same | **Gets nothing** |
+
+The false size destroys intact documents. The refusal destroys nothing, but one absent holder ends the downloads and repairs of its whole directory:
+if 1% of the holders are away, a directory with 500 holders can be listed under 1% of the time. A listing does not show the flags of its command, so it cannot be refused only for the unsafe ones.
+
+Any value that makes `rclone move` store a document again is a change to `bisync`. With its defaults it then aborts and keeps both sides, possibly under the name of a conflict. `TestKnownIssueBisyncTakesAnUnreadableDocumentForChanged` has the flags above.
+`rclone move --s3-no-head` stores the document again, like `move`.

@@ -145,3 +145,35 @@ func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
 	expectPage("marker="+expectPage("marker="+keys[0], keys[1]), keys[2])
 	expectPage("list-type=2&start-after="+keys[1], keys[2])
 }
+
+func TestGatewayListsNoUnreadableLockOfRestic(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const listingPath = "/bucket?list-type=2&delimiter=%2F&prefix=repository%2Flocks%2F"
+	lockName := "bucket/repository/locks/" + strings.Repeat("0a", 32)
+	gateway.storeObject(t, "/"+lockName, "hello")
+	gateway.repeatRequest(http.MethodGet, listingPath, "").expectResult(t, http.StatusOK, "")
+	cluster.GetHolder(lockName).Kill()
+	gateway.repeatRequest(http.MethodGet, "/bucket", "").expectResult(t, http.StatusOK, "")
+	gateway.sendRequest(http.MethodGet, listingPath, "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+	gateway.repeatRequest(http.MethodDelete, "/"+lockName, "").expectResult(t, http.StatusNoContent, "")
+	gateway.repeatRequest(http.MethodGet, listingPath, "").expectResult(t, http.StatusOK, "")
+}
+
+func TestGatewayQueuesTheRangesThatASlowHolderRefuses(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const rangeCount, rangeSize = 6, 256 << 10
+	gateway.storeObject(t, "/bucket/key", strings.Repeat("a", rangeCount*rangeSize))
+	restartWithArguments(cluster, cluster.GetHolder("bucket/key"), "--max-upload", "2Mbit/s")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", "Range: bytes=0-0").expectResult(t, http.StatusPartialContent, "")
+	responses := make(chan s3Response, rangeCount)
+	for index := range rangeCount {
+		go func() {
+			responses <- gateway.sendRequest(http.MethodGet, "/bucket/key", "", fmt.Sprintf("Range: bytes=%d-%d", index*rangeSize, (index+1)*rangeSize-1))
+		}()
+	}
+	for range rangeCount {
+		(<-responses).expectResult(t, http.StatusPartialContent, "")
+	}
+}

@@ -366,3 +366,34 @@ func TestVerifyComparesEveryByte(t *testing.T) {
 	expectVerification(t, output, 1, expected)
 	expectOutputText(t, output.Stderr, "b/added", "b/edited", "b/large")
 }
+
+func TestKnownIssueBisyncTakesAnUnreadableDocumentForChanged(t *testing.T) {
+	t.Parallel()
+	rclone, source := findTool(t, "rclone"), t.TempDir()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	arguments := []string{
+		"bisync", source, "custody:bucket", "--config", gateway.writeConfig("rclone"), "--workdir", t.TempDir(), "--force",
+		"--retries", "1", "--low-level-retries", "1", "--conflict-resolve", "path2", "--conflict-loser", "delete",
+	}
+	writeFileTree(t, source, testcluster.Documents{"key": []byte("hello")})
+	gateway.runTool(nil, rclone, append(arguments, "--resync")...)
+	writeFileTree(t, source, testcluster.Documents{"key": []byte("edited")})
+	cluster.GetHolder("bucket/key").Kill()
+	_, _ = gateway.tryTool(nil, rclone, arguments...) // Only the local file decides.
+	_, violation := os.Stat(filepath.Join(source, "key"))
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestInterruptedStatBlamesNoHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster.PutDocuments(testcluster.Documents{"b/key": []byte("hello")})
+	for index := range 1000 {
+		timeout := time.Duration(index) * 3 * time.Microsecond
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		record, err := cluster.Client.Stat(ctx, "b/key")
+		if cancel(); err == nil && record.Damage != client.CodeOK {
+			t.Fatalf("damage is %s with a timeout of %s, expected none or an error", record.Damage, timeout)
+		}
+	}
+}

@@ -24,6 +24,8 @@ const (
 	// unnoticedBreakTimeout covers a client whose consumer is paused, and which meets the break only when it reads again.
 	unnoticedBreakTimeout  = 24 * time.Hour
 	maxBrokenDownloadCount = 1024
+	// overloadRetryDelay covers a read that its holder already or still counts while it is not in the downloadTable.
+	overloadRetryDelay = time.Second
 )
 
 // download is the body of one GetObject response.
@@ -169,6 +171,15 @@ func (t *downloadTable) awaitOtherDownload(ctx context.Context, name string) boo
 		return true
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// awaitAllDownloads waits until no download of name is running, for at most timeout.
+func (t *downloadTable) awaitAllDownloads(ctx context.Context, name string, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for isRunning := true; isRunning; {
+		isRunning = t.awaitOtherDownload(ctx, name)
 	}
 }
 

@@ -65,6 +65,7 @@ type backend struct {
 	failedListings   failedListingTable
 	observedLookups  observedLookupTable
 	downloads        downloadTable
+	openingReads     downloadTable // Reads that their holder has not answered yet.
 	descriptions     descriptionTable
 	falseComparisons falseComparisonTable
 	// forgetUpload makes gofakes3 discard its own record of an upload.

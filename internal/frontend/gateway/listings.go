@@ -57,10 +57,14 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		MaxCount:       int(request.MaxKeys),
 		IsContinuation: suffix == b.markerSuffix,
 	})
-	if err == nil && len(page.Entries) == 0 {
+	switch {
+	case err != nil:
+	case len(page.Entries) == 0:
 		err = b.buckets.confirmBucket(ctx, bucket)
-	} else if err == nil && current.caller.isS3fs() { // An empty page is harmless, and precedes each rename onto a file.
+	case current.caller.isS3fs(): // An empty page is harmless, and precedes each rename onto a file.
 		err = b.checkFallbackLookup(ctx, bucket, prefix.Prefix)
+	case strings.HasSuffix("/"+prefix.Prefix, "/locks/"):
+		err = b.checkResticLocks(bucket, page.Entries)
 	}
 	if err != nil {
 		return nil, current.convertError(err)
@@ -96,6 +100,20 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		})
 	}
 	return result, nil
+}
+
+var resticLockPattern = regexp.MustCompile("(^|/)locks/[0-9a-f]{64}$")
+
+// checkResticLocks returns an error if entries has an unreadable lock of restic, which may also list through rclone.
+// restic 0.14 ignores a lock that it cannot read, and would prune the packs of a running backup. It reports a failed listing.
+func (b *backend) checkResticLocks(bucket string, entries []listing.Entry) error {
+	for _, entry := range entries {
+		if resticLockPattern.MatchString(entry.Key) && b.descriptions.hasPlaceholder(entry.ETag) {
+			return gofakes3.ErrorMessagef(errServiceUnavailable,
+				"the lock %q is unreadable: wait for its holder, or delete it with \"custody rm\" if its process has ended", joinName(bucket, entry.Key))
+		}
+	}
+	return nil
 }
 
 // gatherEntries lets the witnesses collapse directories if the delimiter is a slash.

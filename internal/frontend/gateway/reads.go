@@ -10,6 +10,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/base/concurrency"
 	"custody/internal/protocol"
 )
 
@@ -140,10 +141,21 @@ func (b *backend) openObject(
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
 	name := joinName(bucket, key)
-	reader, err := b.client.Get(ctx, name, options)
+	requestReader := func() (*client.Reader, error) {
+		b.openingReads.addDownload(name)
+		defer b.openingReads.removeDownload(name)
+		return b.client.Get(ctx, name, options)
+	}
+	reader, err := requestReader()
 	// The AWS tools request ten ranges at once, which is more than a slow holder admits.
-	for client.GetCode(err) == protocol.CodeObjectBusy && b.downloads.awaitOtherDownload(ctx, name) {
-		reader, err = b.client.Get(ctx, name, options)
+	for hasSlept := false; client.GetCode(err) == protocol.CodeOverloaded; {
+		b.openingReads.awaitAllDownloads(ctx, name, maxHoldDuration) // A slow holder takes seconds to answer a read that it has admitted.
+		isRunning := b.downloads.awaitOtherDownload(ctx, name)
+		if !isRunning && (hasSlept || concurrency.SleepFor(ctx, overloadRetryDelay) != nil) {
+			break
+		}
+		hasSlept = !isRunning
+		reader, err = requestReader()
 	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
