@@ -602,8 +602,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -618,6 +618,10 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
 	for za0002 := range z.Digests {
 		o = msgp.AppendBytes(o, (z.Digests[za0002])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CommittedIndexes)))
+	for za0004 := range z.CommittedIndexes {
+		o = msgp.AppendInt(o, z.CommittedIndexes[za0004])
 	}
 	return
 }
@@ -701,6 +705,27 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CommittedIndexes")
+			return
+		}
+		if cap(z.CommittedIndexes) >= int(zb0005) {
+			z.CommittedIndexes = (z.CommittedIndexes)[:zb0005]
+		} else {
+			z.CommittedIndexes = make([]int, zb0005)
+		}
+		for za0004 := range z.CommittedIndexes {
+			z.CommittedIndexes[za0004], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommittedIndexes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -719,7 +744,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize)))
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize))
 	return
 }
 

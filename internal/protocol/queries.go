@@ -113,6 +113,8 @@ type CheckCopies struct {
 	// ChecksUnservedCopies asks for CopyStatuses.MayHoldUnservedCopy. Copies must be empty.
 	ChecksUnservedCopies bool
 	Digests              CopyDigests
+	// CommittedIndexes are those of the copies that the group has called current, and since then unknown. Sorted.
+	CommittedIndexes []int
 }
 
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.

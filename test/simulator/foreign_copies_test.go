@@ -26,12 +26,16 @@ func (c *cluster) listOracleRecords() (records []protocol.Record) {
 	return records
 }
 
-// restoreAfterPowerFailure starts the witnesses from backups, and the other peers once the group has committed entryCount further entries.
-func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int) {
-	c.oracle.hasForked = true
+func (c *cluster) cutPowerOfAllHosts() {
 	for _, h := range c.hosts {
 		h.cutPower()
 	}
+}
+
+// restoreAfterPowerFailure starts the witnesses from backups, and the other peers once the group has committed entryCount further entries.
+func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int) {
+	c.oracle.hasForked = true
+	c.cutPowerOfAllHosts()
 	c.RunFor(time.Minute)
 	restored := c.restoreWitnesses(backups)
 	c.RunFor(10 * time.Second)
@@ -42,10 +46,10 @@ func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int)
 	c.RunFor(time.Minute)
 }
 
-func TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup(t *testing.T) {
-	t.Parallel()
+// runWithLostWrites runs script after stores or handoffs that follow the backups of all witnesses.
+func runWithLostWrites(t *testing.T, script func(c *cluster, backups []hostBackup, entryCount int, losesStores bool)) {
 	size := threeVoterShape
-	size.objectCount = 10
+	size.peerCount, size.objectCount = 9, 10
 	for _, losesStores := range []bool{false, true} {
 		for _, entryCount := range []int{0, 200} {
 			t.Run(fmt.Sprintf("losesStores=%t,entryCount=%d", losesStores, entryCount), func(t *testing.T) {
@@ -62,30 +66,95 @@ func TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup(t *testing.T) {
 						c.setRotationPaused(true)
 					}
 					c.RunFor(time.Minute)
-					stored := c.listOracleRecords()
-					c.restoreAfterPowerFailure(backups, entryCount)
-					c.assertCopiesExist(stored)
-					c.assertResult(c.readFirstObject(), resultRefused)
-					c.requirePlan().requireFinish()
-					for _, expected := range stored {
-						actual, err := c.getLeader().node.Witness.GetLedger(0).GetRecord(expected.Label.Object)
-						c.assertTrue(err == nil && actual.Label.Digest == expected.Label.Digest, "the record is %+v with error %v, expected %+v", actual.Label, err, expected.Label)
-					}
+					script(c, backups, entryCount, losesStores)
 				})
 			})
 		}
 	}
 }
 
+func (c *cluster) assertContentsAreRecorded(stored []protocol.Record) {
+	for _, expected := range stored {
+		actual, err := c.getLeader().node.Witness.GetLedger(0).GetRecord(expected.Label.Object)
+		c.assertTrue(err == nil && actual.Label.Digest == expected.Label.Digest && actual.Damage == protocol.CodeOK,
+			"the record is %+v with error %v, expected %+v", actual, err, expected.Label)
+	}
+}
+
+func TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup(t *testing.T) {
+	t.Parallel()
+	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, _ bool) {
+		stored := c.listOracleRecords()
+		c.oracle.hasForked = true
+		for _, backup := range backups {
+			backup.host.cutPower()
+		}
+		c.RunFor(time.Second)
+		c.cutOffFromPeers(c.restoreWitnesses(backups))
+		c.RunFor(10 * time.Second)
+		for range entryCount {
+			c.proposeEntry(c.getLeader())
+		}
+		c.cuts = nil
+		c.RunFor(5 * time.Minute)
+		c.assertCopiesExist(stored)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.requirePlan().requireFinish()
+		c.assertContentsAreRecorded(stored)
+	})
+}
+
+func TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder(t *testing.T) {
+	t.Parallel()
+	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, losesStores bool) {
+		stored := c.listOracleRecords()
+		c.restoreAfterPowerFailure(backups, entryCount)
+		// The group rescues the copy of a lost handoff by itself, once its log has passed that position.
+		if c.assertCopiesExist(stored); losesStores || entryCount == 0 {
+			c.destroyWitnesses()
+			c.requirePlan().requireFinish()
+		}
+		c.setRotationPaused(false)
+		c.RunFor(5 * time.Minute)
+		c.setRotationPaused(true)
+		c.RunFor(time.Minute)
+		c.assertContentsAreRecorded(stored)
+		for _, record := range stored {
+			c.assertTrue(len(c.listIntactCopies(record.Label)) == 1, "the copies are %+v, expected one", c.listIntactCopies(record.Label))
+		}
+	})
+}
+
 func TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {
 		claimant := c.getHolder(c.objects[0])
-		query := &protocol.CheckCopies{Copies: []protocol.CopyRef{{Object: c.objects[0], Transfer: 1 << 30, Version: 1 << 30}}}
-		claimant.process.Run(func() {
-			routing.Call(claimant.node.Router, 0, query, operationTimeout, func(_ *protocol.CopyStatuses, err error) { c.assertNoError(err) })
-		})
-		c.RunFor(10 * time.Second)
+		query := &protocol.CheckCopies{Copies: []protocol.CopyRef{{Object: c.objects[0], Transfer: 1 << 30, Version: 1 << 30}}, CommittedIndexes: []int{0}}
+		for range 2 {
+			claimant.process.Run(func() {
+				routing.Call(claimant.node.Router, 0, query, operationTimeout, func(_ *protocol.CopyStatuses, err error) { c.assertNoError(err) })
+			})
+			c.RunFor(10 * time.Second)
+			c.assertResult(c.readFirstObject(), resultOK)
+			c.cutPowerOfAllHosts()
+			c.startPeersExcept()
+			c.RunFor(16 * time.Minute)
+		}
+	})
+}
+
+// A modified client can leave such a copy on a peer of an earlier release.
+func TestCopyThatWasNeverRecordedStopsNoGroupAfterAPowerFailure(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.RunFor(5 * time.Second)
+		c.cutPowerOfAllHosts()
+		label := protocol.Label{Object: c.objects[0], Transfer: 1 << 30, Version: 1 << 30}
+		c.getHolder(label.Object).disk.copies[getCopyKey(label.GetRef())] = storedCopy{label: label}
+		c.startPeersExcept()
+		c.RunFor(5 * time.Minute)
 		c.assertResult(c.readFirstObject(), resultOK)
 	})
 }

@@ -71,11 +71,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
-		original: "|| !r.mayShareRollback", replacement: "|| true",
+		original: "|| l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "|| true",
 	},
 	{
 		name: "any peer can stop a running group", file: "core/multiraft/foreign_copies.go", tests: "ClaimOfAForeignCopy",
-		original: " || !r.mayShareRollback", replacement: "",
+		original: " || l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "",
 	},
 	{
 		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "InterruptedRecoverySeeds",

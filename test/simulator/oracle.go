@@ -349,6 +349,13 @@ func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope pr
 	if c.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		c.Logger.Debug("send", "from", from.Caller.ID, "to", to, "message", describeMessage(message))
 	}
+	if page, isPage := message.(*protocol.CopyPage); isPage && c.hostsByID[to] != nil { // A leader offers these to itself, without a message.
+		for _, listed := range page.Copies {
+			if key := getCopyKey(listed.Label.GetRef()); !o.verifiedCopies[key] {
+				o.unverifiedOffers[key] = true
+			}
+		}
+	}
 	request, isRequest := message.(*protocol.GroupRequest)
 	if !isRequest || request.Origin.ID != 0 {
 		return

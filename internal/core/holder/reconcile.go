@@ -77,7 +77,13 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		done()
 		return
 	}
-	h.requestCopyStatuses(g, &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}, copies, func(statuses []protocol.CopyStatus) {
+	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}
+	for index, held := range copies {
+		if held.wasCurrent && held.isUnknown {
+			query.CommittedIndexes = append(query.CommittedIndexes, index)
+		}
+	}
+	h.requestCopyStatuses(g, query, copies, func(statuses []protocol.CopyStatus) {
 		g.isChecking = false
 		done()
 		if statuses == nil {

@@ -1,6 +1,13 @@
 package multiraft
 
-import "custody/internal/protocol"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// rollbackEvidencePeriod exceeds the time within which a running holder asks about each of its copies.
+const rollbackEvidencePeriod = 15 * time.Minute
 
 // A receiver stores a copy only after the entry that prepares its transfer has committed. A copy that
 // the committed log has not prepared is therefore foreign: it proves that every voter with that entry has lost it.
@@ -47,10 +54,10 @@ func (l *Leader) listPreparedObjects(entryIndex uint64) map[protocol.ObjectID]bo
 }
 
 // DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.
-// Any peer can claim one. So it does nothing unless the leader's replica resumed after a reboot in a group without a leader.
+// Any peer can claim one. So it does nothing unless the leader's replica has recently resumed after a reboot, in a group without a leader.
 func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 	r := l.replica
-	if !l.IsCurrent() || !r.mayShareRollback {
+	if !l.IsCurrent() || l.reactor.GetNow() >= r.rollbackEvidenceDeadline {
 		return
 	}
 	l.reactor.Logger.Error("the witnesses of a group have lost entries, probably by a restore: run 'custody recover-group --all --accept-lost-writes'",

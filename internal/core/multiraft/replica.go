@@ -64,8 +64,8 @@ type Replica struct {
 
 	isTrusted      bool
 	hasFailedCheck bool // As in protocol.ReplicaState.
-	// mayShareRollback means that the replica resumed untrusted and found no leader, as it would if all voters had been restored.
-	mayShareRollback bool
+	// rollbackEvidenceDeadline is zero unless the replica resumed untrusted and found no leader, as it would if all voters had been restored.
+	rollbackEvidenceDeadline reactor.Instant
 	// Until it is trusted, a replica keeps what its polls have found. While its log is behind floor, it may have been rolled back.
 	floor             logTail
 	lastAnswers       pollAnswers

@@ -200,7 +200,9 @@ func (r *Replica) evaluatePoll(round *poll) {
 	}
 	switch {
 	case r.isCheckingRestart() && isSufficient:
-		r.mayShareRollback = !r.isTrusted && r.sequence > 0 && !tally.hasLeader
+		if !r.isTrusted && r.sequence > 0 && !tally.hasLeader {
+			r.rollbackEvidenceDeadline = r.host.reactor.GetNow() + rollbackEvidencePeriod
+		}
 		r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))
 		r.startRaft()
 		r.announceBoot()
