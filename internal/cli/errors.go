@@ -113,7 +113,7 @@ func classifyError(err error, commandPath string) (errorCode, failureClass) {
 type errorReport struct {
 	Code     errorCode `json:"code"`
 	Message  string    `json:"message"`
-	NextStep string    `json:"next_step,omitempty"`
+	NextStep string    `json:"next_step"`
 }
 
 // reportError prints err and returns its exit code. With --json the error goes

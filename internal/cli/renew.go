@@ -27,10 +27,10 @@ func newRenewCommand(app *application) *cobra.Command {
 The exit code is 4 if a peer was not reachable; repeat the command when it is back.
 
 With arguments, renew only those client profiles, or data directories of stopped peers, in place.
-Both also work after a certificate has expired. IDs and keys never change.`,
+Both also work after a certificate has expired. IDs and keys never change. Only --lifetime can shorten a validity.`,
 		RunE: func(command *cobra.Command, paths []string) error {
 			return issuerOptions.runWithIssuer(command.Context(), app, func(issuer *admin.Issuer) error {
-				issuer.Lifetime = lifetime
+				issuer.Lifetime, issuer.KeepsLaterExpiry = lifetime, !command.Flags().Changed("lifetime")
 				return runRenew(command.Context(), app, issuer, paths)
 			})
 		},

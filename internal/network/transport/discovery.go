@@ -18,7 +18,8 @@ func DiscoverPeer(ctx context.Context, subject *identity.Identity, authority *id
 	defer conn.Close()
 	secured := subject.NewDiscoveryClient(conn, authority)
 	if err := secured.HandshakeContext(ctx); err != nil {
-		return 0, fmt.Errorf("%w: %w", protocol.NewError(protocol.CodeUnreachable, "%s is no peer of this archive with wire version %d", address, protocol.WireVersion), err)
+		return 0, fmt.Errorf("%w: %w", protocol.NewError(protocol.CodeUnreachable, "%s is no peer of this archive with wire version %d, or its clock is over a day ahead of this machine's",
+			address, protocol.WireVersion), err)
 	}
 	return identity.DescribeRemote(secured).Subject.ID, nil
 }

@@ -29,6 +29,8 @@ type Issuer struct {
 	HasCurrentContacts bool
 	// Lifetime is the validity of each certificate. It is initially identity.DefaultLifetime.
 	Lifetime time.Duration
+	// KeepsLaterExpiry makes a renewal keep an expiry beyond Lifetime, because the local clock may be behind.
+	KeepsLaterExpiry bool
 	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
 	CurrentEpoch profile.Duration
 	// Register records each certificate that the Issuer creates or renews.

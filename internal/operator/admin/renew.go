@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"custody/internal/access/profile"
 	"custody/internal/base/concurrency"
@@ -50,7 +51,7 @@ func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.Pee
 	if err != nil {
 		return Credential{}, err
 	}
-	certificate, err := issuer.authority.Renew(string(current.Certificate), issuer.getExpiry())
+	certificate, err := issuer.authority.Renew(string(current.Certificate), issuer.getRenewedExpiry(string(current.Certificate)))
 	if err != nil {
 		return Credential{}, err
 	}
@@ -62,9 +63,16 @@ func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.Pee
 	return renewed, err
 }
 
+func (i *Issuer) getRenewedExpiry(certificate string) time.Time {
+	if current := DescribeCredential(certificate, "").Expiry; i.KeepsLaterExpiry && current.After(i.getExpiry()) {
+		return current
+	}
+	return i.getExpiry()
+}
+
 // renewCertificate also records the new expiry.
 func (i *Issuer) renewCertificate(certificate string) (string, error) {
-	renewed, err := i.authority.Renew(certificate, i.getExpiry())
+	renewed, err := i.authority.Renew(certificate, i.getRenewedExpiry(certificate))
 	if err != nil {
 		return "", err
 	}

@@ -56,9 +56,14 @@ func Create(path string, spec Spec) (*Directory, error) {
 func checkEmpty(path string) error {
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
-			return fmt.Errorf("%s is not empty: if it is this peer's data directory run 'custody peer', otherwise pass another --data-dir", path)
+		if entry.Name() == "lost+found" {
+			continue
 		}
+		if _, err := os.Lstat(filepath.Join(path, identityFileName)); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%s is not empty, and has no %s: pass another --data-dir. If 'custody join' was interrupted there, "+
+				"and no peer has run in it, you may delete what that left instead", path, identityFileName)
+		}
+		return fmt.Errorf("%s is not empty: if it is this peer's data directory run 'custody peer', otherwise pass another --data-dir", path)
 	}
 	return err
 }

@@ -1,0 +1,37 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"custody/internal/access/identity"
+	"custody/internal/operator/admin"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// Certificates with a long lifetime stand for a local clock that is behind.
+func TestRenewWithoutALifetimeShortensNoCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	expected := time.Now().Add(2 * identity.DefaultLifetime)
+	cluster.RunCommand("renew", "--lifetime", (3 * identity.DefaultLifetime).String()).ExpectExitCode(0)
+	cluster.RunCommand("renew").ExpectExitCode(0)
+	profileExpiry := runReportCommand[admin.Credential](t, cluster, 0, "whoami").Expiry
+	peerExpiry := testassert.RequireValue(datadir.Open(cluster.GetPeers()[0].DataDirectory)).Identity.GetExpiry()
+	if profileExpiry.Before(expected) || peerExpiry.Before(expected) {
+		t.Errorf("the profile expires at %s and a peer at %s, expected both after %s", profileExpiry, peerExpiry, expected)
+	}
+}
+
+func TestJoinExplainsTheFilesOfAnInterruptedJoin(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	path := t.TempDir()
+	testassert.RequireNoError(t, os.Mkdir(filepath.Join(path, "copies"), 0o700))
+	output := cluster.RunCommand("join", "--invite", inviteProfile(t, cluster, "peer").Path, "--data-dir", path, "--json").ExpectExitCode(1)
+	expectOutputText(t, output.Stdout, "was interrupted", `"next_step":`)
+}
