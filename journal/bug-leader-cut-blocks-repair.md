@@ -6,4 +6,5 @@
 - **Fix:** After three failed recruitments and 45 s, or 10 s beside an evacuating voter, it hands over to the next voter of the route, if a candidate that is not absent did not answer.
   The order of the route gives each voter a turn, whereas the longest log could alternate between two.
 - **Cost:** While no voter reaches enough of the present candidates, the leader changes at that interval. That ends once they are absent. Each new leader waits another 30 s before it replaces a dead witness.
-- **Test:** `TestWitnessInDangerIsReplacedIfTheLeaderLacksALinkToACandidate`, `TestLostWitnessIsReplacedIfOnlyOneVoterReachesTheCandidates`, `TestLeaderWhoseCandidatesAreAbsentKeepsItsTerm`.
+- **Also checked:** A simulated leader that reaches only its followers blocks no rotation, store or evacuation. Stores take about 7 s, and a successor of a witness a minute.
+- **Test:** `TestLeaderThatReachesOnlyItsFollowersBlocksNothing`, `TestWitnessInDangerIsReplacedIfTheLeaderLacksALinkToACandidate`, `TestLostWitnessIsReplacedIfOnlyOneVoterReachesTheCandidates`, `TestLeaderWhoseCandidatesAreAbsentKeepsItsTerm`.

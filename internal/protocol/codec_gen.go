@@ -1925,10 +1925,11 @@ func (z CopyTag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z CreateReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.RoutePosition))
+	o = msgp.AppendInt(o, z.MaxReplicaCount)
 	return
 }
 
@@ -1965,6 +1966,14 @@ func (z *CreateReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxReplicaCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxReplicaCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1979,7 +1988,7 @@ func (z *CreateReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CreateReplica) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -14557,8 +14566,8 @@ func (z *StoreItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -14572,6 +14581,7 @@ func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Leader))
 	o = msgp.AppendInt64(o, z.PaddingSize)
+	o = msgp.AppendBool(o, z.MayDecline)
 	return
 }
 
@@ -14661,6 +14671,14 @@ func (z *StreamHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayDecline, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayDecline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14679,7 +14697,7 @@ func (z *StreamHeader) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -80,6 +80,8 @@ type StreamHeader struct {
 	Leader   PeerID  // The group's leader as the sender knows it, or zero. It is only a hint.
 	// PaddingSize, if positive, replaces the transfer by one body of that size, which the receiver discards.
 	PaddingSize int64
+	// MayDecline tells that the client of a store has time to try another receiver.
+	MayDecline bool
 }
 
 // ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.

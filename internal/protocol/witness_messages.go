@@ -166,6 +166,8 @@ type ReplicaCount struct {
 type CreateReplica struct {
 	Group         GroupID
 	RoutePosition Position // Of the configuration in which the caller is the leader.
+	// MaxReplicaCount, if not zero, makes a peer that has so many replicas refuse.
+	MaxReplicaCount int
 }
 
 // GenerationClaim reserves the number of a generation for one claimant.

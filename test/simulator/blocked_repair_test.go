@@ -172,3 +172,25 @@ func TestLeaderWhoseCandidatesAreAbsentKeepsItsTerm(t *testing.T) {
 		c.assertTrue(!c.RunUntil(3*time.Minute, func() bool { return !isLeader(leader) }), "the leader has changed")
 	})
 }
+
+func TestLeaderThatReachesOnlyItsFollowersBlocksNothing(t *testing.T) {
+	t.Parallel()
+	for _, peerCount := range []int{11, 40} {
+		size := spareShape
+		size.peerCount = peerCount
+		runScript(t, size, func(c *cluster) {
+			c.loadObjects(smallObjectSize)
+			leader, followers := c.getRoles()
+			c.cutLinksOf(leader, c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })...)
+			for range 10 {
+				c.waitForRotation()
+			}
+			c.assertResult(c.readFirstObject(), resultOK)
+			c.assertResult(c.storeFirstObject(), resultOK)
+			c.evacuateHolder(20 * time.Second)
+			followers[0].setState(protocol.PeerDanger)
+			c.waitForCondition(20*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty)
+			c.waitForCondition(90*time.Second, "it has a successor", func() bool { return c.oracle.groups[0].route.CountVoters() == size.witnessCount })
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -128,4 +129,39 @@ func TestFollowersElectALeaderAlthoughOnlyOneHasAppliedARemoval(t *testing.T) {
 		c.passMessages()
 		c.waitForCondition(20*time.Second, "a follower leads", func() bool { return isLeader(informed) || isLeader(uninformed) })
 	})
+}
+
+// pauseRepeatedly lets the process of h run for only runDuration after each pause, until end.
+func (h *host) pauseRepeatedly(pauseDuration, runDuration, end time.Duration) {
+	h.process.Pause()
+	h.cluster.Schedule(pauseDuration, func() {
+		if h.process.Resume(); h.cluster.GetNow() < end {
+			h.cluster.Schedule(runDuration, func() { h.pauseRepeatedly(pauseDuration, runDuration, end) })
+		}
+	})
+}
+
+func TestLeaderThatKeepsPausingDoesNotStopRotation(t *testing.T) {
+	t.Parallel()
+	for _, pauseDuration := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second, 8 * time.Second, 14 * time.Second} {
+		for _, witnessCount := range []int{3, 5} {
+			t.Run(fmt.Sprintf("%s, %d witnesses", pauseDuration, witnessCount), func(t *testing.T) {
+				size := spareShape
+				size.witnessCount = witnessCount
+				runScript(t, size, func(c *cluster) {
+					c.loadObjects(smallObjectSize)
+					leader, _ := c.getRoles()
+					// These pauses extend the election timeout to its maximum.
+					for _, duration := range []time.Duration{1900 * time.Millisecond, 4 * time.Second} {
+						leader.pauseFor(duration)
+						c.RunFor(time.Second)
+					}
+					leader.pauseRepeatedly(pauseDuration, 20*time.Millisecond, c.GetNow()+3*time.Minute)
+					for range 3 {
+						c.waitForHandoff(c.oracle.objects[c.objects[0]].heldSince)
+					}
+				})
+			})
+		}
+	}
 }

@@ -433,3 +433,51 @@ func TestNewWitnessHandsOffAKeptCopyInAPause(t *testing.T) {
 		t.Error("no seed recruited the holder of the kept copy")
 	}
 }
+
+// findLateHoldOfASlowJoiner returns a violation of P5 under some seed after a peer with an unmeasured uplink has started, or nil.
+func findLateHoldOfASlowJoiner(t *testing.T, uplink float64) (violation error) {
+	t.Helper()
+	runScript(t, shape{peerCount: 9, groupCount: 8, witnessCount: 3, objectCount: 200, clientCount: 1, epoch: 30 * time.Second}, func(c *cluster) {
+		for objects := range slices.Chunk(c.objects, 1) {
+			c.storeLargeDocuments(objects, 100_000)
+		}
+		c.RunFor(c.epoch)
+		c.joinPeer().uplink.rate = uplink
+		longest := c.measureRotation(5 * time.Minute).longestHoldDuration
+		if t.Logf("the longest hold duration is %s", longest); longest > c.epoch+protocol.GracePeriod {
+			violation = fmt.Errorf("the longest hold duration is %s", longest)
+		}
+	})
+	return violation
+}
+
+func TestJoinerWithASlowUplinkHandsOffInTime(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findLateHoldOfASlowJoiner(t, 80e3/8))
+}
+
+func TestKnownIssueFirstLoadOfAVerySlowUplinkIsLate(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findLateHoldOfASlowJoiner(t, 32e3/8))
+}
+
+func TestFirstStoreAvoidsAnUplinkThatProvesTooSlow(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(time.Minute), func(c *cluster) {
+		for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[:2] {
+			h.uplink.rate = 256e3 / 8
+		}
+		for range 6 {
+			c.storeLargeDocuments(c.objects, 6<<20)
+			c.waitForHandoff(c.GetNow())
+		}
+	})
+}
+
+func TestFirstStoreSucceedsIfEveryUplinkProvesTooSlow(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(time.Minute), func(c *cluster) {
+		c.setUplinks(256e3 / 8 / defaultLinkRate)
+		c.storeLargeDocuments(c.objects, 6<<20)
+	})
+}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -193,5 +194,20 @@ func TestMajorityStaysInOneOfTwoFailureDomains(t *testing.T) {
 			h.setDomain([]string{"north", "south"}[index%2])
 		}
 		c.assertStableRoute()
+	})
+}
+
+func TestBalancingKeepsSmallFailureDomainsWithinTwiceTheirShare(t *testing.T) {
+	t.Parallel()
+	const smallDomainCount, shareCount = 3, 16
+	runScript(t, shape{peerCount: 20, groupCount: 64, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		for index, h := range c.hosts {
+			h.setDomain(fmt.Sprint("domain-", min(index, smallDomainCount)))
+		}
+		c.RunFor(90 * time.Second)
+		for _, h := range c.hosts[:smallDomainCount] {
+			count := h.table.GetReplicaCount(h.record.ID)
+			c.assertTrue(count > shareCount && count <= 2*shareCount, "peer %s has %d replicas, and its share is %d", h, count, shareCount)
+		}
 	})
 }

@@ -11,7 +11,9 @@ import (
 
 const (
 	// A peer needs no measurement to hold maxUnmeasuredSize bytes, which even 150 kbit/s send within the grace period.
-	maxUnmeasuredSize = 1 << 20
+	// Handoffs, for which no client waits, fill only half of that, and leave time for padding and repeated streams.
+	maxUnmeasuredSize        = 1 << 20
+	maxUnmeasuredHandoffSize = maxUnmeasuredSize / 2
 	// During its first measurement it accepts stores up to what assumedUplink sends in an epoch, or minProvisionalLimit bytes.
 	assumedUplink       = 1e6 / 8
 	minProvisionalLimit = 8 << 20
@@ -23,6 +25,8 @@ const (
 	trialTimeout        = 8 * time.Second
 	samplingInterval    = 100 * time.Millisecond
 	minSampleCount      = 3
+	// maxStoreDelay bounds a store's wait for the first measurement, which begins with handshakes.
+	maxStoreDelay = measurementDuration + time.Second
 	// Any rate limit keeps the kernel's queue short, so that little padding follows the end of a measurement.
 	maxPaddingRate = 10e9 / 8
 	// A result within unchangedShare of the previous one confirms it, and is valid for estimateLifetime.
@@ -75,28 +79,37 @@ func getRateOrInfinity(uplink int64) float64 {
 
 // getProvisionalLimit returns the bytes that a peer without an estimate may hold. Only a store may exceed maxUnmeasuredSize, because a client waits for it.
 func (l *Link) getProvisionalLimit(isStore bool) int64 {
-	if l.estimator.hasFailed || !isStore {
+	if !isStore {
+		return maxUnmeasuredHandoffSize
+	}
+	if l.estimator.hasFailed {
 		return maxUnmeasuredSize
 	}
 	return max(int64(assumedUplink*l.epoch.Seconds()), minProvisionalLimit)
 }
 
-func (l *Link) needsMeasurement(byteCount int64) bool {
-	return byteCount > maxUnmeasuredSize && (l.ceiling == 0 || l.ceiling > assumedUplink)
+func (l *Link) needsMeasurement(byteCount, unmeasuredLimit int64) bool {
+	return byteCount > unmeasuredLimit && (l.ceiling == 0 || l.ceiling > assumedUplink)
 }
 
 // ScheduleStore runs receive when a store of size bytes may arrive. That waits briefly for the first
 // measurement, or a fast import would be placed before any share is known. A later measurement waits for the store.
-func (l *Link) ScheduleStore(size int64, receive func()) {
+// isProvisional tells that the store has waited, and so was placed without an estimate.
+func (l *Link) ScheduleStore(size int64, receive func(isProvisional bool)) {
 	e := &l.estimator
 	if e.running != nil && !e.IsMeasured && e.repeatCount == 0 {
-		e.running.waitingStores = append(e.running.waitingStores, l.reactor.RunAfter(measurementDuration, receive))
+		e.running.waitingStores = append(e.running.waitingStores, l.reactor.RunAfter(maxStoreDelay, func() { receive(true) }))
 		return
 	}
 	if delay := l.reactor.GetNow() + storeDuration - e.dueAt; size >= defaultBatchSize && e.IsMeasured && delay > 0 && delay < maxRenewalDelay {
 		e.timer.Reset(storeDuration)
 	}
-	receive()
+	receive(false)
+}
+
+// CanSendInTime reports whether the uplink sends byteCount bytes within an epoch plus half the grace period. An unknown one does.
+func (l *Link) CanSendInTime(byteCount int64) bool {
+	return float64(byteCount) <= getRateOrInfinity(l.GetUplink())*(l.epoch+protocol.GracePeriod/2).Seconds()
 }
 
 func (e *estimator) scheduleRenewal(delay time.Duration) {
@@ -107,7 +120,7 @@ func (e *estimator) scheduleRenewal(delay time.Duration) {
 
 // renewEstimate measures again, or forgets an estimate that the load does not need.
 func (e *estimator) renewEstimate() {
-	if l := e.link; l.needsMeasurement(l.heldBytes) || e.Uplink > 0 && !e.isSettled {
+	if l := e.link; l.needsMeasurement(l.heldBytes, maxUnmeasuredSize) || e.Uplink > 0 && !e.isSettled {
 		e.allowedAt = 0
 		e.scheduleRenewal(measurementBackoff.Max)
 		e.requestMeasurement()
@@ -213,17 +226,22 @@ func (m *measurement) sendPadding(size int64) {
 }
 
 func (m *measurement) takeSample() {
-	l, limitedCount := m.link, 0
+	l, limitedCount, startedCount := m.link, 0, 0
 	l.meter.hasPadding = true
 	l.pollTransfers()
 	for index := range m.streams {
 		if l.pollStream(&m.streams[index]); m.streams[index].isNetworkLimited {
 			limitedCount++
 		}
+		if m.streams[index].isNetworkLimited || m.streams[index].sentBytes > 0 {
+			startedCount++
+		}
 	}
+	// On a slow uplink the first streams delay the handshakes of the others for the whole measurement.
+	sendingCount := min(m.pendingCount, startedCount-m.successCount)
 	latest := sample{
 		time: l.reactor.GetNow(), sentBytes: l.deliveredBytes, servedBytes: int64(l.config.Shaper.GetByteCounts().Served),
-		isNetworkLimited: limitedCount > 0 && 2*limitedCount >= m.pendingCount,
+		isNetworkLimited: limitedCount > 0 && 2*limitedCount >= sendingCount,
 	}
 	if (limitedCount > 0 || l.estimator.Uplink > 0) && !m.isPastTrial {
 		m.isPastTrial, m.samples = true, nil

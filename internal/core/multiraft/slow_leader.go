@@ -12,17 +12,28 @@ import (
 
 // An overloaded leader sends its heartbeats late. Replacing it would move the same load to another peer and add
 // a handshake for each caller, so a follower extends its election timeout in proportion to the gaps that it has seen.
+// That ends if the leader keeps missing the election timeout, because it may do no work between its heartbeats.
 
 const (
 	leaderGapFactor = 5
 	// maxElectionDelay is the most that the gaps add to the election timeout.
 	maxElectionDelay  = 15 * time.Second
 	leaderGapLifetime = 30 * time.Second
+	// maxStallDuration is the sum of leaderStalls beyond which the election timeout is not extended.
+	maxStallDuration = 15 * time.Second
 )
 
 // leaderGap is the longest recent interval between two messages of one leader.
 type leaderGap struct {
 	length    time.Duration
+	expiresAt reactor.Instant
+	stalls    leaderStalls
+}
+
+// leaderStalls sums the gaps of one leader that exceeded timing.ElectionTimeout, until leaderGapLifetime passes without one.
+type leaderStalls struct {
+	leader    protocol.ReplicaID
+	duration  time.Duration
 	expiresAt reactor.Instant
 }
 
@@ -32,7 +43,16 @@ func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
 	now := r.host.reactor.GetNow()
 	length := min(now-r.lastLeaderTime, time.Duration(r.silentTickCount+1)*timing.TickInterval)
 	if sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
-		r.leaderGap = leaderGap{length: length, expiresAt: now + leaderGapLifetime}
+		r.leaderGap.length, r.leaderGap.expiresAt = length, now+leaderGapLifetime
+	}
+	if sender != r.leaderGap.stalls.leader || now >= r.leaderGap.stalls.expiresAt {
+		r.leaderGap.stalls = leaderStalls{}
+	}
+	if sender == r.leader && length > timing.ElectionTimeout {
+		r.leaderGap.stalls = leaderStalls{leader: sender, duration: r.leaderGap.stalls.duration + length, expiresAt: now + leaderGapLifetime}
+		if r.leaderGap.stalls.duration > maxStallDuration {
+			r.resetElectionClock() // The timeout of every follower may be just above the stalls.
+		}
 	}
 	r.lastLeaderTime, r.silentTickCount, r.electionClock.elapsedTickCount = now, 0, 0
 }
@@ -40,7 +60,7 @@ func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
 // isAwaitingSlowLeader reports whether a follower must not yet advance Raft's election timer.
 func (r *Replica) isAwaitingSlowLeader() bool {
 	delay := min(leaderGapFactor*(r.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
-	return r.leader != 0 && r.leadership == nil && r.host.reactor.GetNow()-r.lastLeaderTime < delay
+	return r.leader != 0 && r.leadership == nil && r.leaderGap.stalls.duration <= maxStallDuration && r.host.reactor.GetNow()-r.lastLeaderTime < delay
 }
 
 // excuseSlowFollowers keeps an overloaded leader from stepping down because it reads its followers' responses late.

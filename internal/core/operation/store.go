@@ -20,6 +20,8 @@ const (
 	maxResolutionTimeout = 2 * time.Second
 	// hungReceiverTimeout exceeds the time that a receiver's Commit waits for an election.
 	hungReceiverTimeout = 2*timing.ElectionTimeout + time.Second
+	// minDeclineTime covers a receiver that declines after measuring its uplink, and the next attempt.
+	minDeclineTime = 13 * time.Second
 )
 
 // Uploader opens the data connections of stores.
@@ -202,7 +204,7 @@ func (s *store) abortTransfer(transfer protocol.TransferID) {
 func (s *store) sendObjects(prepared *protocol.Prepared) {
 	header := &protocol.StreamHeader{
 		Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes)),
-		Leader: s.client.router.GetLeader(s.group),
+		Leader: s.client.router.GetLeader(s.group), MayDecline: s.retrier.getRemaining() > minDeclineTime,
 	}
 	bodies := make([]io.WriterTo, 0, len(s.writes))
 	for index, w := range s.writes {

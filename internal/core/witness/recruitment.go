@@ -19,7 +19,7 @@ const (
 	sharedDomainPenalty = 1 << 18
 	// stalledPenalty outweighs a domain that is shared with every member.
 	stalledPenalty = 32 * sharedDomainPenalty
-	// maxShareFactor times its share of replicas excludes a peer from spreadDomains, so that a small domain does not get every group.
+	// maxShareFactor times its share of replicas excludes a peer from balanceReplicas, so that a small domain does not get every group.
 	maxShareFactor = 2
 )
 
@@ -98,9 +98,10 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			if err == nil {
 				acceptedCount++
 				found, penalty := replicaCandidate{candidate, *replicas}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
+				isFull := reason == removalReasonOverloaded && replicas.Count >= maxShareFactor*r.getReplicaShare()
 				if !r.canReplicate(found) {
 					r.markOutdated(candidate)
-				} else if best.peer == 0 || penalty < bestPenalty {
+				} else if !isFull && (best.peer == 0 || penalty < bestPenalty) {
 					best, bestPenalty = found, penalty
 				}
 			}
@@ -143,6 +144,9 @@ func (r *repairer) markOutdated(peer protocol.PeerID) {
 func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Member, reason removalReason) {
 	peer := candidate.peer
 	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
+	if reason == removalReasonOverloaded {
+		request.MaxReplicaCount = maxShareFactor * r.getReplicaShare() // Other leaders may have probed the same peer.
+	}
 	reactor.Call(r.reactor, peer, request, r.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
 		if !r.leader.IsCurrent() {
 			return
@@ -173,16 +177,21 @@ func (r *repairer) isBetterCandidate(penalty int, member protocol.Member) bool {
 	return penalty+r.minPenaltyGain <= r.getReplicaPenalty(member.Peer, r.table.GetReplicaCount(member.Peer), member)
 }
 
-// balanceReplicas moves one replica out of a failure domain that has the group's majority, or else away from a follower that has more than its share, rounded up.
+// getReplicaShare returns the mean number of replicas of an eligible peer, rounded up.
+func (r *repairer) getReplicaShare() int {
+	archive, peerCount := r.table.GetArchive(), max(1, r.table.GetEligibleCount())
+	return (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
+}
+
+// balanceReplicas moves one replica out of a failure domain that has the group's majority, or else away from a follower that has more than its share.
 func (r *repairer) balanceReplicas() {
 	r.overloaded, r.failedRecruitmentCount = 0, 0
 	table, members := r.table, r.leader.GetRoute().Members
 	if slices.ContainsFunc(members, func(member protocol.Member) bool { return !r.leader.IsResponsive(member) }) {
 		return
 	}
-	archive, peerCount := table.GetArchive(), max(1, table.GetEligibleCount())
 	var fullest protocol.Member
-	replicaCount := (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
+	replicaCount := r.getReplicaShare()
 	if r.spreadDomains(maxShareFactor * replicaCount) {
 		return
 	}
@@ -252,6 +261,10 @@ func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol
 func (s *Service) handleCreateReplica(request reactor.Request, message *protocol.CreateReplica) {
 	if err := s.checkReplicaEligibility(request.Caller.ID, message.Group, message.RoutePosition); err != nil {
 		request.Reply(err)
+		return
+	}
+	if count := s.host.GetStatus().ReplicaCount; message.MaxReplicaCount > 0 && count >= message.MaxReplicaCount {
+		request.Reply(protocol.NewError(protocol.CodeIneligible, "peer %s has %d replicas, expected fewer than %d", s.reactor.Self, count, message.MaxReplicaCount))
 		return
 	}
 	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: s.host.CreateReplica(message.Group, request.Caller.ID), IsLearner: true})
