@@ -7,6 +7,7 @@
   It returns to a former receiver whose fault has ended. The first fix never did, and a tester showed that a restart of the only large receiver then blocked the command.
   That fix also ranked an unknown uplink above every sufficient one, so a new peer with 200 kbit/s got all documents. It now ranks below them.
 - **Open:** The best receiver may still be too slow. Refusing the salvage then, or letting the receiver decline what exceeds its share, would leave documents lost that are now only late.
+  The latter was built: the receiver declined what it could not send within an epoch plus 30 s. The salvage of the known issue's test then did not finish before the test's timeout, and the remaining documents stayed unreadable on the revoked peer.
   Spreading them needs an order with several receivers, which is a new feature.
 - **Cost:** One status request to each group and to 64 peers, so one reply timeout beside a silent one. The revoked peer learns the address of each replacement.
 - **Test:** `TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne`, `TestSalvageReturnsToTheOnlyReceiverWithCapacity`, `TestSalvagePrefersASufficientUplinkToAnUnknownOne`, `TestKnownIssueSalvageOverloadsItsOnlyReceiver`.

@@ -5,7 +5,7 @@
   A `put` of 6 MiB could go to an unmeasured peer with 256 kbit/s beside fast ones, and then needed 197 s to leave.
 - **Cause:** Handoffs filled 1 MiB without a measurement, which is 44 s of that link. The measurement then often failed, because it required half of all padding streams to be limited by the network,
   and half were still in their handshakes. Without an estimate, five streams shared the link and timed out. A store waited for the first measurement, and was then received whatever the result.
-- **Fix:** Only streams that have begun count. Handoffs fill 512 KiB. A store that has waited is declined if the peer's load would need more than an epoch plus 30 s, and its client has 13 s left for another receiver.
+- **Fix:** Only streams that have begun count. Handoffs fill 512 KiB. A store that has waited is declined if the peer's load would need more than an epoch plus 30 s, and its client has 9 s left for another receiver.
   The longest hold was then 28 to 60 s in 8 runs.
 - **Tried:** 512 KiB for stores too. Bursts of small stores then waited for measurements, and two simulator tests failed. Declining regardless of the client's time refused a `put` to an archive of only slow, unmeasured peers.
 - **Open:** An uplink that cannot send the unmeasured load in time. OPEN32

@@ -194,3 +194,37 @@ func TestLeaderThatReachesOnlyItsFollowersBlocksNothing(t *testing.T) {
 		})
 	}
 }
+
+// evacuateBesideWitnesses makes the only other peer outside the group ineligible, and returns an error if the holder then cannot evacuate.
+func (c *cluster) evacuateBesideWitnesses(excludeReceiver func(*host)) error {
+	holder, receiver := c.getHolder(c.objects[0]), c.listReceivers()[0]
+	excludeReceiver(receiver)
+	err := catchFailure(func() { c.evacuateHolder(90 * time.Second) })
+	c.RunFor(time.Minute)
+	voterCount := c.oracle.groups[0].route.CountVoters()
+	c.assertTrue(voterCount >= c.witnessCount-1, "the group has %d voters, expected at least %d", voterCount, c.witnessCount-1)
+	c.endFaults()
+	holder.setState(protocol.PeerActive)
+	receiver.setState(protocol.PeerActive)
+	return err
+}
+
+func TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation(t *testing.T) {
+	t.Parallel()
+	for name, excludeReceiver := range map[string]func(*host){
+		"off": func(h *host) { h.crashPeer(true) }, "in danger": func(h *host) { h.setState(protocol.PeerDanger) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPausedScript(t, minimalShape, func(c *cluster) { c.assertNoError(c.evacuateBesideWitnesses(excludeReceiver)) })
+		})
+	}
+}
+
+func TestKnownIssueEvacuationWaitsBesideThreeWitnesses(t *testing.T) {
+	t.Parallel()
+	size := minimalShape
+	size.peerCount, size.witnessCount = 5, 3
+	var violation error
+	runPausedScript(t, size, func(c *cluster) { violation = c.evacuateBesideWitnesses(func(h *host) { h.crashPeer(true) }) })
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -148,3 +148,28 @@ func TestDistantLearnerIsPromotedBesideManyDeletes(t *testing.T) {
 		}
 	})
 }
+
+func TestUncommittedDeletesTakeNoSlotFromTransfers(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		isFromLearner := func(from, _ *host, message protocol.Message) bool {
+			return !slices.Contains(followers, from) && hasRaftMessage(message, raftpb.MsgAppResp)
+		}
+		c.dropMessages(isFromLearner)
+		followers[0].destroyHost()
+		c.waitForLearner()
+		c.RunFor(2 * time.Second)
+		c.dropMessages(func(_, _ *host, message protocol.Message) bool { return hasRaftMessage(message, raftpb.MsgAppResp) })
+		cl, applied := c.clients[0], leader.node.Witness.GetLedger(0).GetApplied()
+		for index := range byte(8) {
+			deletion := &protocol.Delete{Token: protocol.WriteToken{Request: protocol.RequestID{1, index}, Since: applied}, Object: protocol.ObjectID{15: 0xff}}
+			cl.process.Run(func() {
+				callGroup(cl, deletion.Object, deletion, c.GetNow()+time.Second, func(protocol.Message, error) {})
+			})
+		}
+		c.RunFor(500 * time.Millisecond)
+		entryCount := c.sendPrepares(leader, 1, 2, 3, 4, 5)
+		c.assertTrue(entryCount == 4, "%d transfers were admitted beside deletes and a slow learner, expected 4", entryCount)
+	})
+}

@@ -27,6 +27,8 @@ const (
 	minSampleCount      = 3
 	// maxStoreDelay bounds a store's wait for the first measurement, which begins with handshakes.
 	maxStoreDelay = measurementDuration + time.Second
+	// maxOfferAge bounds the time from the offer of a store to its stream.
+	maxOfferAge = 10 * time.Second
 	// Any rate limit keeps the kernel's queue short, so that little padding follows the end of a measurement.
 	maxPaddingRate = 10e9 / 8
 	// A result within unchangedShare of the previous one confirms it, and is valid for estimateLifetime.
@@ -56,6 +58,7 @@ type estimator struct {
 	running *measurement
 
 	allowedAt, dueAt reactor.Instant
+	provisionalUntil reactor.Instant // Until then a store that was offered without an estimate may arrive.
 	repeatCount      int
 	isSettled        bool    // The estimate needs no confirmation.
 	hasFailed        bool    // The last measurement found a limit of the network, but no rate.
@@ -94,7 +97,7 @@ func (l *Link) needsMeasurement(byteCount, unmeasuredLimit int64) bool {
 
 // ScheduleStore runs receive when a store of size bytes may arrive. That waits briefly for the first
 // measurement, or a fast import would be placed before any share is known. A later measurement waits for the store.
-// isProvisional tells that the store has waited, and so was placed without an estimate.
+// isProvisional tells that the store may have been placed without an estimate.
 func (l *Link) ScheduleStore(size int64, receive func(isProvisional bool)) {
 	e := &l.estimator
 	if e.running != nil && !e.IsMeasured && e.repeatCount == 0 {
@@ -104,7 +107,7 @@ func (l *Link) ScheduleStore(size int64, receive func(isProvisional bool)) {
 	if delay := l.reactor.GetNow() + storeDuration - e.dueAt; size >= defaultBatchSize && e.IsMeasured && delay > 0 && delay < maxRenewalDelay {
 		e.timer.Reset(storeDuration)
 	}
-	receive(false)
+	receive(l.reactor.GetNow() < e.provisionalUntil)
 }
 
 // CanSendInTime reports whether the uplink sends byteCount bytes within an epoch plus half the grace period. An unknown one does.

@@ -33,6 +33,7 @@ type Leader struct {
 
 	proposals      map[uint64]*proposal
 	proposalsByKey map[proposalKey]*proposal
+	deleteCount    int // Of proposals.
 	lastProposal   uint64
 	lastApplied    uint64 // The last proposal of this term that has been applied.
 	reads          readQueue
@@ -52,6 +53,7 @@ type proposalKey struct {
 // proposal is an unapplied command, and the requests that wait for it.
 type proposal struct {
 	key        proposalKey
+	isDelete   bool
 	proposedAt reactor.Instant
 	replies    []func(protocol.Message)
 }
@@ -111,7 +113,7 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	if pending := l.proposalsByKey[key]; pending != nil && len(pending.replies) < limit {
 		pending.replies = append(pending.replies, reply)
 		return nil
-	} else if pending != nil || len(l.proposals) >= limit {
+	} else if pending != nil || l.countCompetingProposals(command) >= limit {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals))
 	}
 	l.lastProposal++
@@ -125,9 +127,22 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
 	added := &proposal{key: key, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}}
+	if _, added.isDelete = command.(*protocol.Delete); added.isDelete {
+		l.deleteCount++
+	}
 	l.proposals[l.lastProposal], l.proposalsByKey[key] = added, added
 	l.replica.host.markDirty(l.replica)
 	return nil
+}
+
+// countCompetingProposals omits the deletes for a new transfer, whose limit is lower than theirs.
+func (l *Leader) countCompetingProposals(command protocol.Command) int {
+	switch command.(type) {
+	case *protocol.PrepareHandoff, *protocol.PrepareStore:
+		return len(l.proposals) - l.deleteCount
+	default:
+		return len(l.proposals)
+	}
 }
 
 // HasProposalOlderThan reports whether a command has waited longer than age for its commit.
@@ -144,6 +159,9 @@ func (l *Leader) finishProposal(id uint64, outcome protocol.Message) {
 	if pending := l.proposals[id]; pending != nil {
 		delete(l.proposals, id)
 		delete(l.proposalsByKey, pending.key)
+		if pending.isDelete {
+			l.deleteCount--
+		}
 		for _, reply := range pending.replies {
 			reply(outcome)
 		}

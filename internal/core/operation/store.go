@@ -20,8 +20,8 @@ const (
 	maxResolutionTimeout = 2 * time.Second
 	// hungReceiverTimeout exceeds the time that a receiver's Commit waits for an election.
 	hungReceiverTimeout = 2*timing.ElectionTimeout + time.Second
-	// minDeclineTime covers a receiver that declines after measuring its uplink, and the next attempt.
-	minDeclineTime = 13 * time.Second
+	// minDeclineTime covers a receiver that declines after measuring its uplink for 4 s, and the search for the next.
+	minDeclineTime = 9 * time.Second
 )
 
 // Uploader opens the data connections of stores.

@@ -148,6 +148,7 @@ func (r *repairer) repairGroup() {
 	case (reason > removalReasonOverloaded || voterCount < targetCount) && r.isRecruitmentBlocked() && r.rotateLeadership():
 	case reason > removalReasonOverloaded:
 		r.recruitWitness(worst, reason)
+	case r.releaseReceiver():
 	case voterCount < targetCount:
 		r.recruitWitness(protocol.Member{}, removalReasonNone)
 	case r.upgradeLedger():
@@ -155,6 +156,26 @@ func (r *repairer) repairGroup() {
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()
 	}
+}
+
+// releaseReceiver reports whether it removed a healthy follower, because only witnesses are eligible and a holder in danger needs a receiver.
+func (r *repairer) releaseReceiver() bool {
+	members := r.leader.GetRoute().Members
+	isUnhealthy := func(member protocol.Member) bool {
+		return !r.table.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
+	}
+	if len(members) <= protocol.MinVoterCount || r.table.GetEligibleCount() > len(members) || slices.ContainsFunc(members, isUnhealthy) {
+		return false
+	}
+	holders := r.leader.GetLedger().GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
+	index := slices.IndexFunc(members, r.canLead)
+	if index < 0 || !slices.ContainsFunc(holders, func(load protocol.HolderLoad) bool {
+		return r.table.IsInDanger(load.Holder) && !r.table.IsAbsent(load.Holder) && !r.table.IsRetired(load.Holder)
+	}) {
+		return false
+	}
+	r.removeVoter(members[index])
+	return true
 }
 
 func (r *repairer) isEvacuatingVoter(member protocol.Member) bool {

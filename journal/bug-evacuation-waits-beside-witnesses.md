@@ -1,0 +1,10 @@
+# Partly open: a holder in danger waited beside five idle witnesses
+
+- **Found by:** An independent tester of the operator's tools, on real processes.
+- **Symptom:** With 7 peers and 5 witnesses, one peer was off and another reported danger. It still had 60 copies after 150 s. An alert on two peers did the same.
+- **Cause:** A witness receives no copy of its group, and a group shrank only for an evacuating voter.
+- **Fix:** If only the voters are eligible, all answer, and a present holder is in danger, the leader removes one follower, which can then receive. The group grows again once three other peers answer.
+- **Open:** A group of three cannot shrink: two voters survive no failure. Nor does a group shrink beside a peer that is only full, because the directory does not show that.
+  Sending to a witness would close both, and break the requirement that witnesses hold no data of their group.
+- **Cost:** Meanwhile a group of five survives one failure instead of two. The evacuation first waits about 30 s, until the peer that is off is listed as absent.
+- **Test:** `TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation`, `TestKnownIssueEvacuationWaitsBesideThreeWitnesses`.
