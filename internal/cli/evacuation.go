@@ -319,7 +319,7 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 	case progress.Obstacle == volunteer.ObstacleNoMajority:
 		return "Some documents' witnesses cannot be reached. Check the internet connection; the peer keeps trying."
 	case progress.Obstacle == volunteer.ObstacleNoReceiver:
-		return "No eligible receiver: the other peers are unreachable, full or in danger. The peer keeps trying."
+		return "No eligible receiver: the other peers are unreachable, full, in danger or the witnesses of these documents. The peer keeps trying."
 	case progress.IsEmpty && e.directory.Identity.CheckExpiry() != nil:
 		return "The disk is empty, but the certificate has expired, so the peer cannot announce that it has left. Ask the administrator to renew or revoke it."
 	case progress.IsEmpty && progress.IsStateUnconfirmed:
