@@ -6,10 +6,10 @@
 - **Fix:** A process assumes that every lookup before its start failed. rclone's overwrite or delete needs one of these since then:
   1. A listing, HEAD or GET that covers the key.
   2. A HEAD of a parent directory, which rclone sends when it starts. All its lookups follow that.
-  3. A refusal of that key. rclone's next attempt repeats its lookup, if it makes any.
+  3. A refusal of that key. rclone's next attempt repeats its lookup, if it makes any. A refused copy admits only a copy: a tester showed that `--copy-dest` follows it by an upload.
   4. For a store, an `mtime` later than the start. `rcat` sends a bare PUT and cannot repeat it, but dates it to its own start. The age is taken against `X-Amz-Date`, so no two clocks are compared.
 - **Rejected:** By reasoning, not built. A file of failures lacks those that happen while no gateway runs, which is the common case. The new rule cannot replace the records of failures: yesterday's run has listed the directory, and its requests equal today's.
 - **Failed attempt:** The same rule for s3fs with `enable_noobj_cache`. Its empty PUT got 409, the shell ignored that, and s3fs sent a HEAD and then the appended line alone. Those two requests are also the flush of a file that was open across the restart.
-- **Cost:** 53 fault-free commands of rclone 1.73.3, its mount, s3fs 1.90, restic 0.14, the aws CLI and boto3 ran over an existing document, each on a new gateway. Three with `--no-check-dest` needed their second attempt, and `copy --no-check-dest --retries 1` to the root of a bucket failed. Its requests equal those of a copy whose listing has failed unseen, so no rule admits only one. The others were not affected. Up to two million hashes in memory.
-- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
-- **Test:** `TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed`, `TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp`. `TestRcloneOverwritesWithoutALookupOnANewGateway` covers the exemptions.
+- **Cost:** 53 fault-free commands of rclone 1.73.3, its mount, s3fs 1.90, restic 0.14, the aws CLI and boto3 ran over an existing document, each on a new gateway. Three with `--no-check-dest` needed their second attempt, and `copy --no-check-dest --retries 1` to the root of a bucket failed. Its requests equal those of a copy whose listing has failed unseen, so no rule admits only one. The others were not affected. An `rcat` that began before the gateway is refused for the same reason. `TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup`. Up to two million hashes in memory.
+- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Test:** `TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed`, `TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp`, `TestRefusedCopyAdmitsNoUpload`. `TestRcloneOverwritesWithoutALookupOnANewGateway` covers the exemptions.

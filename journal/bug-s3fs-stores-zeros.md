@@ -5,5 +5,6 @@
 - **Cause:** s3fs 1.90 stores a sparse local file that it has never filled: it sends no GET.
 - **Fix:** A store by s3fs gets 409 if every byte that remains of the document would become zero. A program that rewrites a file empties it first. Refusing only contents that are all zeros failed: the shell ignored the error, and the next flush had the zeros and the appended line.
 - **Cost:** `truncate(2)` fails with EIO; `ftruncate(2)` works. A file cannot be zeroed in place. A store that begins with a zero costs one more lookup.
-- **Still open:** After the failed rename, s3fs reads zeros without a GET. An edit in place then stores them, and is the request that a deliberate edit would send. `TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile` replays it.
+- **A regression:** A tester could not rename a large file with leading zeros onto a small one. A copy in parts is now exempt, like any other copy.
+- **Still open:** With `use_cache`, after either call, s3fs reads zeros without a GET. An edit in place then stores them, and is the request that a deliberate edit would send. `TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile` replays it.
 - **Test:** `TestGatewayLetsS3fsZeroNoDocument`.

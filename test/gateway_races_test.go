@@ -368,8 +368,50 @@ func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
 	}
 	gateway.listPage(t, "/bucket", rcloneUserAgent)
 	expectOverwrite("the listing of another process", gateway, rcloneUserAgent)
+	separated := startGateway(t, cluster.GetClientProfilePath())
+	separated.listPage(t, "/bucket", rcloneUserAgent)
+	expectOverwrite("an earlier run and a listing that the network lost", separated, rcloneUserAgent)
 	restarted := startGateway(t, cluster.GetClientProfilePath())
 	expectOverwrite("a restart and an edit of the file", restarted, rcloneUserAgent, fmt.Sprintf("X-Amz-Meta-Mtime: %f", float64(time.Now().UnixMicro())/1e6))
 	restarted.repeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent) // s3fs 1.90 sends this before each flush.
 	expectOverwrite("a restart beside s3fs with enable_noobj_cache", restarted, s3fsUserAgent)
+}
+
+func TestConcurrentTransfersEachGetTheCurrentVersion(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const transferAgent = "User-Agent: Boto3/1.43.0 m/G"
+	gateway.storeObject(t, "/bucket/key", "hello")
+	for range 2 {
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent).expectResult(t, http.StatusOK, "")
+	}
+	for _, contents := range []string{"first", "second"} {
+		gateway.storeObject(t, "/bucket/key", contents)
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, contents)
+	}
+	gateway.storeObject(t, "/bucket/key", "third")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+}
+
+// With --copy-dest, rclone uploads a file whose copy was refused.
+func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello")
+	gateway.storeObject(t, "/bucket/source", "draft")
+	gateway.repeatRequest(http.MethodPut, "/bucket/key", "", rcloneUserAgent, "X-Amz-Copy-Source: bucket/source").expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+}
+
+// An rcat that began before the gateway, and a copy with --no-check-dest, send the same request as a misled rclone.
+func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
+	t.Parallel()
+	modificationTime := fmt.Sprint("X-Amz-Meta-Mtime: ", time.Now().Add(-time.Hour).Unix())
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent, modificationTime).status; status != http.StatusOK {
+		violation = fmt.Errorf("a healthy archive answers %d, expected 200", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/md5"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -107,9 +108,16 @@ func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
 	}
 	gateway.storeObject(t, "/bucket/new", zeros, s3fsUserAgent)
 	gateway.storeObject(t, "/bucket/log", zeros)
+
+	// s3fs renames a large file by a copy in parts.
+	gateway.storeObject(t, "/bucket/log", "hello")
+	uploadPath := gateway.createUpload("/bucket/log")
+	gateway.storeObject(t, uploadPath+"&partNumber=1", "", s3fsUserAgent, "X-Amz-Copy-Source: bucket/new")
+	completion := strings.Replace(helloCompletion, strings.Trim(helloETag, `"`), fmt.Sprintf("%x", md5.Sum([]byte(zeros))), 1)
+	gateway.repeatRequest(http.MethodPost, uploadPath, completion, s3fsUserAgent).expectResult(t, http.StatusOK, "")
 }
 
-// After a failed rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
+// After truncate(2) or a failed rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
 func TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})

@@ -62,6 +62,7 @@ type call struct {
 	// hasPlaceholderSource tells that the caller may know the source of its copy by a placeholder.
 	hasPlaceholderSource bool
 	sourceName           string
+	hasForeignPart       bool // Of the upload that the call completes. See staging.Upload.
 	// replacedVersion, if not zero, is the version of the destination from which the call has copied.
 	replacedVersion client.Version
 	copyResult      *client.Info      // Of a successful CopyObject.
@@ -72,6 +73,9 @@ type call struct {
 }
 
 func (c *call) getName() string { return joinName(c.bucket, c.key) }
+
+// isCopy reports whether the call stores contents that another object has supplied.
+func (c *call) isCopy() bool { return c.operation == copyObject || c.hasForeignPart }
 
 type callKey struct{}
 

@@ -73,9 +73,10 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 
 // refuseBlindWrite records that the caller is told of an object that it may not know, and returns the error for that.
 func (b *backend) refuseBlindWrite(current *call) error {
-	object := lookup{current.caller, current.getName(), exactName}
-	b.observedLookups.recordScope(object)
-	b.failedListings.recordRefusal(object)
+	b.observedLookups.recordRefusal(current)
+	if !current.isCopy() {
+		b.failedListings.recordRefusal(lookup{current.caller, current.getName(), exactName})
+	}
 	return gofakes3.ErrorMessage(errOperationAborted,
 		"the object exists, and this client's last listing or HeadObject of it failed, or none has followed the start of the gateway: list its directory, and retry")
 }

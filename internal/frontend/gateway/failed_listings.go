@@ -52,7 +52,7 @@ type failedCall struct {
 	failedAt time.Time // Of its latest attempt.
 }
 
-// refusedWrite has the refusals of one name. A failed call misleads rclone into at most one write of each name, because
+// refusedWrite has the refusals of one name. A failed call misleads rclone into at most one upload of each name, because
 // its next attempt repeats the lookup. So each refusal accounts for one failed call, and a write beyond those, such as
 // the write-back of a mount, rests on none.
 type refusedWrite struct {

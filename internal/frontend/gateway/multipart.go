@@ -39,6 +39,8 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 	}
 	if current.sourceName == current.getName() {
 		upload.RecordReplacedVersion(current.sourceVersion)
+	} else if current.sourceName != "" {
+		upload.HasForeignPart.Store(true)
 	}
 	// gofakes3 ends body after size bytes. Reading the rest of the request verifies its trailer.
 	part, err := upload.WritePart(number, size, io.MultiReader(body, current.body))

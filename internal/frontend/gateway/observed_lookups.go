@@ -14,6 +14,18 @@ import (
 type observedLookupTable struct {
 	startedAt time.Time
 	scopes    recentSet[lookup]
+	refusals  recentSet[writeKind] // Before rclone repeats a refused write, it repeats its lookup, if it makes one at all.
+}
+
+// writeKind tells copies apart, because rclone follows a refused copy by an upload without a further lookup.
+type writeKind struct {
+	caller callerID
+	name   string
+	isCopy bool
+}
+
+func (t *observedLookupTable) recordRefusal(current *call) {
+	t.refusals.addKey(writeKind{current.caller, current.getName(), current.isCopy()})
 }
 
 // recordLookup follows each call. ListBucket records its own scope.
@@ -31,7 +43,7 @@ func (t *observedLookupTable) recordLookup(current *call, status int) {
 	}
 }
 
-// recordScope takes a listing, or a refusal, after which rclone repeats its lookup if it makes one at all.
+// recordScope takes a listing.
 func (t *observedLookupTable) recordScope(scope lookup) {
 	if scope.caller.isRclone() {
 		t.scopes.addKey(scope)
@@ -55,7 +67,8 @@ func (t *observedLookupTable) hasLookup(caller callerID, name string) bool {
 // isUnverifiedWrite reports whether a lookup before the start of this process may have caused the call, a store with metadata or a delete.
 func (t *observedLookupTable) isUnverifiedWrite(current *call, metadata map[string]string) bool {
 	// "rclone rcat" makes no lookup and no second attempt, but dates its object to its own start.
-	return current.caller.isRclone() && !t.isModifiedSinceStart(metadata, current.signedAt) && !t.hasLookup(current.caller, current.getName())
+	return current.caller.isRclone() && !t.isModifiedSinceStart(metadata, current.signedAt) &&
+		!t.hasLookup(current.caller, current.getName()) && !t.refusals.hasKey(writeKind{current.caller, current.getName(), current.isCopy()})
 }
 
 // isModifiedSinceStart compares the age of the contents on the client's clock with the age of this process on its own.

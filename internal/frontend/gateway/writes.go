@@ -77,7 +77,7 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
 	defer func() { b.spoolBytes.Release(spooled.size) }()
 	options.Token = current.getToken()
-	if finalize := options.Finalize; current.caller.isS3fs() && current.operation != copyObject {
+	if finalize := options.Finalize; current.caller.isS3fs() && !current.isCopy() {
 		options.Finalize = func(attributes *client.Attributes) error {
 			return cmp.Or(finalize(attributes), b.checkZeroedStore(ctx, name, spooled))
 		}

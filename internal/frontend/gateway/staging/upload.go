@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/sio"
@@ -28,6 +29,8 @@ type Upload struct {
 	CompletionMutex sync.Mutex
 	// UnresolvedToken is that of a completion whose outcome is unknown, or nil. CompletionMutex guards it.
 	UnresolvedToken *client.Token
+	// HasForeignPart is set once a part has been copied from an object other than Target.
+	HasForeignPart atomic.Bool
 
 	area            *Area
 	file            *fsutil.TemporaryFile
