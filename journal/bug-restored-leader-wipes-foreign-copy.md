@@ -7,7 +7,8 @@
 - **Result:** The tester's script passed 15 of 15 runs.
 - **Forgery:** This evidence [was rejected before](bug-restored-witnesses-answer.md), because anybody could forge it. A client cannot make a holder see its copy recorded. A peer can stop a group only for 15 minutes after a common reboot, as it can with a watermark at a monitor. A reused `Attempt` of a restored sender could have made an honest foreign copy, so the ledger refuses one with other objects.
 - **Withdrawn:** At first every foreign copy stopped the group, which also protected holders that had restarted. But `71a83a0` stores any label that a modified client sends, and no label shows which release wrote it. A depositor could have stopped a group at its next power failure, and had its copy adopted.
+- **A gap:** An independent tester restarted or replaced the restored witnesses, so the group continued, and its next compaction wiped the copies. A holder now logs the verdict, and repeats it until it restarts (`TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses`). A label has no room to make it durable.
 - **Rejected:** A mark on the holder once it has seen *unknown*: it may first ask after the position is reused. A bound at the last store: it covers no handoff, and rotation makes most copies the result of one.
-- **Cost:** The leader decodes one retained entry for each batch that it calls obsolete; not measured. A copy that a modified peer has streamed under another transfer's ID stays until that entry is compacted, and delays its receiver's evacuation.
+- **Cost:** The leader decodes one retained entry for each batch that it calls obsolete; not measured. A copy that a modified peer has streamed under another transfer's ID stays until that entry is compacted and its holder has restarted, and delays its receiver's evacuation.
 - **Still open:** The group answers until such a holder asks, and for good if only deletes were lost or all those holders have restarted (`TestKnownIssueRestoreOfEveryWitnessUndoesWrites`). A transfer that is pending in the backup is aborted, and its receiver has the same disk whether it had committed or not (`TestKnownIssueRestoreDuringAHandoffWipesItsCopy`). A compacted entry proves nothing, nor does one that prepares the same object. Closing those two needs an identity of the history in every label.
 - **Test:** `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup`, `TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder`, `TestCopyThatWasNeverRecordedStopsNoGroupAfterAPowerFailure`, `TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning`, `TestReusedAttemptPreparesNoOtherObject`.

@@ -602,8 +602,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -622,6 +622,10 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CommittedIndexes)))
 	for za0004 := range z.CommittedIndexes {
 		o = msgp.AppendInt(o, z.CommittedIndexes[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForeignIndexes)))
+	for za0005 := range z.ForeignIndexes {
+		o = msgp.AppendInt(o, z.ForeignIndexes[za0005])
 	}
 	return
 }
@@ -726,6 +730,27 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignIndexes")
+			return
+		}
+		if cap(z.ForeignIndexes) >= int(zb0006) {
+			z.ForeignIndexes = (z.ForeignIndexes)[:zb0006]
+		} else {
+			z.ForeignIndexes = make([]int, zb0006)
+		}
+		for za0005 := range z.ForeignIndexes {
+			z.ForeignIndexes[za0005], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignIndexes", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -744,7 +769,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize))
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize))
 	return
 }
 
@@ -1781,8 +1806,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -1794,6 +1819,10 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsNotificationDue)
 	o = msgp.AppendBool(o, z.MayHoldUnservedCopy)
 	o = msgp.AppendBool(o, z.ListsNoCopy)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForeignIndexes)))
+	for za0003 := range z.ForeignIndexes {
+		o = msgp.AppendInt(o, z.ForeignIndexes[za0003])
+	}
 	return
 }
 
@@ -1876,6 +1905,27 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignIndexes")
+			return
+		}
+		if cap(z.ForeignIndexes) >= int(zb0005) {
+			z.ForeignIndexes = (z.ForeignIndexes)[:zb0005]
+		} else {
+			z.ForeignIndexes = make([]int, zb0005)
+		}
+		for za0003 := range z.ForeignIndexes {
+			z.ForeignIndexes[za0003], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignIndexes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1890,7 +1940,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize))
 	return
 }
 

@@ -115,6 +115,8 @@ type CheckCopies struct {
 	Digests              CopyDigests
 	// CommittedIndexes are those of the copies that the group has called current, and since then unknown. Sorted.
 	CommittedIndexes []int
+	// ForeignIndexes repeats the verdicts of CopyStatuses.ForeignIndexes, because a compaction removes their evidence. Sorted.
+	ForeignIndexes []int
 }
 
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.
@@ -161,6 +163,8 @@ type CopyStatuses struct {
 	MayHoldUnservedCopy bool
 	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group was never rebuilt.
 	ListsNoCopy bool
+	// ForeignIndexes are those of the copies that the group's committed log has not prepared.
+	ForeignIndexes []int
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

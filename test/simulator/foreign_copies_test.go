@@ -125,6 +125,25 @@ func TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder(t *test
 	})
 }
 
+// A new witness starts from a snapshot, which has no entries.
+func TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		backups := c.backUpWitnesses()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		stored := c.listOracleRecords()
+		c.restoreAfterPowerFailure(backups, 0)
+		for _, backup := range backups {
+			backup.host.setState(protocol.PeerDanger)
+			c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
+		}
+		c.RunFor(time.Minute)
+		c.assertCopiesExist(stored)
+	})
+}
+
 func TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {

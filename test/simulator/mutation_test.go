@@ -67,7 +67,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "foreign copy is wiped", file: "core/witness/checks.go", tests: "CopyThatRestoredWitnesses",
-		original: "range foreignIndexes {", replacement: "range foreignIndexes[:0] {",
+		original: "range reply.ForeignIndexes {", replacement: "range reply.ForeignIndexes[:0] {",
 	},
 	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",

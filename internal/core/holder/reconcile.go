@@ -77,13 +77,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		done()
 		return
 	}
-	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}
-	for index, held := range copies {
-		if held.wasCurrent && held.isUnknown {
-			query.CommittedIndexes = append(query.CommittedIndexes, index)
-		}
-	}
-	h.requestCopyStatuses(g, query, copies, func(statuses []protocol.CopyStatus) {
+	h.requestCopyStatuses(g, h.newCheck(g, copies), copies, func(statuses []protocol.CopyStatus) {
 		g.isChecking = false
 		done()
 		if statuses == nil {
@@ -96,6 +90,34 @@ func (h *Holder) sendCheck(g *group, done func()) {
 		}
 		h.applyCopyStatuses(g, copies, statuses)
 	})
+}
+
+func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
+	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}
+	for index, held := range copies {
+		if held.wasCurrent && held.isUnknown {
+			query.CommittedIndexes = append(query.CommittedIndexes, index)
+		}
+		if held.isForeign {
+			query.ForeignIndexes = append(query.ForeignIndexes, index)
+		}
+	}
+	return query
+}
+
+// markForeignCopies clears no mark, because a late reply may precede it. The leader ignores those of earlier generations.
+func (h *Holder) markForeignCopies(g *group, copies []*heldCopy, indexes []int) {
+	markedCount := 0
+	for _, index := range indexes {
+		if index >= 0 && index < len(copies) && !copies[index].isForeign {
+			copies[index].isForeign = true
+			markedCount++
+		}
+	}
+	if markedCount > 0 {
+		h.reactor.Logger.Error("a group has no entry for copies on this peer, so its witnesses may have been restored: "+
+			"keep the peer running, and ask the administrator to recover the group", "group", g.id, "copy_count", markedCount)
+	}
 }
 
 // hasInheritedVersion reports whether a version of copies precedes a known recovery. A revoked peer learns of one only from replies.
@@ -119,6 +141,7 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 		lacksDigests := !hasDigests && h.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
 		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
+			h.markForeignCopies(g, copies, reply.ForeignIndexes)
 			done(getEffectiveStatuses(copies, reply))
 			return
 		}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -12,16 +13,22 @@ const rollbackEvidencePeriod = 15 * time.Minute
 // A receiver stores a copy only after the entry that prepares its transfer has committed. A copy that
 // the committed log has not prepared is therefore foreign: it proves that every voter with that entry has lost it.
 
-// ListForeignCopies returns the indexes of the foreign ones among the copies that isSelected accepts. It cannot judge a transfer
-// whose entry is compacted. The result is proof only if the ledger reflects every entry that was committed before the copies were named.
-func (l *Leader) ListForeignCopies(copies []protocol.CopyRef, isSelected func(index int) bool) (indexes []int) {
+// ListForeignCopies returns the indexes of the foreign ones among the copies that isSelected accepts. A copy whose entry is compacted
+// is foreign only if the sorted knownIndexes have it. The result is proof only if the ledger reflects every entry that was committed before the copies were named.
+func (l *Leader) ListForeignCopies(copies []protocol.CopyRef, knownIndexes []int, isSelected func(index int) bool) (indexes []int) {
 	applied := l.GetLedger().GetApplied()
 	firstIndex, err := l.replica.entries.FirstIndex()
 	assertNoError(err)
 	isPrepared := map[protocol.Position]map[protocol.ObjectID]bool{}
 	for index, ref := range copies {
 		position := protocol.Position(ref.Transfer)
-		if position.GetGeneration() != applied.GetGeneration() || position.GetIndex() < firstIndex || !isSelected(index) {
+		if position.GetGeneration() != applied.GetGeneration() || !isSelected(index) {
+			continue
+		}
+		if position.GetIndex() < firstIndex {
+			if _, isKnown := slices.BinarySearch(knownIndexes, index); isKnown {
+				indexes = append(indexes, index)
+			}
 			continue
 		}
 		if isPrepared[position] == nil && position <= applied {

@@ -47,7 +47,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		c.answerConfirmedCheck(check)
 		return
 	}
-	if statuses, foreignIndexes := c.getCopyStatuses(check); len(foreignIndexes) == 0 && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
+	if statuses := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
 		check.reply(statuses)
 		return
 	}
@@ -62,12 +62,12 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 
 // answerConfirmedCheck stops the group only for a copy that its holder has seen recorded, because an earlier release stores any label that a client sends.
 func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
-	statuses, foreignIndexes := c.getCopyStatuses(check)
+	statuses := c.getCopyStatuses(check)
 	isCommitted := func(index int) bool {
 		_, isListed := slices.BinarySearch(check.request.CommittedIndexes, index)
 		return isListed
 	}
-	if check.reply(statuses); slices.ContainsFunc(foreignIndexes, isCommitted) && !c.table.IsRevoked(check.holder) {
+	if check.reply(statuses); slices.ContainsFunc(statuses.ForeignIndexes, isCommitted) && !c.table.IsRevoked(check.holder) {
 		c.reactor.Defer(func() { c.leader.DisqualifyGroup(check.holder) })
 	}
 }
@@ -86,7 +86,7 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
 // and for a copy that may be from another history.
-func (c *copyChecker) getCopyStatuses(check waitingCheck) (_ *protocol.CopyStatuses, foreignIndexes []int) {
+func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses {
 	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
@@ -96,18 +96,18 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) (_ *protocol.CopyStatu
 		}
 	}
 	c.retainLastCopies(copies, reply.CopyStatuses)
-	foreignIndexes = c.leader.ListForeignCopies(copies, func(index int) bool {
+	reply.ForeignIndexes = c.leader.ListForeignCopies(copies, check.request.ForeignIndexes, func(index int) bool {
 		status := reply.CopyStatuses[index]
 		return copies[index].Object.GetGroup(groupCount) == c.group && (status == protocol.CopyStatusObsolete || status == protocol.CopyStatusUnknown)
 	})
-	for _, index := range foreignIndexes {
+	for _, index := range reply.ForeignIndexes {
 		// A later transfer of the same version follows the rollback, so its copy exists. A rescue of the foreign copy leads to one.
 		ref := copies[index]
 		if recorded, _ := c.leader.GetLedger().FindRecordedCopy(ref.Object); recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}
-	return reply, foreignIndexes
+	return reply
 }
 
 // isContentUnknown reports whether the group needs the digest of the copy at index, and has it neither from the check nor from a listing.
