@@ -125,23 +125,37 @@ func TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder(t *test
 	})
 }
 
-// A new witness starts from a snapshot, which has no entries.
+// replaceRestoredWitnesses returns a store that they have lost. A new witness starts from a snapshot, which has no entries.
+func (c *cluster) replaceRestoredWitnesses() []protocol.Record {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	backups := c.backUpWitnesses()
+	c.assertResult(c.storeFirstObject(), resultOK)
+	stored := c.listOracleRecords()
+	c.restoreAfterPowerFailure(backups, 0)
+	for _, backup := range backups {
+		backup.host.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
+	}
+	c.RunFor(time.Minute)
+	return stored
+}
+
 func TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses(t *testing.T) {
 	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) { c.assertCopiesExist(c.replaceRestoredWitnesses()) })
+}
+
+func TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction(t *testing.T) {
+	t.Parallel()
+	var violation error
 	runScript(t, restoreShape, func(c *cluster) {
-		c.setRotationPaused(true)
-		c.assertResult(c.readFirstObject(), resultNotFound)
-		backups := c.backUpWitnesses()
-		c.assertResult(c.storeFirstObject(), resultOK)
-		stored := c.listOracleRecords()
-		c.restoreAfterPowerFailure(backups, 0)
-		for _, backup := range backups {
-			backup.host.setState(protocol.PeerDanger)
-			c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
-		}
+		stored := c.replaceRestoredWitnesses()
+		c.hostsByID[stored[0].GetHolder()].restartPeer()
 		c.RunFor(time.Minute)
-		c.assertCopiesExist(stored)
+		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
 	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning(t *testing.T) {
