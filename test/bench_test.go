@@ -178,3 +178,15 @@ func TestBenchRefusesContradictoryFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestBenchFailsOnObjectsOfARevokedHolder(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	newBenchCommand(c, "--objects", "1", "--phases", "load").WaitForOutput().ExpectExitCode(0)
+	destroyPeers(c, c.GetHolder("bench-7/0"))
+	waitForExitCode(t, c, 1, "audit")
+	report := testcluster.ParseJSON[bench.Report](newBenchCommand(c, "--objects", "1", "--phases", "audit", "--expect-faults").WaitForOutput().ExpectExitCode(1))
+	if report.Audit.MissingCount != 1 {
+		t.Errorf("the audit is %+v, expected 1 missing object", report.Audit)
+	}
+}

@@ -43,7 +43,7 @@ type LoadResult struct {
 // AuditResult is the comparison of the custody records with the disks.
 type AuditResult struct {
 	CheckedCount         int64 `json:"checked_count"`
-	MissingCount         int64 `json:"missing_count"` // Includes corrupt copies.
+	MissingCount         int64 `json:"missing_count"` // Includes corrupt and lost copies.
 	DuplicateCount       int64 `json:"duplicate_count"`
 	OverdueCount         int64 `json:"overdue_count"`
 	StrandedCount        int64 `json:"stranded_count"`

@@ -84,7 +84,7 @@ func (b *benchmark) auditArchive(ctx context.Context) error {
 		return err
 	}
 	b.result.Audit = &AuditResult{
-		CheckedCount: report.CheckedCount, MissingCount: report.MissingCount + report.CorruptCount,
+		CheckedCount: report.CheckedCount, MissingCount: report.MissingCount + report.CorruptCount + report.LostCount,
 		DuplicateCount: report.DuplicateCount, OverdueCount: report.OverdueCount, StrandedCount: report.StrandedCount,
 		UnreachablePeerCount: int64(max(0, report.UnreachablePeerCount-b.AbsentPeerCount)), IncompleteGroupCount: int64(report.IncompleteGroupCount),
 	}
