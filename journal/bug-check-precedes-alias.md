@@ -7,5 +7,6 @@
 - **Earlier releases:** Their holders send no digest. After signs of a fork, one that is unasked or revoked gets *unknown* instead of *obsolete* for a listed version.
 - **Rejected:** That second rule alone. A revoked peer is never asked, and a listing offers only the best copy of each content.
 - **Wrong first version:** The holder took the generation from its route, which a revoked peer never receives. The first of the new seeds lost a content. It now also uses the position in replies.
+- **A regression:** An independent tester showed that a holder of `71a83a0` no longer wiped a second content after its handoff, because its copy passed for the served one on another peer. Such a copy of an asked peer counts as an alias again, and is obsolete only once every alias has moved (`TestSenderOfASecondContentWipesItWithoutADigest`).
 - **Cost:** 32 bytes for each copy in a check, until a recovered document is overwritten. A label with a false digest is kept until it is discarded, instead of being wiped.
 - **Test:** `TestEqualVersionSeeds` has up to four contents, on present, late and salvaged peers. `TestEachFurtherContentOfOneVersionIsKept`, `TestRescueThatCommitsAfterAnAdoptionReplacesNoOtherContent`, `TestUnaskedPeerGetsNoWipeWithoutADigestAfterAFork`.

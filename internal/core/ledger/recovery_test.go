@@ -246,3 +246,27 @@ func TestReusedAttemptPreparesNoOtherObject(t *testing.T) {
 		t.Errorf("the reply is %+v, expected a refusal", prepared)
 	}
 }
+
+func TestSenderOfASecondContentWipesItWithoutADigest(t *testing.T) {
+	f := newFixture(t)
+	first := f.storeObjects(peerA, "a")
+	f.beginGeneration()
+	label := newLabel("a", first, first)
+	f.adoptLabel(peerA, label)
+	label.Digest = protocol.Digest(getDigest("second"))
+	f.adoptLabel(peerB, label)
+	copies := []protocol.CopyRef{label.GetRef()}
+	rescue := &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: copies, Labels: []protocol.Label{label}}
+	transfer := f.applyCommand(peerB, f.ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
+	f.applyCommand(peerC, &protocol.Commit{Transfer: transfer, IsVerified: true})
+	expectStatus := func(holder protocol.PeerID, expected protocol.CopyStatus) {
+		t.Helper()
+		if actual := f.CheckCopies(f.ResolveCopyAliases(holder, copies, nil)).CopyStatuses[0]; actual != expected {
+			t.Errorf("the status on peer %s is %d, expected %d", holder, actual, expected)
+		}
+	}
+	expectStatus(peerB, current) // The peer is unasked, so it may have a third content.
+	f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: []protocol.PeerID{peerA, peerB}})
+	expectStatus(peerA, current)
+	expectStatus(peerB, obsolete)
+}

@@ -50,7 +50,6 @@ func (l *Ledger) IsUnasked(peer protocol.PeerID) bool {
 }
 
 // ResolveCopyAliases returns copies with the versions under which the ledger lists their contents. It does not modify copies.
-// A copy without a digest has an alias only if the ledger lists that very copy on holder.
 func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef, digests protocol.CopyDigests) []protocol.CopyRef {
 	if !l.recovery.isExtended {
 		return copies
@@ -59,15 +58,28 @@ func (l *Ledger) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.Co
 	for index, ref := range copies {
 		if digest, isKnown := digests.FindDigest(index); isKnown {
 			resolved[index].Version = l.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
-			continue
-		}
-		for _, kept := range l.recovery.kept[ref.Object] {
-			if label := kept.Record.Label; label.Version.IsAlias() && label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder {
-				resolved[index].Version = label.Version
-			}
+		} else {
+			resolved[index].Version = l.inferVersion(holder, ref)
 		}
 	}
 	return resolved
+}
+
+// inferVersion resolves a copy without a digest. One that equals a listed copy on another peer
+// has some other listed content if holder was asked. It gets an obsolete alias only if all are obsolete for it.
+func (l *Ledger) inferVersion(holder protocol.PeerID, ref protocol.CopyRef) protocol.Version {
+	listed, listedHolder := l.FindListedCopy(ref.Object, ref.Version)
+	isOtherCopy, inferred := listed == ref && listedHolder != holder && !l.IsUnasked(holder), ref
+	for _, kept := range l.recovery.kept[ref.Object] {
+		switch label := kept.Record.Label; {
+		case !label.Version.IsAlias():
+		case label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder:
+			return label.Version
+		case isOtherCopy && (inferred == ref || !l.isKept(inferred, nil)):
+			inferred.Version = label.Version
+		}
+	}
+	return inferred.Version
 }
 
 // ResolveRescueAliases is ResolveCopyAliases for a valid command.
