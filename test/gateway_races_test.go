@@ -415,3 +415,13 @@ func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	gateway.storeObject(t, "/bucket/key", strings.Repeat("a", unbufferedSize))
+	response, err := gateway.openResponse(t.Context(), http.MethodGet, "/bucket/key", "", rcloneUserAgent)
+	testassert.RequireNoError(t, err)
+	defer response.Body.Close()
+	gateway.storeObject(t, "/bucket/key", "second", rcloneUserAgent)
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -60,6 +61,7 @@ func (b *backend) startDownload(current *call, reader *client.Reader, deadline t
 		return nil, err
 	}
 	b.descriptions.recordDownload(current.caller, &reader.Info)
+	b.observedLookups.recordLookup(current, http.StatusOK) // The next request of the caller can precede the end of this one.
 	return d, nil
 }
 
