@@ -21,8 +21,9 @@ type Deletion struct {
 	// IgnoresAbsence makes the deletion of an absent object count as applied.
 	IgnoresAbsence bool
 
-	command   *protocol.Delete // Nil until it is sent, and again once it has failed.
-	isApplied bool
+	command     *protocol.Delete // Nil until it is sent, and again once it has failed.
+	readVersion protocol.Version // The one that was current before command was created, or zero.
+	isApplied   bool
 }
 
 // IsSent reports whether the command may have reached the group.
@@ -84,7 +85,8 @@ func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(err
 // readRecord refreshes the group's applied position, and turns the lack of a majority or
 // of a valid certificate into a refusal instead of an unknown outcome.
 func (r *deletionRun) readRecord() {
-	r.callGroup(&protocol.GetRecord{Object: r.Object}, func(_ protocol.Message, err error) {
+	r.callGroup(&protocol.GetRecord{Object: r.Object}, func(reply protocol.Message, err error) {
+		r.readVersion = getRecordVersion(reply, err)
 		// With a key, the group may have recorded that another process deleted the object.
 		needsOutcome := r.isKeyed() || r.Precondition.Condition != protocol.ConditionNone
 		if code := protocol.GetCode(err); err == nil || code == protocol.CodeUnrecovered || code == protocol.CodeNotFound && needsOutcome {
@@ -116,12 +118,39 @@ func (r *deletionRun) sendCommand() {
 		if err == nil {
 			err = checkCodeCount(outcome.Codes, 1)
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			r.handleOutcome(outcome)
-		} else {
+		case protocol.GetCode(err) == protocol.CodeOutcomeUnknown && r.readVersion != 0:
+			r.renewCommand(err)
+		default:
 			r.endRun(err)
 		}
 	})
+}
+
+// renewCommand advances the token of a command whose outcome the group may have discarded, or ends the run with refusal.
+// No version becomes current twice within a generation, so the command has not been applied while readVersion is current.
+func (r *deletionRun) renewCommand(refusal error) {
+	renewed, previous := *r.command, r.command.Token.Since
+	renewed.Token.Since = r.client.router.GetApplied(r.group)
+	r.callGroup(&protocol.GetRecord{Object: r.Object}, func(reply protocol.Message, err error) {
+		isSameGeneration := r.client.router.GetApplied(r.group).GetGeneration() == previous.GetGeneration()
+		if !isSameGeneration || renewed.Token.Since == previous || getRecordVersion(reply, err) != r.readVersion {
+			r.endRun(refusal)
+			return
+		}
+		r.command = &renewed
+		r.sendCommand()
+	})
+}
+
+// getRecordVersion returns the version in the reply to GetRecord, or zero.
+func getRecordVersion(reply protocol.Message, err error) protocol.Version {
+	if record, err := protocol.CastReply[*protocol.Record](reply, err); err == nil {
+		return record.Label.Version
+	}
+	return 0
 }
 
 func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {

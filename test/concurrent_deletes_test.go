@@ -1,0 +1,40 @@
+package test
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"custody/client"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestMoreConcurrentDeletesThanRetainedOutcomesAreResolved(t *testing.T) {
+	t.Parallel()
+	const documentCount = 6000
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, Weight: 16})
+	archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: testcluster.Timeout})
+	writer, results := archive.NewBulkWriter(t.Context()), make([]error, documentCount)
+	for index := range results {
+		writer.Put("b/"+strconv.Itoa(index), strings.NewReader(""), client.PutOptions{}, func(_ client.Info, err error) { results[index] = err })
+	}
+	writer.Flush()
+	testassert.RequireNoError(t, errors.Join(results...))
+	var deletes sync.WaitGroup
+	for index := range results {
+		deletes.Go(func() { results[index] = archive.Delete(t.Context(), "b/"+strconv.Itoa(index), client.DeleteOptions{}) })
+	}
+	deletes.Wait()
+	for index, err := range results {
+		if err == nil {
+			continue
+		}
+		// An applied delete whose reply was lost may stay unknown.
+		if _, statErr := archive.StatRecord(t.Context(), "b/"+strconv.Itoa(index)); !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(statErr, client.ErrNotFound) {
+			t.Fatalf("delete %d failed with %v and its record has the error %v, expected no record", index, err, statErr)
+		}
+	}
+}
