@@ -178,7 +178,9 @@ func (d *disk) GetAvailableBytes() int64 {
 
 // FindReadable implements holder.Store.
 func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.CopyRef)) {
-	d.host.process.Post(0, func() {
+	duration := d.rereadDuration * time.Duration(len(copies))
+	d.totalRereadDuration += duration
+	d.host.process.Post(duration, func() {
 		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return d.readCopy(ref) != protocol.CodeOK }))
 	})
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
@@ -14,6 +15,8 @@ type diskDamage struct {
 	rejectionProbability  float64 // Of each received copy failing its digest check, as with bad memory.
 	tearsSectors          bool    // An interrupted write can destroy the labels that share its physical sector.
 	hasCausedDamage       bool    // By a fault that justifies refusing transfers.
+
+	rereadDuration, totalRereadDuration time.Duration // Of FindReadable, for one copy and for all so far.
 
 	// The running peer has not been able to read the labels of these copies. It knows only of those in setAside.
 	setAside, readAsFree []copyKey

@@ -17,6 +17,13 @@ const (
 	maxEvacuationVerificationDelay = 4 * time.Second
 )
 
+// A bad sector can occupy the disk for seconds. While the peer has intact copies, it therefore
+// reads known damage again only after rereadPauseFactor times the duration of the previous reads.
+const (
+	rereadPauseFactor = 9
+	maxRereadPause    = 10 * time.Minute
+)
+
 // startNotificationDelay is how long after its first connection a peer expects each group to have named the copies that it lists there.
 const startNotificationDelay = 10 * time.Second
 
@@ -32,7 +39,8 @@ type damageState struct {
 	counted   map[*heldCopy]bool        // Copies that record.FaultCount includes.
 	discarded map[protocol.CopyRef]bool // Copies that the volunteer has given up.
 
-	timer       *reactor.Timer // Runs verifyDamagedCopies.
+	timer       *reactor.Timer  // Runs verifyDamagedCopies.
+	rereadAt    reactor.Instant // See rereadPauseFactor.
 	retryCount  int
 	isVerifying bool
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
@@ -257,23 +265,38 @@ func (h *Holder) verifyDamagedCopies() {
 	if d.isVerifying {
 		return
 	}
-	d.isVerifying = true
-	h.store.ReloadLabels(func(found []StoredBatch) {
-		h.addFoundCopies(found)
-		d.labelCount = h.store.GetDamagedLabelCount()
-		h.announceDamage()
-		copies := h.listUnreadableCopies()
-		h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
-			d.isVerifying = false
-			h.applyVerification(copies, readable)
-			h.saveSuspicions()
-			h.updateUnlabelledSpace()
-			if len(d.suspected) > 0 {
-				d.timer.RunWithin(0)
-			} else if len(copies) > len(readable) || d.labelCount > 0 || !d.trustsFreeSlots || d.checkCount > 0 || h.hasAbsentCopies() {
-				h.scheduleVerification()
-			}
+	startedAt := h.reactor.GetNow()
+	switch {
+	case startedAt >= d.rereadAt || h.inventory.copyCount == len(h.listUnreadableCopies()):
+		d.isVerifying = true
+		h.store.ReloadLabels(func(found []StoredBatch) {
+			h.addFoundCopies(found)
+			d.labelCount = h.store.GetDamagedLabelCount()
+			h.announceDamage()
+			h.rereadCopies(h.listUnreadableCopies(), startedAt)
 		})
+	case len(d.suspected) > 0:
+		d.isVerifying = true
+		h.rereadCopies(h.listDamagedCopies(func(held *heldCopy) bool { return d.suspected[held] }), startedAt)
+	default:
+		h.scheduleVerification()
+	}
+}
+
+// rereadCopies finishes the verification that began at startedAt.
+func (h *Holder) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
+	d := &h.damage
+	h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
+		now := h.reactor.GetNow()
+		d.isVerifying, d.rereadAt = false, min(max(d.rereadAt, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
+		h.applyVerification(copies, readable)
+		h.saveSuspicions()
+		h.updateUnlabelledSpace()
+		if len(d.suspected) > 0 {
+			d.timer.RunWithin(0)
+		} else if len(h.listUnreadableCopies()) > 0 || d.labelCount > 0 || !d.trustsFreeSlots || d.checkCount > 0 || h.hasAbsentCopies() {
+			h.scheduleVerification()
+		}
 	})
 }
 
