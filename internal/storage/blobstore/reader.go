@@ -108,6 +108,7 @@ type copyDecoder struct {
 	buffer       *[]byte
 	unread       []byte // The buffered bytes that have not been decrypted in place.
 	unreadOffset int64
+	unreadErr    error // The I/O error at the end of unread, or nil. A bad sector can take seconds for each read.
 }
 
 // readChunk returns a chunk of the copy whose key is set. The result is valid until the next call.
@@ -115,8 +116,9 @@ type copyDecoder struct {
 func (d *copyDecoder) readChunk(stored *storedCopy, index, readAheadEnd int64) ([]byte, error) {
 	chunk, err := d.decodeChunk(stored, index, readAheadEnd)
 	if isDamage(err) {
-		d.objects.cached, d.unread = d.objects.device, nil
-		chunk, err = d.decodeChunk(stored, index, readAheadEnd)
+		// A read-ahead could fail for the damage of another copy.
+		d.objects.cached, d.unread, d.unreadErr = d.objects.device, nil, nil
+		chunk, err = d.decodeChunk(stored, index, stored.getChunkExtent(index).end)
 	}
 	if !errors.Is(err, errNotAuthentic) || stored.isKeyChecked {
 		return chunk, err
@@ -143,11 +145,17 @@ func (d *copyDecoder) decodeChunk(stored *storedCopy, index, readAheadEnd int64)
 }
 
 func (d *copyDecoder) fillBuffer(needed extent, readAheadEnd int64) error {
+	if failedOffset := d.unreadOffset + int64(len(d.unread)); d.unreadErr != nil && needed.start <= failedOffset && failedOffset < needed.end {
+		return d.unreadErr
+	}
 	if d.buffer == nil {
 		d.buffer = acquireBuffer()
 	}
 	length, err := d.objects.cached.ReadAt((*d.buffer)[:min(readAheadEnd-needed.start, 4*sealedChunkSize)], needed.start)
-	d.unread, d.unreadOffset = (*d.buffer)[:length], needed.start
+	d.unread, d.unreadOffset, d.unreadErr = (*d.buffer)[:length], needed.start, nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		d.unreadErr = classifyReadError(err)
+	}
 	if int64(length) >= needed.getLength() {
 		return nil
 	}
