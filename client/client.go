@@ -14,6 +14,9 @@ import (
 // DefaultTimeout is the default of Options.Timeout.
 const DefaultTimeout = 30 * time.Second
 
+// maxTimeout keeps the deadlines that follow from Options.Timeout from overflowing.
+const maxTimeout = 365 * 24 * time.Hour
+
 // holderCacheSize is the number of objects whose holder a Client caches.
 const holderCacheSize = 1 << 18
 
@@ -127,7 +130,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	if err != nil {
 		return nil, err
 	}
-	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.Timeout = min(cmp.Or(options.Timeout, DefaultTimeout), maxTimeout)
 	groupCount := connection.GetArchive().GroupCount
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }

@@ -25,7 +25,7 @@ type Token struct {
 func NewToken() *Token { return NewKeyedToken(rand.Text()) }
 
 // NewKeyedToken returns a Token that also recognizes a write that another process with the same profile
-// made with the same key and name, for 4,096 writes of its witness group after the first call with that key.
+// made with the same key and name, for 4,096 writes of its witness group after the one that was applied.
 // key must be unique to the write.
 //
 // A Put that finds such a write has read its body, and returns the Info of that write, not of the body.

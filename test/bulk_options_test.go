@@ -1,12 +1,15 @@
 package test
 
 import (
+	"context"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"custody/client"
 	"custody/test/testassert"
+	"custody/test/testcluster"
 )
 
 func TestBulkWriterRetainsNoMapOfItsCaller(t *testing.T) {
@@ -27,4 +30,16 @@ func TestBulkWriterRetainsNoMapOfItsCaller(t *testing.T) {
 	for _, name := range names {
 		expectOwnMaps(testassert.RequireValue(cluster.Client.StatRecord(t.Context(), name)).Info, nil)
 	}
+}
+
+func TestLargestTimeoutDoesNotOverflow(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	archive := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{Timeout: math.MaxInt64})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(testcluster.Timeout, cancel).Stop()
+	testassert.RequireValue(archive.Put(ctx, "letters/0", strings.NewReader("text"), client.PutOptions{}))
+	testassert.RequireNoError(t, testassert.RequireValue(archive.Get(ctx, "letters/0", client.GetOptions{})).Close())
+	testassert.RequireNoError(t, archive.Delete(ctx, "letters/0", client.DeleteOptions{}))
 }

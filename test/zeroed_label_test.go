@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -62,4 +63,39 @@ func TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage(t *t
 	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
 	runOnPeerDirectory(cluster, revoked, "danger", "--wait", "--timeout", "90s").ExpectExitCode(0)
 	cluster.ExpectDocuments(documents)
+}
+
+func TestBytesOfAZeroedLabelStayWhileItsGroupNeedsASpare(t *testing.T) {
+	t.Parallel()
+	for name, isSenderRevoked := range map[string]bool{"enrolled": false, "revoked": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
+			documents := storeGeneratedDocuments(cluster, 1)
+			sender, backupPath := cluster.GetHolder("papers/0"), t.TempDir()
+			copiesPath, labels := filepath.Dir(getLabelsPath(sender)), testassert.RequireValue(os.ReadFile(getLabelsPath(sender)))
+			testassert.RequireNoError(t, os.CopyFS(backupPath, os.DirFS(copiesPath)))
+			runOnPeerDirectory(cluster, sender, "danger", "--wait").ExpectExitCode(0)
+			sender.Kill()
+			if killAndRevokePeers(cluster, cluster.GetHolder("papers/0")); isSenderRevoked {
+				killAndRevokePeers(cluster, sender)
+			}
+			// The sender has stopped before its wipe.
+			testassert.RequireNoError(t, os.RemoveAll(copiesPath))
+			testassert.RequireNoError(t, os.CopyFS(copiesPath, os.DirFS(backupPath)))
+			testassert.RequireNoError(t, os.WriteFile(getLabelsPath(sender), make([]byte, len(labels)), 0o600))
+			for _, witness := range cluster.GetWitnesses(0) {
+				testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), witness.ID))
+			}
+			cluster.StartPeer(sender)
+			runOnPeerDirectory(cluster, sender, "danger", "--wait", "--timeout", "25s").ExpectExitCode(4)
+
+			testassert.RequireNoError(t, os.WriteFile(getLabelsPath(sender), labels, 0o600))
+			if cluster.RestartPeer(sender); isSenderRevoked {
+				cluster.RunCommand("salvage", sender.ID.String()).ExpectExitCode(0)
+			}
+			runOnPeerDirectory(cluster, sender, "danger", "--wait").ExpectExitCode(0)
+			cluster.ExpectDocuments(documents)
+		})
+	}
 }

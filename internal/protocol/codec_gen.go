@@ -602,8 +602,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -627,6 +627,7 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.ForeignIndexes {
 		o = msgp.AppendInt(o, z.ForeignIndexes[za0005])
 	}
+	o = msgp.AppendBool(o, z.ChecksSpares)
 	return
 }
 
@@ -751,6 +752,14 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChecksSpares, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksSpares")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -769,7 +778,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize))
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize
 	return
 }
 
@@ -2045,8 +2054,8 @@ func (z CreateReplica) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
@@ -2058,6 +2067,7 @@ func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Precondition")
 		return
 	}
+	o = msgp.AppendBytes(o, (z.FirstRequest)[:])
 	return
 }
 
@@ -2094,6 +2104,14 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.FirstRequest)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "FirstRequest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2108,7 +2126,7 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delete) Msgsize() (s int) {
-	s = 1 + z.Token.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Precondition.Msgsize()
+	s = 1 + z.Token.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

@@ -115,6 +115,7 @@ type Delete struct {
 	Token        WriteToken
 	Object       ObjectID
 	Precondition Precondition
+	FirstRequest RequestID // The start of the sequence of request IDs of an idempotency key, or zero. Apply ignores it.
 }
 
 // ReportDamage marks current copies of the caller as unreadable. The reply is CopyStatuses.

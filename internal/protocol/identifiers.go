@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -132,4 +133,10 @@ func (t Timestamp) GetTime() time.Time { return time.UnixMilli(int64(t)).UTC() }
 // Sub returns t minus other.
 func (t Timestamp) Sub(other Timestamp) time.Duration {
 	return time.Duration(t-other) * time.Millisecond
+}
+
+// DeriveNext returns the request ID that a keyed delete uses after id has failed.
+func (id RequestID) DeriveNext() RequestID {
+	digest := sha256.Sum256(id[:])
+	return RequestID(digest[:len(id)])
 }

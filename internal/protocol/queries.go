@@ -117,6 +117,8 @@ type CheckCopies struct {
 	CommittedIndexes []int
 	// ForeignIndexes repeats the verdicts of CopyStatuses.ForeignIndexes, because a compaction removes their evidence. Sorted.
 	ForeignIndexes []int
+	// ChecksSpares makes CopyStatuses.MayHoldUnservedCopy also tell that the group would rescue a spare copy. Copies must be empty.
+	ChecksSpares bool
 }
 
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.
@@ -161,7 +163,7 @@ type CopyStatuses struct {
 	IsNotificationDue bool
 	// MayHoldUnservedCopy tells that the group may need a copy on the caller that no notification names. RequestsNotification is then ignored.
 	MayHoldUnservedCopy bool
-	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group was never rebuilt.
+	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group needs no spare and was never rebuilt.
 	ListsNoCopy bool
 	// ForeignIndexes are those of the copies that the group's committed log has not prepared.
 	ForeignIndexes []int

@@ -2,36 +2,38 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	clientcore "custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
-func TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease(t *testing.T) {
+// The client gets the same replies as from a leader of an earlier release that replays a failure: a record, and then an unmarked CodeNotFound.
+func TestKeyedDeletePassesAFailureThatContradictsItsRecord(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
-		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-			if response, isResponse := message.(*protocol.GroupResponse); isResponse {
-				if outcome, isOutcome := response.Body.Message.(*protocol.Outcome); isOutcome {
-					outcome.IsRepeated = false
+		cl, key, isFinished := c.startClient(protocol.RoleWriter), protocol.RequestID{1}, false
+		holdDeletes := func(id protocol.RequestID) func() {
+			return c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+				if request, isRequest := message.(*protocol.GroupRequest); isRequest {
+					command, isDelete := request.Body.Message.(*protocol.Delete)
+					return isDelete && command.Token.Request == id && command.FirstRequest == key
 				}
-			}
-			return false
-		})
-		runDeletion := func() (result error) {
-			c.runOperations(1, func(cl *client, _ int, done func()) {
-				cl.operations.StartDeletion(&clientcore.Deletion{Object: c.objects[0], Key: protocol.RequestID{1}}, operationTimeout, func(err error) {
-					result = err
-					done()
-				})
+				return false
 			})
-			return result
 		}
-		c.runOperations(1, func(cl *client, _ int, done func()) { cl.deleteObject(c.objects[0], false, done) })
-		c.assertTrue(protocol.GetCode(runDeletion()) == protocol.CodeNotFound, "the delete of an absent object did not fail with not_found")
+		deliverFirst := holdDeletes(key)
+		op, _ := cl.beginWrite(kindDelete, c.objects[0], false)
+		cl.runDeletion(op, &clientcore.Deletion{Object: c.objects[0], Key: key}, false, func() { isFinished = true })
+		c.RunFor(200 * time.Millisecond)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		deliverSecond := holdDeletes(key.DeriveNext())
+		deliverFirst()
+		c.RunFor(200 * time.Millisecond)
 		c.assertResult(c.storeFirstObject(), resultOK)
-		c.oracle.recordDiscard(c.oracle.objects[c.objects[0]].record.Label) // The history does not have this delete.
-		c.assertNoError(runDeletion())
-		c.assertResult(c.storeFirstObject(), resultOK)
+		c.passMessages()
+		deliverSecond()
+		c.waitForCondition(operationTimeout, "the delete has ended", func() bool { return isFinished })
+		c.assertResult(op, resultOK)
 	})
 }

@@ -91,6 +91,7 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 	for _, id := range queried {
 		mayHaveMisread := h.mayHaveMisreadLabels(check)
 		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
+		query.ChecksSpares = h.store.HasZeroedLabels()
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 			// No group notifies a revoked peer, so it keeps the bytes until no record names it.
 			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check) && !reply.ListsNoCopy
@@ -279,7 +280,7 @@ func (h *Holder) verifyDamagedCopies() {
 		d.isVerifying = true
 		h.rereadCopies(h.listDamagedCopies(func(held *heldCopy) bool { return d.suspected[held] }), startedAt)
 	default:
-		h.scheduleVerification()
+		d.timer.RunWithin(maxEvacuationVerificationDelay) // The intact copies may leave before rereadAt.
 	}
 }
 

@@ -69,3 +69,13 @@ func (l *Ledger) hasDamagedRecord(holder protocol.PeerID) bool {
 	}
 	return false
 }
+
+// MayNeedSpare reports whether any record is damaged, or names a holder that isRevoked accepts. It takes time for each batch, not each record.
+func (l *Ledger) MayNeedSpare(isRevoked func(protocol.PeerID) bool) bool {
+	for shared := range l.histories.iterateHistories() {
+		if shared.damagedCount > 0 || isRevoked(shared.getHolder()) {
+			return true
+		}
+	}
+	return false
+}

@@ -2,7 +2,6 @@ package operation
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -21,8 +20,9 @@ type Deletion struct {
 	// IgnoresAbsence makes the deletion of an absent object count as applied.
 	IgnoresAbsence bool
 
-	command     *protocol.Delete // Nil until it is sent, and again once it has failed.
-	readVersion protocol.Version // The one that was current before command was created, or zero.
+	command     *protocol.Delete   // Nil until it is sent, and again once it has failed.
+	firstKey    protocol.RequestID // The initial Key, once that has changed.
+	readVersion protocol.Version   // The one that was current before command was created, or zero.
 	isApplied   bool
 }
 
@@ -47,8 +47,7 @@ func (d *Deletion) isKeyed() bool { return d.Key != protocol.RequestID{} }
 // may yet replace a refusal with CodeUnrecovered, so the sequence passes one only once an open group has repeated it.
 func (d *Deletion) discardCommand(failure *protocol.Outcome) {
 	if d.command = nil; d.isKeyed() && (failure.Codes[0] != protocol.CodeUnrecovered || failure.IsRepeated) {
-		digest := sha256.Sum256(d.Key[:])
-		copy(d.Key[:], digest[:])
+		d.firstKey, d.Key = cmp.Or(d.firstKey, d.Key), d.Key.DeriveNext()
 	}
 }
 
@@ -101,7 +100,7 @@ func (r *deletionRun) readRecord() {
 // createCommand checks the role first, because a denial is final only while nothing has been sent.
 func (r *deletionRun) createCommand() {
 	token := protocol.WriteToken{Request: cmp.Or(r.Key, r.client.drawRequestID()), Since: r.client.router.GetApplied(r.group)}
-	command := &protocol.Delete{Token: token, Object: r.Object, Precondition: r.Precondition}
+	command := &protocol.Delete{Token: token, Object: r.Object, Precondition: r.Precondition, FirstRequest: cmp.Or(r.firstKey, r.Key)}
 	if denial := protocol.Authorize(protocol.Caller{ID: r.client.reactor.Self, Role: r.client.role}, command); denial != nil {
 		r.endRun(denial)
 		return

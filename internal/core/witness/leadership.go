@@ -109,8 +109,9 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.CheckCopies:
 		switch {
 		case request.ChecksUnservedCopies && l.table.IsRevoked(caller.ID):
-			l.checker.checkRevokedHolder(caller.ID, reply)
-		case request.ChecksUnservedCopies && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID):
+			l.checker.checkRevokedHolder(reply)
+		case request.ChecksUnservedCopies && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID),
+			request.ChecksSpares && l.leader.GetLedger().MayNeedSpare(l.table.IsRevoked):
 			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
 		case request.RequestsNotification && l.notifier.requestNotification(caller.ID):
 			reply(&protocol.CopyStatuses{IsNotificationDue: true})
@@ -147,6 +148,11 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)
 		return
+	case *protocol.Delete:
+		if outcome := l.leader.GetLedger().FindKeyedDelete(request); outcome != nil {
+			reply(outcome)
+			return
+		}
 	case *protocol.Commit:
 		if l.reader.deferCommit(caller, request, reply) {
 			return

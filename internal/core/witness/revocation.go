@@ -29,10 +29,9 @@ func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []pro
 }
 
 // checkRevokedHolder answers with CopyStatuses.ListsNoCopy. A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
-func (c *copyChecker) checkRevokedHolder(holder protocol.PeerID, reply replyFunc) {
+func (c *copyChecker) checkRevokedHolder(reply replyFunc) {
 	listsNoCopy := func() bool {
-		return c.leader.GetRoute().Position.GetGeneration() == 0 &&
-			!c.leader.GetLedger().HasCustody(func(recorded protocol.PeerID, _ protocol.Timestamp) bool { return recorded == holder })
+		return c.leader.GetRoute().Position.GetGeneration() == 0 && !c.leader.GetLedger().MayNeedSpare(c.table.IsRevoked)
 	}
 	if !listsNoCopy() {
 		reply(&protocol.CopyStatuses{})

@@ -2,11 +2,13 @@ package blobstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"syscall"
 	"testing"
 
 	"custody/internal/base/fsutil"
+	"custody/test/testassert"
 )
 
 // badSectorReader fails each read that includes the page at offset. The page cache returns the bytes before it, and direct I/O none.
@@ -42,4 +44,32 @@ func TestBadSectorIsReadTwiceAndFailsOnlyItsOwnCopy(t *testing.T) {
 			requireEqual(t, "failed read count", first.failureCount+device.failureCount, 2)
 		}
 	}
+}
+
+func TestKnownIssueEachReaderRepeatsABadSector(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	labels := storeObjects(t, store, 1, 1000)
+	sector := &badSectorReader{ReaderAt: store.objects.diskFile}
+	store.objects.diskFile = badSectorFile{store.objects.diskFile, sector}
+	for range 3 {
+		testassert.RequireErrorIs(t, store.CopyRange(io.Discard, testGroup, labels[0].GetRef(), 0, -1), ErrReadFailed)
+	}
+	var violation error
+	if sector.failureCount > 2 {
+		violation = fmt.Errorf("%d reads of the sector failed, expected at most 2", sector.failureCount)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+type badSectorFile struct {
+	diskFile
+	reader *badSectorReader
+}
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.reader.ReadAt(buffer, offset)
+}
+
+func (f badSectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
+	return f.reader.ReadAt(buffer, offset)
 }
