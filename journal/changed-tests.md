@@ -103,3 +103,5 @@ The author of the changes wrote this section.
 | `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bug-s3fs-listing-stalls.md) |
 | `TestKnownIssueDownloadsCrowdAVerySlowLink` | It is `TestWindowDoesNotGrowOnAVerySlowLink`, with the same case and limit. | It is fixed. |
 | `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved` | 8,192 other stores abort before the retry. Its former case is in `TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied`. | That case is fixed. |
+| `FuzzOpen` | One more seed. | It has a label far beyond the object file. |
+| The simulator's `ListCopies` | It excuses no hidden label on a marked disk that has a zeroed one. | A recovery must wait for it. Only the new test has such a disk. |

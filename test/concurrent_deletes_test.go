@@ -38,3 +38,22 @@ func TestMoreConcurrentDeletesThanRetainedOutcomesAreResolved(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyedDeleteDoesNotApplyAgainAfterItsFirstFailureIsDiscarded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, Weight: 16})
+	deleteDocument := func(name, key string) error {
+		return cluster.Client.Delete(t.Context(), name, client.DeleteOptions{Token: client.NewKeyedToken(key)})
+	}
+	testassert.RequireErrorIs(t, deleteDocument("papers/0", "key"), client.ErrNotFound)
+	for _, writeCount := range []int{3950, 200} {
+		var writes sync.WaitGroup
+		for index := range writeCount {
+			writes.Go(func() { _ = deleteDocument("papers/absent", strconv.Itoa(writeCount+index)) })
+		}
+		writes.Wait()
+		storeGeneratedDocuments(cluster, 1)
+		testassert.RequireNoError(t, deleteDocument("papers/0", "key"))
+	}
+	testassert.RequireValue(cluster.Client.StatRecord(t.Context(), "papers/0"))
+}

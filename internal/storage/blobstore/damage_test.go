@@ -128,6 +128,7 @@ func FuzzOpen(f *testing.F) {
 	labelFile, objectFile := readFile(f, "testdata/v1", labelFileName)[:5*slotSize], readFile(f, "testdata/v1", objectFileName)[:400]
 	f.Add(labelFile, objectFile, false)
 	f.Add(slices.Concat(labelFile, labelFile, []byte{1}), objectFile, true)
+	f.Add(slices.Concat(labelFile[:slotSize+checksumOffset-1], []byte{1}, labelFile[slotSize+checksumOffset:]), objectFile, true) // An offset of 2^56.
 	f.Fuzz(func(t *testing.T, labelFile, objectFile []byte, repairsChecksums bool) {
 		labelFile = slices.Clone(labelFile)
 		for encoded := range slices.Chunk(labelFile, slotSize) {

@@ -33,6 +33,7 @@ func (s *fileSpace) loadExtents(owned extentSet) error {
 		return err
 	}
 	all, ownedPages := extent{0, information.Size()}.getOuterPages(), extentSet{}
+	fileEnd := all.end
 	if len(owned) > 0 {
 		all.end = max(all.end, owned[len(owned)-1].getOuterPages().end)
 	}
@@ -42,7 +43,13 @@ func (s *fileSpace) loadExtents(owned extentSet) error {
 		s.setAside.removeExtent(element)
 		ownedPages.addExtent(element.getOuterPages())
 	}
-	unownedBytes := all.end - ownedPages.getLength()
+	for _, gap := range s.setAside.getIntersection(extent{fileEnd, all.end}) { // Beyond its end, the file has no bytes to keep.
+		if pages := gap.getInnerPages(); pages.getLength() > 0 {
+			s.busyBytes -= s.setAside.removeExtent(pages)
+			s.free.addExtent(pages)
+		}
+	}
+	unownedBytes := s.busyBytes - ownedPages.getLength()
 	s.setAsideBlockBytes = min(max(fsutil.GetAllocatedBytes(information)-ownedPages.getLength(), 0), unownedBytes)
 	s.setAsideHoleBytes = unownedBytes - s.setAsideBlockBytes
 	return nil
