@@ -26,7 +26,7 @@ A reader who wrote none of them compared each modified or deleted test with its 
 | Test | Change | Now |
 |---|---|---|
 | `TestSlowRepliesSpreadAnEvacuationWithinItsLimit` | It used `leaving` instead of `danger`, so nothing bounded danger under slow replies. | It has both, and danger has lower maxima than before. |
-| `TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait` | It waited for four voters before it stored. The assertions were the same. | The wait is removed, since the archive now starts trusted. The original passed 12 of 12 runs at a load average of 90. |
+| `TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait` | It waited for four voters before it stored. | The wait is removed, since the archive now starts trusted. The original passed 12 of 12 runs at a load average of 90. |
 
 ## As strict or stricter
 
@@ -66,6 +66,35 @@ Their author lists these.
 | `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit` | It became `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`. The order must stand. The access must end only with `--force`, or after the split. | [No command can do both.](bug-suspension-ignored-by-earlier-releases.md) |
 | `TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting` | It became `TestJoinersLetOnlyOneSideOfASplitConfirmASetting`, and also checks the setting after the heal. | Fixed. |
 | That test, `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestOrderCountsConfirmationsAfterTheReplyTimeout` | **Weaker** in availability: the majority that must confirm includes two witnesses of group 0, and was arbitrary. | [Any other now gets exit code 4.](bug-setting-across-a-split-follows-clocks.md) |
+
+## Found by a second review
+
+Another reader compared `71a83a0` with `f1a05b9`, function by function, without running the tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test/promisecheck`: `checkLinearizability`, and so `TestSmallArchiveKeepsItsPromises` | A name of a rebuilt group that is not linearizable passes if `isExplainedByLostWrites`. A refused last put stays refused; it was recorded as unknown. The last writes now include deletes and conditional puts. | **Weaker** oracle on a stricter workload. It is tied to the known issue of `--accept-lost-writes`, and docs/testing.md states it. |
+| `test/promisecheck`: `rebuildGroups` | `replaceUnrecoveredDocuments` runs before the final state, where `discardKeptCopies` ran. | **Weaker** oracle, only for the added deletes: a name that one leaves `unrecovered` is stored again before the final read. |
+| `TestRecoverGroupWithUnreadableHeaderLeavesListingsWorking`, now `TestListingsAreIncompleteWhileARecordHasNoName` | `ls papers/` and `export papers` exit with 4, not 0. `ls other/` exits with 4, not 0. The successful `export other` and S3 listing of `other` are deleted. | **Weaker** in availability: the property that named the test is reversed. Stricter against incomplete listings. |
+| `TestMergedShardsGiveTheFiguresOfTheWholeArchive` | Both assertions on `AnsweredWhereUpPercent` (90 without faults, 100 with) are deleted. One on `AnsweredWithoutDeadHoldersPercent` expects 90. | **Weaker**, slightly. The figure is removed, but the new expected value equals `AnsweredPercent`, so the test did not show that any read is disregarded, until it got such reads. |
+| `TestAbsentPeerWithoutDocumentsCausesNoWarningAndNoWait` | `audit` must exit with 4, not 0, and `HasCheckedEveryRecord` is required. | As strict, with the opposite expectation. |
+| `TestAlertWaitFailsForUnreachablePeer` | `alert` without `--wait` must exit with 4 and name the holder. | Stricter |
+| `test/promisecheck`: `raiseAlert` | An alert that exits with 4 and has a report is recorded. | As strict: those exited with 0 before. |
+| `TestWipesNeedNoSpaceWithACopyOnWriteLabelFile` | The store is copied without `ballast`. | As strict: that keeps the former case. |
+| `TestOrphanedCopyDoesNotStopTheRotationOfItsBatch` | The orphaned copy must leave too, with exactly one intact copy. It had to stay. | As strict, with the opposite expectation: kept copies rotate. |
+| Every caller of `assertTimelyRotation` | No handoff may fail; 0.5% could. Two tests lose their own, now redundant, assertion. | Stricter |
+| `TestDamagedLogsDoNotVoteAndKeepTheirLedgers` | A reboot replaces the crash. | As strict: the volatile watermark would hide a failure. |
+| `TestComparisonThatSpansAPauseConfirmsNoLaterRequest` | A new parameter | As strict |
+| `TestFreshLogOfUnawarePromotedLearnerDoesNotBlockElection`, `TestStoreThatCutOffRevokedPeersCommitLateIsSalvagedAndKept` | The setup moved to a helper. | As strict |
+| `TestArchivesOpenInTheMiddleOfARecovery`, `TestVersion1OperatorFilesOpen`, `TestParsePeerReferences`, `TestConfigAsUsersSaveIt`, `diskLosses` of stale_disk_test.go, spec/model_test.go | Further fixtures, cases and models | Stricter |
+| `TestBlockedGroupCountsAsOpenOnlyAfterAPutWithinTheGracePeriod`, `findWrittenGroups` | "put before the rebuild" is a new case, and a put counts only in the newest generation. | Stricter |
+| `test/promisecheck`: `checkCurrentCopiesExist`, `isExplainedByDamage`, `checkSingleCopies`, `measureUndisturbedTime` | Damage excuses only a copy that may be current. Copies are also counted before the discard. P5 is checked in a split. | Stricter |
+| `test/promisecheck`: workload, and `TestSmallArchiveKeepsItsPromises` | It adds S3 clients, one-way cuts, a split of 15 s or 80 s, and a reboot with half of the old disks. The hang timeout grows by the split. Seed 1 therefore draws another schedule. | Stricter |
+| `test/promisecheck`: `drawDamageMask` | It skips slots with only a marker byte. | As strict |
+| The simulator's `readCopy` | A successful read resets one earlier failure, so only two in a row excuse recorded damage. | Stricter |
+| The simulator's `ListCopies`, `ReleaseUnlabelledSpace` | They model zeroed labels, and fail the run on a release. | Stricter |
+| The gateway's `sendRequest` | Split into two functions | As strict. No other unlisted gateway test changed. |
+| `TestHandoffCarriesOneVersionOfAnObject` | It zeroes the digests that `newLabel` now sets. | As strict: the input is the former one. |
 
 ## Changed with the later fixes of stores and recoveries
 
