@@ -12,5 +12,5 @@
 - **Failed attempt:** The same rule for s3fs with `enable_noobj_cache`. Its empty PUT got 409, the shell ignored that, and s3fs sent a HEAD and then the appended line alone. Those two requests are also the flush of a file that was open across the restart.
 - **Cost:** 53 fault-free commands of rclone 1.73.3, its mount, s3fs 1.90, restic 0.14, the aws CLI and boto3 ran over an existing document, each on a new gateway. Three with `--no-check-dest` needed their second attempt, and `copy --no-check-dest --retries 1` to the root of a bucket failed. Its requests equal those of a copy whose listing has failed unseen, so no rule admits only one. The others were not affected. An `rcat` that began before the gateway is refused for the same reason. `TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup`. Up to two million hashes in memory.
 - **A regression:** A GET counted only after its body had been sent, so a write could overtake it, and an existing test failed under load. `TestDownloadCountsAsALookupBeforeItEnds`.
-- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running; an expiry of lookups, which would cover only runs that are far apart, was not built. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
 - **Test:** `TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed`, `TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp`, `TestRefusedCopyAdmitsNoUpload`. `TestRcloneOverwritesWithoutALookupOnANewGateway` covers the exemptions.
