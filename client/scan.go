@@ -206,8 +206,8 @@ func newInterruptedError(group GroupID, cause error) error {
 func checkNames(group GroupID, records []protocol.Record) error {
 	for index := range records {
 		if id := records[index].Label.Object; len(records[index].Name) == 0 {
-			return protocol.NewError(CodeUnrecovered, "object %s has no name, because a recovery could not read its header: "+
-				"'custody recover-group %d' reads it again, and 'custody rm --object-id %s' deletes it", id, group, id)
+			return protocol.NewError(CodeUnrecovered, "object %s has had no name since a recovery, and its header was not read: "+
+				"retry once its holder runs, or run 'custody recover-group %d'; only if the copy is lost or corrupt, 'custody rm --object-id %s' deletes the document", id, group, id)
 		}
 	}
 	return nil

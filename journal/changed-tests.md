@@ -119,7 +119,8 @@ The author of the changes wrote this section.
 
 ## Changed with the checks of digests and foreign copies
 
-The author of the changes wrote this section.
+The author of the changes wrote this section. An independent tester judged the first successor and the oracle stricter, and the report's check and the two requests equal.
+It found that the second successor omitted the later run that records the name, which is restored. It has not seen `unverifiedOffers`.
 
 | Test | Change | Reason |
 |---|---|---|

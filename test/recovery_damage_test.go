@@ -225,6 +225,9 @@ func TestListingsAreIncompleteWhileARecordHasNoName(t *testing.T) {
 	cluster.RunCommand("rm", "--object-id", object[1:]).ExpectExitCode(2)
 	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(0)
 	cluster.RunCommand("rm", "--object-id", object).ExpectExitCode(3)
+	if response := gateway.sendRequest("GET", "/papers?list-type=2", ""); response.status != 200 {
+		t.Errorf("ListObjects has status %d after the delete, expected 200: %s", response.status, response.body)
+	}
 	cluster.RunCommand("ls").ExpectExitCode(0)
 	cluster.RunCommand("export", "papers", t.TempDir()).ExpectExitCode(0)
 }

@@ -34,4 +34,8 @@ func TestListingsNameTheDocumentsOfAHolderThatReturnsAfterARecovery(t *testing.T
 	gateway := startGateway(t, cluster.GetClientProfilePath())
 	expectOutputText(t, gateway.sendRequest("GET", "/", "").body, "<Name>papers</Name>")
 	expectOutputText(t, gateway.sendRequest("GET", "/papers?list-type=2&delimiter=/", "").body, "<Key>0</Key>")
+	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)
+	if _, status, err := cluster.Admin.GetGroupStatus(t.Context(), 0, protocol.GetGroupStatus{}); err != nil || status.NamelessCount != 0 {
+		t.Errorf("after another run the status is %+v with error %v, expected no nameless record", status, err)
+	}
 }
