@@ -32,6 +32,8 @@ type Offer struct {
 	ChecksGroup bool
 	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero, which an earlier release refuses.
 	IsWithdrawn bool
+	// FairByteCount is the mean load of a peer by the ledger of the group. Only a store has it.
+	FairByteCount int64
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.
@@ -47,6 +49,7 @@ type LoadReport struct {
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
 	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
 	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
+	Storage     int64 // The bytes that it holds or has room for. It is zero from an earlier release.
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -206,5 +207,27 @@ func TestConcurrentStoresDoNotOverloadOneSlowPeer(t *testing.T) {
 		})
 		count := c.findFullestHolder().node.Holder.GetStatus().CopyCount
 		c.assertTrue(count <= 8, "one of 8 peers has %d of 40 documents, expected at most 8", count)
+	})
+}
+
+func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
+	t.Parallel()
+	const documentSize, largeQuota, smallQuota = 200_000, 12e6, 5e6
+	runScript(t, shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		c.links.isUnlimited = true
+		for index, h := range c.hosts {
+			if h.disk.quota = smallQuota; index < 2 {
+				h.disk.quota = largeQuota
+			}
+		}
+		for objects := range slices.Chunk(c.objects, 4) {
+			c.runOperations(len(objects), func(cl *client, index int, done func()) {
+				cl.storeObjects(objects[index:][:1], documentSize, false, done)
+			})
+		}
+		storedShare := float64(len(c.oracle.objects)*documentSize) / (2*largeQuota + 10*smallQuota)
+		c.assertTrue(storedShare > 0.6 && storedShare <= 0.75, "stores filled %.2f of the storage, expected 0.6 to 0.75", storedShare)
+		c.hosts[0].setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the peer in danger has no copy", func() bool { return len(c.hosts[0].disk.copies) == 0 })
 	})
 }

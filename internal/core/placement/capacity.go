@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -88,11 +89,15 @@ func (s Scale) compareLoads(left, right protocol.LoadReport) int {
 type LoadSample struct {
 	reports     [loadSampleCount]protocol.LoadReport
 	reportCount int
+	// peers has only the latest answer of each peer, newest first. In a full archive, reports repeats the few that have room.
+	peers []Receiver
 }
 
-func (l *LoadSample) addReport(report protocol.LoadReport) {
-	l.reports[l.reportCount%loadSampleCount] = report
+func (l *LoadSample) addReport(answer Receiver) {
+	l.reports[l.reportCount%loadSampleCount] = answer.Load
 	l.reportCount++
+	others := slices.DeleteFunc(l.peers, func(known Receiver) bool { return known.ID == answer.ID })
+	l.peers = slices.Insert(others[:min(len(others), loadSampleCount-1)], 0, answer)
 }
 
 // GetMeanByteCount returns the mean load of the sampled peers, or 0 if there is none.
@@ -102,6 +107,18 @@ func (l *LoadSample) GetMeanByteCount() (mean int64) {
 		mean += report.ByteCount / int64(len(reports))
 	}
 	return mean
+}
+
+// IsArchiveFull reports whether the sampled peers and own together use more than MaxStoredShare of their storage.
+// fairByteCount, the present mean load, must agree, because the sample may be older than a delete or a join.
+func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, fairByteCount int64) bool {
+	peerCount, byteCount, storage := 1.0, float64(own.ByteCount), float64(own.Storage)
+	for _, peer := range l.peers {
+		if report := peer.Load; report.Storage > 0 {
+			peerCount, byteCount, storage = peerCount+1, byteCount+float64(report.ByteCount), storage+float64(report.Storage)
+		}
+	}
+	return min(byteCount, peerCount*float64(fairByteCount)) > MaxStoredShare*storage
 }
 
 // GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.

@@ -229,7 +229,7 @@ func WithdrawOffer(r *reactor.Reactor, receiver protocol.PeerID, id protocol.Gro
 
 func (s *runningSearch) recordAnswer(answer Receiver) {
 	if s.Sample != nil {
-		s.Sample.addReport(answer.Load)
+		s.Sample.addReport(answer)
 	}
 	if answer.Load.IsDeclined {
 		s.declined = append(s.declined, answer)

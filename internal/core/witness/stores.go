@@ -148,7 +148,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	}
 	hints, route, isLarge := p.getHints(), p.leader.GetRoute(), search.Offer.ByteCount >= largeStoreSize
 	search.Scale = placement.Scale{Epoch: p.table.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
-	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
+	search.Offer.ShareLimit.UploadDuration, search.Offer.FairByteCount = search.Scale.GetUploadBudget(), hints.FairByteCount
 	if isLarge {
 		search.Offer.ShareLimit.UploadDuration /= 2
 	} else if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
