@@ -1,12 +1,15 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/placement"
 	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 // getFullestShare returns the bytes of the fullest peer over the mean.
@@ -210,24 +213,50 @@ func TestConcurrentStoresDoNotOverloadOneSlowPeer(t *testing.T) {
 	})
 }
 
+// fillUnequalQuotas gives a sixth of the peers largeQuota, and stores until it is refused.
+// It returns an error if too much was stored. Otherwise a sixth of the peers must be able to evacuate.
+func (c *cluster) fillUnequalQuotas(largeQuota, smallQuota int64) error {
+	const documentSize = 200_000
+	var totalQuota int64
+	c.links.isUnlimited = true
+	for index, h := range c.hosts {
+		if h.disk.quota = smallQuota; index < len(c.hosts)/6 {
+			h.disk.quota = largeQuota
+		}
+		totalQuota += h.disk.quota
+	}
+	for objects := range slices.Chunk(c.objects, 4) {
+		c.runOperations(len(objects), func(cl *client, index int, done func()) {
+			cl.storeObjects(objects[index:][:1], documentSize, false, done)
+		})
+	}
+	storedShare := float64(len(c.oracle.objects)*documentSize) / float64(totalQuota)
+	c.assertTrue(storedShare > 0.6, "stores filled %.2f of the storage, expected over 0.6", storedShare)
+	if storedShare > 0.75 {
+		return fmt.Errorf("stores filled %.2f of the storage, expected at most 0.75", storedShare)
+	}
+	var evacuating []*host
+	for hosts := range slices.Chunk(c.hosts, 6) {
+		evacuating = append(evacuating, hosts[0])
+		hosts[0].setState(protocol.PeerDanger)
+	}
+	c.waitForCondition(time.Minute, "the peers in danger have no copy", func() bool {
+		return !slices.ContainsFunc(evacuating, func(h *host) bool { return len(h.disk.copies) > 0 })
+	})
+	return nil
+}
+
 func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
 	t.Parallel()
-	const documentSize, largeQuota, smallQuota = 200_000, 12e6, 5e6
-	runScript(t, shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
-		c.links.isUnlimited = true
-		for index, h := range c.hosts {
-			if h.disk.quota = smallQuota; index < 2 {
-				h.disk.quota = largeQuota
-			}
-		}
-		for objects := range slices.Chunk(c.objects, 4) {
-			c.runOperations(len(objects), func(cl *client, index int, done func()) {
-				cl.storeObjects(objects[index:][:1], documentSize, false, done)
-			})
-		}
-		storedShare := float64(len(c.oracle.objects)*documentSize) / (2*largeQuota + 10*smallQuota)
-		c.assertTrue(storedShare > 0.6 && storedShare <= 0.75, "stores filled %.2f of the storage, expected 0.6 to 0.75", storedShare)
-		c.hosts[0].setState(protocol.PeerDanger)
-		c.waitForCondition(time.Minute, "the peer in danger has no copy", func() bool { return len(c.hosts[0].disk.copies) == 0 })
-	})
+	size := shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}
+	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(12e6, 5e6)) })
+}
+
+func TestKnownIssueStoresOverfillManyUnequalQuotas(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 60, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
+	var violation error
+	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(8e6, 2e6) })
+	testassert.RequireNoError(t, result.Err)
+	testassert.ExpectKnownIssue(t, violation)
 }
