@@ -12,3 +12,4 @@
   It now grows only while each download gets 16 KiB/s (`TestWindowDoesNotGrowOnAVerySlowLink`). No window suits every link, so `verify` and `export` also repeat refused reads at their end, one at a time (`TestVerifyRepeatsTheReadsThatFailedBesideOthers`).
   They first check all those holders at once, so absent ones cost one more timeout in all, and they stop after three refusals in a row. A `BulkReader` of the Go package leaves the repetition to its caller.
 - **Result:** Of six clients at 256 kbit/s, all failed 3 to 8 documents before, and none fails now, nor in exports of 15 kB and 300 kB documents. At 128 kbit/s five passed, and the script's limit of 180 s ended the sixth.
+- **Found in that fix** by an independent tester: An interruption dropped the deferred failures, and the summary said "0 unreadable". They are now reported with their first error (`TestInterruptedVerifyReportsTheReadsThatHadFailed`).

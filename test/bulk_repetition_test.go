@@ -15,9 +15,8 @@ import (
 	"custody/test/testcluster"
 )
 
-// The holder is away only while the other reads run, as it seems to be on a link that they fill.
-func TestVerifyRepeatsTheReadsThatFailedBesideOthers(t *testing.T) {
-	t.Parallel()
+// startClusterWithKilledHolder stores 20 documents. The returned directory has a file that differs from one on another holder.
+func startClusterWithKilledHolder(t *testing.T) (*testcluster.Cluster, string, *testcluster.Peer) {
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
 	storeGeneratedDocuments(cluster, 20)
 	holder, directory, otherIndex := cluster.GetHolder("papers/0"), t.TempDir(), 1
@@ -26,7 +25,13 @@ func TestVerifyRepeatsTheReadsThatFailedBesideOthers(t *testing.T) {
 	}
 	testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, strconv.Itoa(otherIndex)), []byte("different"), 0o600))
 	holder.Kill()
+	return cluster, directory, holder
+}
 
+// The holder is away only while the other reads run, as it seems to be on a link that they fill.
+func TestVerifyRepeatsTheReadsThatFailedBesideOthers(t *testing.T) {
+	t.Parallel()
+	cluster, directory, holder := startClusterWithKilledHolder(t)
 	holderReturned, result := make(chan struct{}), make(chan error, 1)
 	resumeVerification := sync.OnceFunc(func() { close(holderReturned) })
 	defer resumeVerification()
@@ -47,5 +52,21 @@ func TestVerifyRepeatsTheReadsThatFailedBesideOthers(t *testing.T) {
 	testassert.RequireNoError(t, <-result)
 	if counts := tracker.GetSummary().Counts; counts[filetree.OutcomeExtra] != 19 || counts[filetree.OutcomeDifferent] != 1 {
 		t.Errorf("the outcome counts are %v, expected 19 extra documents and 1 different one", counts)
+	}
+}
+
+func TestInterruptedVerifyReportsTheReadsThatHadFailed(t *testing.T) {
+	t.Parallel()
+	cluster, directory, _ := startClusterWithKilledHolder(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	interrupt := sync.OnceFunc(func() {
+		time.Sleep(20 * time.Second) // An election, and the refusal of the holder's documents.
+		cancel()
+	})
+	tracker := filetree.NewTracker(func(string, error) { interrupt() })
+	testassert.RequireErrorIs(t, filetree.Verify(ctx, cluster.Client, filetree.VerifyOptions{Prefix: "papers", Directory: directory}, tracker), context.Canceled)
+	if counts := tracker.GetSummary().Counts; counts[filetree.OutcomeUnreadable] == 0 {
+		t.Errorf("the outcome counts are %v, expected an unreadable document", counts)
 	}
 }

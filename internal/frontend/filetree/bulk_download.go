@@ -30,14 +30,14 @@ type bulkDownloader struct {
 type documentRead struct {
 	record  client.Record
 	consume func(*client.Reader) error
-	done    func(client.Info, error)
+	done    func(context.Context, client.Info, error)
 	info    client.Info
 	err     error
 }
 
-func (r *documentRead) reportResult() {
+func (r *documentRead) reportResult(ctx context.Context) {
 	r.info.Name = r.record.Name
-	r.done(r.info, r.err)
+	r.done(ctx, r.info, r.err)
 }
 
 func newBulkDownloader(ctx context.Context, archive *client.Client) *bulkDownloader {
@@ -45,7 +45,10 @@ func newBulkDownloader(ctx context.Context, archive *client.Client) *bulkDownloa
 }
 
 // queueRead is readVersion with the first attempt queued in bulk. The info that done receives always has its Name.
-func (d *bulkDownloader) queueRead(ctx context.Context, record client.Record, consume func(*client.Reader) error, done func(client.Info, error)) {
+// The context that done receives has not ended if the read failed before the end of ctx.
+func (d *bulkDownloader) queueRead(
+	ctx context.Context, record client.Record, consume func(*client.Reader) error, done func(context.Context, client.Info, error),
+) {
 	d.readCount.Add(1)
 	read := &documentRead{record: record, consume: consume, done: done}
 	d.reader.Get(record, func(reader *client.Reader, err error) {
@@ -54,8 +57,8 @@ func (d *bulkDownloader) queueRead(ctx context.Context, record client.Record, co
 				read.info, read.err = readVersion(ctx, d.archive, record.Name, client.GetOptions{}, consume)
 			}
 		}
-		if !mayBeTimeout(read.err) || d.archive.CheckLink(read.err) != nil || !d.deferRead(read) {
-			read.reportResult()
+		if ctx.Err() != nil || !mayBeTimeout(read.err) || d.archive.CheckLink(read.err) != nil || !d.deferRead(read) {
+			read.reportResult(ctx)
 		}
 	})
 }
@@ -88,13 +91,14 @@ func (d *bulkDownloader) finishReads(ctx context.Context) {
 	}
 	refusalCount := 0
 	for _, read := range d.deferred {
-		if mayRepeat && read.record.Damage == client.CodeOK && refusalCount < maxRefusedRepetitionCount {
-			if read.info, read.err = readVersion(ctx, d.archive, read.record.Name, client.GetOptions{}, read.consume); mayBeTimeout(read.err) {
-				refusalCount++
-			} else {
+		if mayRepeat && ctx.Err() == nil && read.record.Damage == client.CodeOK && refusalCount < maxRefusedRepetitionCount {
+			if info, err := readVersion(ctx, d.archive, read.record.Name, client.GetOptions{}, read.consume); err == nil || ctx.Err() == nil {
+				read.info, read.err = info, err
+			}
+			if refusalCount++; !mayBeTimeout(read.err) {
 				refusalCount = 0
 			}
 		}
-		read.reportResult()
+		read.reportResult(context.WithoutCancel(ctx))
 	}
 }

@@ -280,7 +280,7 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 	j.reader.queueRead(ctx, record, func(reader *client.Reader) (err error) {
 		isDurable, err = j.writeFile(temporaryPath, reader)
 		return err
-	}, func(info client.Info, err error) {
+	}, func(ctx context.Context, info client.Info, err error) {
 		finish := func(err error) {
 			if err == nil {
 				err = j.renameFile(temporaryPath, path, info)

@@ -67,7 +67,7 @@ func (j *verifier) readDocuments(ctx context.Context) error {
 		bulk.queueRead(ctx, record, func(reader *client.Reader) error {
 			_, err := reader.WriteTo(io.Discard)
 			return err
-		}, func(info client.Info, err error) {
+		}, func(ctx context.Context, info client.Info, err error) {
 			if err != nil {
 				j.tracker.recordFailure(ctx, OutcomeUnreadable, info.Name, err)
 			} else if outcome, err := j.compareWithFile(info); err != nil {
