@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"custody/internal/access/profile"
@@ -77,9 +78,15 @@ func OpenAndRun(ctx context.Context, profilePath string, options Options, run fu
 		return run(c)
 	}
 	connected := make(chan error, 1)
+	ctx, stopConnecting := context.WithCancel(ctx)
+	defer stopConnecting()
 	go func() { connected <- wrapError("open", profilePath, c.awaitConnection(ctx)) }()
 	if err := run(c); err != nil {
 		return cmp.Or(<-connected, err)
+	}
+	stopConnecting() // Only a failure that run could have met counts.
+	if err := <-connected; !errors.Is(err, context.Canceled) {
+		return err
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ type allocator struct {
 	limitBytes   int64 // For the busy and idle pages of both files.
 	reserveBytes int64
 	getFreeBytes func(directory string) (int64, error)
+	isHole       func(file *os.File, offset, length int64) bool
 	// releaseUnlabelledSpace frees the space that is set aside, if it can. It requires mutex.
 	releaseUnlabelledSpace func()
 

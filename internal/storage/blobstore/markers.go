@@ -59,7 +59,7 @@ func (s *Store) markNextPages() (isFinished bool, err error) {
 		if err = s.rewritePages(pages, nil, s.labels.beginWrites()); err == nil {
 			s.allocator.recordMarkedPages(pages)
 		}
-	} else if isEverySlotMarked && !s.isMarked.Load() {
+	} else if isEverySlotMarked && !s.isMarked.Load() && s.allocator.detectsPunchedPages() {
 		err = os.WriteFile(s.getMarkedFilePath(), nil, 0o600)
 		s.isMarked.Store(err == nil)
 	}
@@ -112,4 +112,18 @@ func (a *allocator) recordMarkedPages(pages extentSet) {
 
 func (s *Store) getMarkedFilePath() string {
 	return filepath.Join(s.allocator.directory, markedFileName)
+}
+
+// detectsPunchedPages reports false after an error, or if a punched page would look like zeroed labels, as without SEEK_DATA or with larger blocks.
+func (a *allocator) detectsPunchedPages() bool {
+	path := filepath.Join(a.directory, markedFileName+".probe")
+	probe, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return false
+	}
+	defer func() { _, _ = probe.Close(), os.Remove(path) }()
+	if _, err = probe.Write(slices.Repeat([]byte{1}, 3*fsutil.PageSize)); err == nil {
+		err = fsutil.PunchHole(probe, fsutil.PageSize, fsutil.PageSize)
+	}
+	return errors.Is(err, errors.ErrUnsupported) || err == nil && a.isHole(probe, fsutil.PageSize, fsutil.PageSize)
 }

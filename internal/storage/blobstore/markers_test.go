@@ -1,6 +1,8 @@
 package blobstore
 
 import (
+	"os"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -65,4 +67,11 @@ func TestZeroedLabelOfAMarkedStoreIsDamageUntilItIsCleared(t *testing.T) {
 		testassert.RequireNoError(t, store.ClearZeroedLabels())
 		requireEqual(t, "HasZeroedLabels after ClearZeroedLabels", store.HasZeroedLabels(), false)
 	}
+}
+
+func TestStoreIsNotMarkedIfItsFileSystemReportsNoHoles(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	store.allocator.isHole = func(*os.File, int64, int64) bool { return false }
+	testassert.RequireNoError(t, store.MarkFreeSlots())
+	requireEqual(t, "isMarked", store.isMarked.Load(), runtime.GOOS != "linux") // Only Linux punches holes.
 }

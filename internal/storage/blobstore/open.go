@@ -63,6 +63,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 	s.objects.diskFile, s.labels.diskFile = wrapFile(s.files[0]), wrapFile(s.files[1])
 	s.allocator = allocator{
 		getFreeBytes:           fsutil.GetFreeBytes,
+		isHole:                 fsutil.IsHole,
 		directory:              directory,
 		limitBytes:             getUsageLimit(options.QuotaBytes),
 		reserveBytes:           options.ReserveBytes,

@@ -17,7 +17,7 @@ func (a *allocator) loadUnverifiedSlots(marked extentSet) {
 		for _, element := range marked.getIntersection(page) {
 			unverified.removeExtent(element)
 		}
-		if len(unverified) > 0 && !fsutil.IsHole(a.labels.file, page.start, page.getLength()) {
+		if len(unverified) > 0 && !a.isHole(a.labels.file, page.start, page.getLength()) {
 			for _, element := range unverified {
 				a.unverifiedSlots.addExtent(element)
 			}

@@ -43,3 +43,15 @@ func TestLargestTimeoutDoesNotOverflow(t *testing.T) {
 	testassert.RequireNoError(t, testassert.RequireValue(archive.Get(ctx, "letters/0", client.GetOptions{})).Close())
 	testassert.RequireNoError(t, archive.Delete(ctx, "letters/0", client.DeleteOptions{}))
 }
+
+func TestOpenAndRunReportsAFailedConnectionThatRunIgnores(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	killEachPeer(cluster.GetPeers())
+	testassert.RequireErrorIs(t, client.OpenAndRun(t.Context(), cluster.GetClientProfilePath(), client.Options{Timeout: time.Second}, func(archive *client.Client) error {
+		for range 5 {
+			_, _ = archive.Stat(t.Context(), "letters/0")
+		}
+		return nil
+	}), client.ErrRefused)
+}
