@@ -6,5 +6,5 @@
 - **Fix:** If only the voters are eligible, all answer, and a present holder is in danger, the leader removes one follower, which can then receive. The group grows again once three other peers answer.
 - **Open:** A group of three cannot shrink: two voters survive no failure. Nor does a group shrink beside a peer that is only full, because the directory does not show that.
   Sending to a witness would close both, and break the requirement that witnesses hold no data of their group.
-- **Cost:** Meanwhile a group of five survives one failure instead of two. The evacuation first waits about 30 s, until the peer that is off is listed as absent.
+- **Cost:** Meanwhile a group of five survives one failure instead of two. The evacuation first waits until the peer that is off is listed as absent: it took 13 s in all, and 9 s under the alert.
 - **Test:** `TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation`, `TestKnownIssueEvacuationWaitsBesideThreeWitnesses`.

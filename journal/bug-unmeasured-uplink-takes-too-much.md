@@ -6,7 +6,7 @@
 - **Cause:** Handoffs filled 1 MiB without a measurement, which is 44 s of that link. The measurement then often failed, because it required half of all padding streams to be limited by the network,
   and half were still in their handshakes. Without an estimate, five streams shared the link and timed out. A store waited for the first measurement, and was then received whatever the result.
 - **Fix:** Only streams that have begun count. Handoffs fill 512 KiB. A store that has waited is declined if the peer's load would need more than an epoch plus 30 s, and its client has 9 s left for another receiver.
-  The longest hold was then 28 to 60 s in 8 runs.
+  The longest hold was then 28 to 69 s in 16 runs.
 - **Tried:** 512 KiB for stores too. Bursts of small stores then waited for measurements, and two simulator tests failed. Declining regardless of the client's time refused a `put` to an archive of only slow, unmeasured peers.
 - **Open:** An uplink that cannot send the unmeasured load in time. A limit of 32 KiB passed the case at 32 kbit/s, and failed `TestPeerCostDoesNotGrowWithThePopulation`. Every limit has a link that is too slow for it.
   A store also stays on a slow peer once its client's time is used up, or if the measurement finds no rate. With three of four receivers at 256 kbit/s, that happened in 10 of 34 runs, over the last three builds, instead of 5 of 6.
