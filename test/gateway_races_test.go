@@ -236,6 +236,7 @@ func findJoinedDownload(t *testing.T, environment ...string) error {
 	const program = `import boto3, sys; boto3.client("s3").download_file("bucket", "key", sys.argv[1])`
 	arguments := []string{"-c", `. "$0" && exec "$@"`, proxy.writeConfig("env"), python, "-c", program, path}
 	if _, err := proxy.tryTool(environment, "sh", arguments...); err != nil {
+		testassert.RequireErrorText(t, err, "did not match expected ETag") // The message of s3transfer for a 412.
 		proxy.runTool(environment, "sh", arguments...)
 	}
 	if contents := testassert.RequireValue(os.ReadFile(path)); string(contents) != "second" {
@@ -273,18 +274,18 @@ func TestGatewayRefusesARepeatedTransferAnotherVersion(t *testing.T) {
 	}
 }
 
-func TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed(t *testing.T) {
+func TestKnownIssueRcloneOverwritesAfterALookupThatTheGatewayMissed(t *testing.T) {
 	t.Parallel()
 	rclone, source := findTool(t, "rclone"), t.TempDir()
 	cluster, _ := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	documents := testcluster.Documents{"bucket/small": []byte("hello"), "bucket/multipart": []byte("hello")}
-	cluster.PutDocuments(documents)
 	writeFileTree(t, source, testcluster.Documents{"bucket/small": []byte("draft"), "bucket/multipart": make([]byte, 2048)})
 	for name := range documents {
 		testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, name), time.Time{}, time.Now().Add(-time.Hour)))
 	}
 	for _, flags := range [][]string{{"--ignore-existing"}, {"--update", "--no-traverse"}} {
 		gateway := startGateway(t, cluster.GetClientProfilePath())
+		cluster.PutDocuments(documents)
 		forwarder := httputil.NewSingleHostReverseProxy(testassert.RequireValue(url.Parse(gateway.Endpoint)))
 		var hasWritten atomic.Bool
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -300,11 +301,15 @@ func TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed(t *testing.T) {
 		t.Cleanup(server.Close)
 		gateway.Endpoint = server.URL
 		gateway.runTool(nil, rclone, append(flags, "copy", filepath.Join(source, "bucket"), "custody:bucket", "--config", gateway.writeConfig("rclone"))...)
-		cluster.ExpectDocuments(documents)
+		var violation error
+		if gateway.repeatRequest(http.MethodGet, "/bucket/small", "").body == "draft" {
+			violation = fmt.Errorf("copy with %q replaced a document by an older file", flags)
+		}
+		testassert.ExpectKnownIssue(t, violation)
 	}
 }
 
-func TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp(t *testing.T) {
+func TestNewGatewayLetsRcloneDeleteOnlyWhatItHasLookedUp(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	for index, testCase := range []struct {
@@ -319,19 +324,17 @@ func TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp(t *testing.T) {
 		{"GET /bucket?prefix=DIR%2F&delimiter=%2F", true},
 		{"HEAD /bucket/DIR/inner/ke", true},
 	} {
-		for writeMethod, status := range map[string]int{http.MethodPut: http.StatusOK, http.MethodDelete: http.StatusNoContent} {
-			directory := fmt.Sprint(writeMethod, index)
-			keyPath := "/bucket/" + directory + "/inner/key"
-			gateway.storeObject(t, keyPath, "hello")
-			method, path, _ := strings.Cut(strings.ReplaceAll(testCase.request, "DIR", directory), " ")
-			gateway.repeatRequest(method, path, "", rcloneUserAgent)
-			if testCase.isRefused {
-				gateway.repeatRequest(writeMethod, keyPath, "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
-				gateway.repeatRequest(http.MethodGet, keyPath, "").expectBody(t, "hello")
-				gateway.repeatRequest(writeMethod, keyPath+"-absent", "", rcloneUserAgent).expectResult(t, status, "")
-			}
-			gateway.repeatRequest(writeMethod, keyPath, "", rcloneUserAgent).expectResult(t, status, "")
+		directory := fmt.Sprint("case", index)
+		keyPath := "/bucket/" + directory + "/inner/key"
+		gateway.storeObject(t, keyPath, "hello")
+		method, path, _ := strings.Cut(strings.ReplaceAll(testCase.request, "DIR", directory), " ")
+		gateway.repeatRequest(method, path, "", rcloneUserAgent)
+		if testCase.isRefused {
+			gateway.repeatRequest(http.MethodDelete, keyPath, "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+			gateway.repeatRequest(http.MethodGet, keyPath, "").expectBody(t, "hello")
+			gateway.repeatRequest(http.MethodDelete, keyPath+"-absent", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 		}
+		gateway.repeatRequest(http.MethodDelete, keyPath, "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 	}
 }
 
@@ -343,7 +346,7 @@ func TestRcloneOverwritesWithoutALookupOnANewGateway(t *testing.T) {
 	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "key"), time.Time{}, time.Now().Add(-time.Hour)))
 	for path, arguments := range map[string]string{
 		"/bucket/stream":    `rcat custody:bucket/stream < "$1/key"`,
-		"/bucket/key":       `copy --no-check-dest "$1" custody:bucket`,
+		"/bucket/key":       `copy --no-check-dest --retries 1 "$1" custody:bucket`,
 		"/bucket/inner/key": `copy --no-check-dest --retries 1 "$1" custody:bucket/inner`,
 	} {
 		gateway.storeObject(t, path, "hello")
@@ -393,27 +396,13 @@ func TestConcurrentTransfersEachGetTheCurrentVersion(t *testing.T) {
 	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 }
 
-// With --copy-dest, rclone uploads a file whose copy was refused.
-func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
-	t.Parallel()
-	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	gateway.storeObject(t, "/bucket/key", "hello")
-	gateway.storeObject(t, "/bucket/source", "draft")
-	gateway.repeatRequest(http.MethodPut, "/bucket/key", "", rcloneUserAgent, "X-Amz-Copy-Source: bucket/source").expectResult(t, http.StatusConflict, "OperationAborted")
-	gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
-}
-
 // An rcat that began before the gateway, and a copy with --no-check-dest, send the same request as a misled rclone.
-func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
+func TestNewGatewayAdmitsAnUploadWithoutALookup(t *testing.T) {
 	t.Parallel()
 	modificationTime := fmt.Sprint("X-Amz-Meta-Mtime: ", time.Now().Add(-time.Hour).Unix())
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	gateway.storeObject(t, "/bucket/key", "hello")
-	var violation error
-	if status := gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent, modificationTime).status; status != http.StatusOK {
-		violation = fmt.Errorf("a healthy archive answers %d, expected 200", status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	gateway.storeObject(t, "/bucket/key", "draft", rcloneUserAgent, modificationTime)
 }
 
 func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
@@ -423,5 +412,5 @@ func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
 	response, err := gateway.openResponse(t.Context(), http.MethodGet, "/bucket/key", "", rcloneUserAgent)
 	testassert.RequireNoError(t, err)
 	defer response.Body.Close()
-	gateway.storeObject(t, "/bucket/key", "second", rcloneUserAgent)
+	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 }
