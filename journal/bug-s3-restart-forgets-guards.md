@@ -1,15 +1,17 @@
-# A new gateway process admits the writes of a misled rclone
+# A new gateway process admitted the writes of a misled rclone
 
-- **Found by:** An independent tester of the S3 gateway, on real processes. Another broke the attempted fix.
-- **Symptom:** rclone fails to list a directory, the gateway starts or restarts, and rclone overwrites documents in spite of `--ignore-existing` or `--update`. A delete that a placeholder had caused passed likewise.
-- **Cause:** The guards are records of failures, in memory.
-- **Fix, for deletes only:** rclone's delete needs one of these since the start: a listing, HEAD or GET that covers the key, a HEAD of a parent directory, which rclone sends when it starts, or a refusal of that key. A GET counts before its body is sent; at first it did not, and a write could overtake it.
-- **Cost:** After a restart, `rm` in a mount can fail once. Up to two million hashes in memory.
-- **Test:** `TestNewGatewayLetsRcloneDeleteOnlyWhatItHasLookedUp`, `TestDownloadCountsAsALookupBeforeItEnds`.
-- **Withdrawn, for stores:** `06eb016` applied the same rule to them, and exempted an `mtime` later than the start, which `rcat` normally has. It prevented the overwrites of one rclone across a restart.
-  Of 53 fault-free commands of rclone 1.73.3, s3fs 1.90, restic 0.14, the aws CLI and boto3, it failed `copy --no-check-dest --retries 1` to the root of a bucket.
-  A tester then showed that an `rcat` which began before the restart got 409 and lost its input, and that `rc operations/copyurl` failed. Their requests equal those of a misled copy, so no rule admits only them.
-  `TestNewGatewayAdmitsAnUploadWithoutALookup` and `TestRcloneOverwritesWithoutALookupOnANewGateway` keep them working.
-- **Failed attempt, for s3fs with `enable_noobj_cache`:** Its empty PUT got 409, the shell ignored that, and s3fs sent a HEAD and then the appended line alone. Those two requests are also the flush of a file that was open across the restart.
-- **Not built:** A file of failures would cover those that an earlier process saw, but not those while no gateway runs or the network is down. A record of lookups cannot replace that of failures: yesterday's run has listed the directory, and its requests equal today's.
-- **Still open:** `TestKnownIssueRcloneOverwritesAfterALookupThatTheGatewayMissed`, `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Found by:** An independent tester of the S3 gateway, on real processes.
+- **Symptom:** rclone failed to list a directory, the gateway started or restarted, and rclone overwrote documents in spite of `--ignore-existing` or `--update`. A delete that a placeholder had caused passed likewise.
+- **Cause:** The guards were records of failures, in memory.
+- **Fix:** A process assumes that every lookup before its start failed. rclone's overwrite or delete needs one of these since then:
+  1. A listing, HEAD or GET that covers the key.
+  2. A HEAD of a parent directory, which rclone sends when it starts. All its lookups follow that.
+  3. A refusal of that key. rclone's next attempt repeats its lookup, if it makes any. A refused copy admits only a copy: a tester showed that `--copy-dest` follows it by an upload.
+  4. For a store, an `mtime` later than the start. `rcat` sends a bare PUT and cannot repeat it, but dates it to its own start. The age is taken against `X-Amz-Date`, so no two clocks are compared.
+- **Rejected:** By reasoning, not built. A file of failures lacks those that happen while no gateway runs, which is the common case. The new rule cannot replace the records of failures: yesterday's run has listed the directory, and its requests equal today's.
+- **Failed attempt:** The same rule for s3fs with `enable_noobj_cache`. Its empty PUT got 409, the shell ignored that, and s3fs sent a HEAD and then the appended line alone. Those two requests are also the flush of a file that was open across the restart.
+- **Cost:** 53 fault-free commands of rclone 1.73.3, its mount, s3fs 1.90, restic 0.14, the aws CLI and boto3 ran over an existing document, each on a new gateway. Three with `--no-check-dest` needed their second attempt, and `copy --no-check-dest --retries 1` to the root of a bucket failed. Its requests equal those of a copy whose listing has failed unseen, so no rule admits only one. The others were not affected. An `rcat` that began before the gateway is refused for the same reason. `TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup`. Up to two million hashes in memory.
+- **The alternative:** `56a7e44` withdrew the rule for stores, after a tester showed that a refused `rcat` cannot repeat its input. It was restored, because that command reports its failure, whereas the overwrite silently destroys an acknowledged document.
+- **A regression:** A GET counted only after its body had been sent, so a write could overtake it, and an existing test failed under load. `TestDownloadCountsAsALookupBeforeItEnds`.
+- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running; an expiry of lookups, which would cover only runs that are far apart, was not built. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Test:** `TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed`, `TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp`, `TestRefusedCopyAdmitsNoUpload`. `TestRcloneOverwritesWithoutALookupOnANewGateway` covers the exemptions.

@@ -129,7 +129,7 @@ It found that the second successor omitted the later run that records the name, 
 | `TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness` | It checks the run's report instead of the ledger. | The report is what its mutation changes for a user. The witness is also an unasked peer, which keeps the group closed until its ledger is merged. |
 | The oracle's `unverifiedOffers` | **After a failure.** It also has the unverified copies that a peer lists to a leader. | Seed 10259 of `TestCombinedRecoveryFaultSeeds` took the rescue of such a copy for a violation. The oracle allowed it after an administrator's `Adopt`, but a leader's own run sends no message. |
 | Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |
-| `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | The first has more cases, and `TestKnownIssueRcloneOverwritesAfterALookupThatTheGatewayMissed` runs its plain restart with rclone. The second's plain case is an ordinary test. | That case is fixed. An independent tester judged this row and the next as strict or stricter, except that the ordinary test accepted any failure; it now requires the 412. That review preceded the [withdrawal of the rule for stores](bug-s3-restart-forgets-guards.md), which changed only tests that came with it. |
+| `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | Their cases of a plain restart are ordinary tests. They now run the cases that remain. | Those cases are fixed. An independent tester judged this row and the next as strict or stricter, except that the ordinary test accepted any failure; it now requires the 412. |
 | `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bug-s3fs-listing-stalls.md) |
 | `TestKnownIssueDownloadsCrowdAVerySlowLink` | It is `TestWindowDoesNotGrowOnAVerySlowLink`, with the same case and limit. | It is fixed. |
 | `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved` | 8,192 other stores abort before the retry. Its former case is in `TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied`. | That case is fixed. |

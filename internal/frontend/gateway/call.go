@@ -33,7 +33,8 @@ type call struct {
 	bucket, key  string
 	caller       callerID
 	response     *responseWriter
-	invocationID string // The same in all attempts of one call of an Amazon SDK; otherwise empty.
+	signedAt     time.Time // On the client's clock.
+	invocationID string    // The same in all attempts of one call of an Amazon SDK; otherwise empty.
 
 	// From the handler to the backend.
 	body            *payload.Reader // nil unless method is PUT or POST.
@@ -84,6 +85,7 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
 	normalizeCopySource(header)
+	c.signedAt, _ = time.Parse("20060102T150405Z", header.Get("X-Amz-Date")) // The header may be absent.
 	switch c.operation {
 	case createBucket:
 		for name := range header {

@@ -28,7 +28,7 @@ func takeWriteConditions(header http.Header) writeConditions {
 }
 
 // resolveConditions returns the precondition of the call's write. It translates an ETag into the version that has it now.
-func (b *backend) resolveConditions(ctx context.Context, name string) (client.Precondition, error) {
+func (b *backend) resolveConditions(ctx context.Context, name string, metadata map[string]string) (client.Precondition, error) {
 	current := getCall(ctx)
 	conditions := current.conditions
 	switch {
@@ -37,7 +37,7 @@ func (b *backend) resolveConditions(ctx context.Context, name string) (client.Pr
 		return client.RequireAbsence(), nil
 	case current.replacedVersion != 0:
 		return client.RequireVersion(current.replacedVersion), nil
-	case b.failedListings.isBlind(current.caller, name):
+	case b.failedListings.isBlind(current.caller, name), b.observedLookups.isUnverifiedWrite(current, metadata):
 		return client.RequireAbsence(), nil
 	default:
 		return client.Precondition{}, nil
@@ -55,7 +55,7 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 	switch {
 	case current.conditions.ifMatch != "":
 		// The new version may have the same ETag.
-		if _, err := b.resolveConditions(ctx, name); errors.Is(err, client.ErrNotFound) || gofakes3.HasErrorCode(err, gofakes3.ErrPreconditionFailed) {
+		if _, err := b.resolveConditions(ctx, name, nil); errors.Is(err, client.ErrNotFound) || gofakes3.HasErrorCode(err, gofakes3.ErrPreconditionFailed) {
 			return err
 		}
 	case current.conditions.ifNoneMatch != "":
@@ -73,11 +73,12 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 
 // refuseBlindWrite records that the caller is told of an object that it may not know, and returns the error for that.
 func (b *backend) refuseBlindWrite(current *call) error {
-	if !current.isCopy() { // rclone may follow a refused copy by an upload, without a further lookup.
+	b.observedLookups.recordRefusal(current)
+	if !current.isCopy() {
 		b.failedListings.recordRefusal(lookup{current.caller, current.getName(), exactName})
 	}
 	return gofakes3.ErrorMessage(errOperationAborted,
-		"the object exists, and this client's last listing or HeadObject of it failed: list its directory, and retry")
+		"the object exists, and this client's last listing or HeadObject of it failed, or none has followed the start of the gateway: list its directory, and retry")
 }
 
 // readConditions holds the conditional headers of a read. gofakes3 would evaluate them after

@@ -144,17 +144,3 @@ func TestEachFailedCallCausesOneRefusalOfAName(t *testing.T) {
 		expectRefusals(restic, "b/config", time.Minute, attemptCount)
 	})
 }
-
-// With --copy-dest, rclone uploads a file whose copy was refused.
-func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var storage backend
-		rclone := callerID{userAgent: "rclone/v1"}
-		storage.failedListings.recordFailure(lookup{rclone, "b/", allNames}, "")
-		_ = storage.refuseBlindWrite(&call{caller: rclone, operation: copyObject, bucket: "b", key: "key"})
-		time.Sleep(2 * refusalRetryWindow)
-		if !storage.failedListings.isBlind(rclone, "b/key") {
-			t.Error("a refused copy has ended the guard")
-		}
-	})
-}

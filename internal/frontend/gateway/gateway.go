@@ -82,6 +82,7 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 	storage := &backend{
 		client: config.Client, buckets: newBucketCache(config.Client), markerSuffix: newMarkerSuffix(),
 		spoolBytes: semaphore.NewWeighted(maxSpooledSize), heldBytes: semaphore.NewWeighted(maxHeldSize),
+		observedLookups: observedLookupTable{startedAt: time.Now()},
 	}
 	library := gofakes3.New(storage,
 		gofakes3.WithMetadataSizeLimit(maxMetadataSize),

@@ -2,15 +2,30 @@ package gateway
 
 import (
 	"net/http"
+	"strconv"
+	"time"
 )
 
-// A gateway knows nothing of the placeholders that were published before its start. It therefore refuses rclone's
-// first delete of a name until it has answered a lookup of that name.
+// A gateway knows nothing of the lookups that failed, or returned a placeholder, before its start. It therefore assumes
+// that each one did: a write that may rest on such a lookup destroys no object until this process has answered a later one.
 
 // observedLookupTable has the scopes of which this process has seen the latest lookup by rclone.
 // Evicting one only causes a refusal.
 type observedLookupTable struct {
-	scopes recentSet[lookup]
+	startedAt time.Time
+	scopes    recentSet[lookup]
+	refusals  recentSet[writeKind] // Before rclone repeats a refused write, it repeats its lookup, if it makes one at all.
+}
+
+// writeKind tells copies apart, because rclone follows a refused copy by an upload without a further lookup.
+type writeKind struct {
+	caller callerID
+	name   string
+	isCopy bool
+}
+
+func (t *observedLookupTable) recordRefusal(current *call) {
+	t.refusals.addKey(writeKind{current.caller, current.getName(), current.isCopy()})
 }
 
 // recordLookup follows each call. ListBucket records its own scope.
@@ -28,7 +43,7 @@ func (t *observedLookupTable) recordLookup(current *call, status int) {
 	}
 }
 
-// recordScope takes a listing, or a refused delete, after which rclone repeats its lookup if it makes one at all.
+// recordScope takes a listing.
 func (t *observedLookupTable) recordScope(scope lookup) {
 	if scope.caller.isRclone() {
 		t.scopes.addKey(scope)
@@ -47,6 +62,20 @@ func (t *observedLookupTable) hasLookup(caller callerID, name string) bool {
 		}
 	}
 	return t.scopes.hasKey(lookup{caller, name, exactName})
+}
+
+// isUnverifiedWrite reports whether a lookup before the start of this process may have caused the call, a store with metadata or a delete.
+func (t *observedLookupTable) isUnverifiedWrite(current *call, metadata map[string]string) bool {
+	// "rclone rcat" makes no lookup and no second attempt, but dates its object to its own start.
+	return current.caller.isRclone() && !t.isModifiedSinceStart(metadata, current.signedAt) &&
+		!t.hasLookup(current.caller, current.getName()) && !t.refusals.hasKey(writeKind{current.caller, current.getName(), current.isCopy()})
+}
+
+// isModifiedSinceStart compares the age of the contents on the client's clock with the age of this process on its own.
+func (t *observedLookupTable) isModifiedSinceStart(metadata map[string]string, signedAt time.Time) bool {
+	seconds, err := strconv.ParseFloat(metadata[modificationTimeKey], 64)
+	age := float64(signedAt.Unix()) - seconds
+	return err == nil && age > -1 && age < time.Since(t.startedAt).Seconds() // signedAt is rounded down to a second.
 }
 
 func isAnswerStatus(status int) bool {

@@ -71,7 +71,7 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 func (b *backend) storeObject(ctx context.Context, body io.Reader, options client.PutOptions) (info client.Info, err error) {
 	current := getCall(ctx)
 	name := current.getName()
-	if options.Precondition, err = b.resolveConditions(ctx, name); err != nil {
+	if options.Precondition, err = b.resolveConditions(ctx, name, options.Metadata); err != nil {
 		return client.Info{}, err
 	}
 	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
@@ -120,14 +120,12 @@ func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes
 			"this client may have compared the placeholder of an unreadable document: look it up again when it has been readable for %s, or use \"custody rm\"", falseComparisonLifetime))
 	}
 	options := client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true}
-	if current.caller.isRclone() && !b.observedLookups.hasLookup(current.caller, current.getName()) {
+	if b.observedLookups.isUnverifiedWrite(current, nil) {
 		options.Precondition = client.RequireAbsence()
 	}
 	err := b.client.Delete(ctx, joinName(bucket, key), options)
 	if errors.Is(err, client.ErrPreconditionFailed) {
-		b.observedLookups.recordScope(lookup{current.caller, current.getName(), exactName})
-		return gofakes3.ObjectDeleteResult{}, current.convertError(gofakes3.ErrorMessage(errOperationAborted,
-			"this client has not looked the object up since the start of the gateway: list its directory, and retry"))
+		return gofakes3.ObjectDeleteResult{}, current.convertError(b.refuseBlindWrite(current))
 	}
 	failure := current.convertError(err)
 	current.mayBeApplied = current.mayBeApplied || !errors.Is(err, client.ErrRefused)
