@@ -12,6 +12,7 @@ import (
 // Token makes one Put or one Delete idempotent across the caller's own retries, on any Client with the same profile.
 // If a call with the token was applied, a later call returns that result, and Put does not read its body.
 // If no call was applied, a later call performs the write. Concurrent calls run one after another.
+// After 256 deletes that the witnesses have rejected, Delete refuses the token with CodeInvalid.
 type Token struct {
 	key  string        // Empty for the token of a single call.
 	lock chan struct{} // Holds one element during a call. It guards the fields below.

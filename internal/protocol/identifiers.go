@@ -135,6 +135,9 @@ func (t Timestamp) Sub(other Timestamp) time.Duration {
 	return time.Duration(t-other) * time.Millisecond
 }
 
+// MaxDeleteSequenceLength bounds the request IDs that deletes derive from one key, so that a leader can examine all of them.
+const MaxDeleteSequenceLength = 256
+
 // DeriveNext returns the request ID that a keyed delete uses after id has failed.
 func (id RequestID) DeriveNext() RequestID {
 	digest := sha256.Sum256(id[:])

@@ -37,3 +37,26 @@ func TestKeyedDeletePassesAFailureThatContradictsItsRecord(t *testing.T) {
 		c.assertResult(op, resultOK)
 	})
 }
+
+func TestKeyedDeleteUsesNoRequestIDBeyondTheSequenceLimit(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		runDeletion := func(deletion *clientcore.Deletion, expected protocol.Code) {
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				cl.operations.StartDeletion(deletion, 10*time.Minute, func(err error) {
+					c.assertTrue(protocol.GetCode(err) == expected, "the delete returned %v, expected %s", err, expected)
+					done()
+				})
+			})
+		}
+		first := clientcore.Deletion{Object: c.objects[0], Key: protocol.RequestID{1}}
+		second := first
+		first.Precondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: 1 << 30}
+		for range protocol.MaxDeleteSequenceLength {
+			runDeletion(&first, protocol.CodePreconditionFailed)
+		}
+		first.Precondition = protocol.Precondition{}
+		runDeletion(&first, protocol.CodeInvalid)
+		runDeletion(&second, protocol.CodeInvalid)
+	})
+}

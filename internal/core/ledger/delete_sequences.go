@@ -2,9 +2,6 @@ package ledger
 
 import "custody/internal/protocol"
 
-// maxSequenceLength bounds the request IDs of one key that FindKeyedDelete examines.
-const maxSequenceLength = 256
-
 // FindKeyedDelete returns a reply to command if another request ID of its key has succeeded, and nil otherwise.
 // Once the outcome of a failed request is discarded, another process would use that ID again, and delete a second time.
 // Only the leader calls it, so that Apply stays the same in every release.
@@ -13,7 +10,7 @@ func (l *Ledger) FindKeyedDelete(command *protocol.Delete) (reply *protocol.Outc
 		return nil
 	}
 	id, isLater := command.FirstRequest, false
-	for range maxSequenceLength {
+	for range protocol.MaxDeleteSequenceLength {
 		switch recorded := l.outcomes.byRequest[id]; {
 		case id == command.Token.Request:
 			isLater = true

@@ -23,6 +23,7 @@ type Deletion struct {
 	command     *protocol.Delete   // Nil until it is sent, and again once it has failed.
 	firstKey    protocol.RequestID // The initial Key, once that has changed.
 	readVersion protocol.Version   // The one that was current before command was created, or zero.
+	keyIndex    int                // The index of Key in its sequence.
 	isApplied   bool
 }
 
@@ -48,6 +49,7 @@ func (d *Deletion) isKeyed() bool { return d.Key != protocol.RequestID{} }
 func (d *Deletion) discardCommand(failure *protocol.Outcome) {
 	if d.command = nil; d.isKeyed() && (failure.Codes[0] != protocol.CodeUnrecovered || failure.IsRepeated) {
 		d.firstKey, d.Key = cmp.Or(d.firstKey, d.Key), d.Key.DeriveNext()
+		d.keyIndex++
 	}
 }
 
@@ -99,6 +101,10 @@ func (r *deletionRun) readRecord() {
 
 // createCommand checks the role first, because a denial is final only while nothing has been sent.
 func (r *deletionRun) createCommand() {
+	if r.keyIndex >= protocol.MaxDeleteSequenceLength {
+		r.endRun(protocol.NewError(protocol.CodeInvalid, "%d deletes with this token have failed, which is its limit: use a new token", r.keyIndex))
+		return
+	}
 	token := protocol.WriteToken{Request: cmp.Or(r.Key, r.client.drawRequestID()), Since: r.client.router.GetApplied(r.group)}
 	command := &protocol.Delete{Token: token, Object: r.Object, Precondition: r.Precondition, FirstRequest: cmp.Or(r.firstKey, r.Key)}
 	if denial := protocol.Authorize(protocol.Caller{ID: r.client.reactor.Self, Role: r.client.role}, command); denial != nil {
