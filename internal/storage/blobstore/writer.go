@@ -13,7 +13,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for.
+// maxUnsyncedBytes bounds how much of a large object the fsync of another batch has to wait for,
+// and how much the sender waits for in one read-back, during which its stream makes no progress.
 const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
 
 type writerState uint8
@@ -49,8 +50,8 @@ type BatchWriter struct {
 	buffer          *[]byte
 	bufferOffset    int64 // In the object file; a multiple of the page size.
 	bufferLength    int
-	unsyncedBytes   int
-	writtenChecksum hash.Hash32 // Of the bytes before bufferOffset.
+	unsyncedBytes   int64
+	writtenChecksum hash.Hash32 // Of the unsyncedBytes before bufferOffset.
 }
 
 // CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
@@ -186,9 +187,19 @@ func (w *BatchWriter) flushPages() error {
 	w.writtenChecksum.Write(buffer[:length])
 	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
 	w.bufferOffset += int64(length)
-	if w.unsyncedBytes += length; w.unsyncedBytes > maxUnsyncedBytes {
-		w.unsyncedBytes, w.err = 0, w.store.objects.syncWrites(w.mark)
+	if w.unsyncedBytes += int64(length); w.unsyncedBytes > maxUnsyncedBytes {
+		return w.syncPages()
 	}
+	return nil
+}
+
+// syncPages makes the pages that were written since its last call durable, and reads them back.
+func (w *BatchWriter) syncPages() error {
+	if w.err = w.store.objects.syncWrites(w.mark); w.err == nil {
+		w.err = w.store.objects.readBack(extent{w.bufferOffset - w.unsyncedBytes, w.bufferOffset}, w.writtenChecksum.Sum32())
+	}
+	w.unsyncedBytes = 0
+	w.writtenChecksum.Reset()
 	return w.err
 }
 
@@ -203,11 +214,8 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if err := w.flushPages(); err != nil {
 		return nil, err
 	}
-	if w.err = w.store.objects.syncWrites(w.mark); w.err != nil {
-		return nil, w.err
-	}
-	if w.err = w.store.objects.readBack(extent{w.reserved.bytes.start, w.bufferOffset}, w.writtenChecksum.Sum32()); w.err != nil {
-		return nil, w.err
+	if err := w.syncPages(); err != nil {
+		return nil, err
 	}
 	w.releaseBuffer()
 	w.state = stateBytesDurable
