@@ -114,6 +114,22 @@ func TestBenchRepeatsRefusedReadBack(t *testing.T) {
 	}
 }
 
+func TestBenchReadBackDoesNotOverloadSlowHolders(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	arguments := []string{"--objects", "100", "--sizes", "lognormal", "--state", filepath.Join(t.TempDir(), "state"), "--phases"}
+	newBenchCommand(c, append(arguments, "load")...).WaitForOutput().ExpectExitCode(0)
+	for _, peer := range c.GetPeers() {
+		restartWithArguments(c, peer, "--max-upload", "5Mbit/s")
+	}
+	c.WaitForFullStrength()
+
+	report := testcluster.ParseJSON[bench.Report](newBenchCommand(c, append(arguments, "verify")...).WaitForOutput())
+	if report.ReadBack[bench.VerdictAnswered] != 100 || len(report.Violations) > 0 {
+		t.Errorf("the read-back is %v with violations %q, expected 100 answers and no violation", report.ReadBack, report.Violations)
+	}
+}
+
 func TestBenchScenariosReportTheirFigures(t *testing.T) {
 	t.Parallel()
 	for scenario, expectedFigure := range map[bench.ScenarioName]string{

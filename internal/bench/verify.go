@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/client"
 	"custody/internal/base/concurrency"
 	"custody/internal/operator/admin"
 )
@@ -18,7 +19,21 @@ const (
 	readBackRetryPeriod = 30 * time.Second
 	// readBackRetryDelay precedes each repetition, because a client refuses a read of an absent holder at once.
 	readBackRetryDelay = 5 * time.Second
+	// maxReadBacksPerHolder is the number of concurrent reads that a holder admits on any uplink.
+	maxReadBacksPerHolder = 4
 )
+
+// holderSlots bounds the read-backs in progress at each holder. Otherwise all of them would accumulate at the slowest one, and exceed its limit.
+type holderSlots struct {
+	semaphores sync.Map // From PeerID to chan struct{}.
+}
+
+func (s *holderSlots) acquireSlot(holder client.PeerID) (releaseSlot func()) {
+	value, _ := s.semaphores.LoadOrStore(holder, make(chan struct{}, maxReadBacksPerHolder))
+	semaphore, _ := value.(chan struct{})
+	semaphore <- struct{}{}
+	return func() { <-semaphore }
+}
 
 // readBack is the latest attempt to read one object back.
 type readBack struct {
@@ -36,7 +51,17 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	var mutex sync.Mutex
 	var refused []readBack
 	var firstRefusals Operations
+	var slots holderSlots
 	attemptRead := func(index int) operationResult {
+		// Reads of 4 KiB use little of a holder's uplink, and a Stat would double their cost.
+		if b.Dataset.Sizes != SizesSmall {
+			record, err := b.client.StatRecord(ctx, b.Dataset.GetName(index))
+			if err == nil {
+				defer slots.acquireSlot(record.Holder)()
+			} else if verdict := classifyFailure(err); verdict.isRefusal() {
+				return operationResult{verdict: verdict, err: err}
+			}
+		}
 		return runOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) })
 	}
 	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
