@@ -135,3 +135,4 @@ It found that the second successor omitted the later run that records the name, 
 | `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved` | 8,192 other stores abort before the retry. Its former case is in `TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied`. | That case is fixed. |
 | `FuzzOpen` | One more seed. | It has a label far beyond the object file. |
 | The simulator's `ListCopies` | It excuses no hidden label on a marked disk that has a zeroed one. | A recovery must wait for it. Only the new test has such a disk. |
+| `TestKnownIssueStoresOverfillManyUnequalQuotas` | It is `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, with the same case and limit. | It is fixed. |

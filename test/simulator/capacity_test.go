@@ -252,11 +252,11 @@ func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
 	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(12e6, 5e6)) })
 }
 
-func TestKnownIssueStoresOverfillManyUnequalQuotas(t *testing.T) {
+func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	t.Parallel()
 	size := shape{peerCount: 60, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
 	var violation error
 	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(8e6, 2e6) })
 	testassert.RequireNoError(t, result.Err)
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireNoError(t, violation)
 }

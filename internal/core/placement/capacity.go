@@ -77,9 +77,26 @@ func (s Scale) getAddedLateness(report protocol.LoadReport) float64 {
 	return min(s.getLateness(report), float64(s.TransferSize)/float64(max(report.Uplink, 1)))
 }
 
-// compareLoads orders the better receiver first. Among full peers, exceeding the cap is better than being late.
+// GetReserveUsage returns the share of the peer's storage by which a transfer of transferSize bytes would leave it above MaxStoredShare.
+func GetReserveUsage(report protocol.LoadReport, transferSize int64) float64 {
+	if report.Storage <= 0 {
+		return 0
+	}
+	return max(min(float64(report.ByteCount+transferSize)/float64(report.Storage), 1)-MaxStoredShare, 0)
+}
+
+// getOverloadPenalty returns 1 for a full peer, and otherwise its GetReserveUsage, which is lower.
+func (s Scale) getOverloadPenalty(report protocol.LoadReport) float64 {
+	if s.getUtilization(report) >= 1 {
+		return 1
+	}
+	return GetReserveUsage(report, s.TransferSize)
+}
+
+// compareLoads orders the better receiver first. Using the storage reserve is better than exceeding the cap, which is better than being late.
 func (s Scale) compareLoads(left, right protocol.LoadReport) int {
 	return cmp.Or(
+		cmp.Compare(s.getOverloadPenalty(left), s.getOverloadPenalty(right)),
 		cmp.Compare(min(s.getUtilization(left), 1), min(s.getUtilization(right), 1)),
 		cmp.Compare(s.getLateness(left), s.getLateness(right)),
 		cmp.Compare(left.ByteCount, right.ByteCount))
@@ -90,35 +107,42 @@ type LoadSample struct {
 	reports     [loadSampleCount]protocol.LoadReport
 	reportCount int
 	// peers has only the latest answer of each peer, newest first. In a full archive, reports repeats the few that have room.
-	peers []Receiver
+	peers []sampledPeer
 }
 
-func (l *LoadSample) addReport(answer Receiver) {
+type sampledPeer struct {
+	Receiver
+	fairByteCount int64 // At the time of its answer.
+}
+
+func (l *LoadSample) addReport(answer Receiver, fairByteCount int64) {
 	l.reports[l.reportCount%loadSampleCount] = answer.Load
 	l.reportCount++
-	others := slices.DeleteFunc(l.peers, func(known Receiver) bool { return known.ID == answer.ID })
-	l.peers = slices.Insert(others[:min(len(others), loadSampleCount-1)], 0, answer)
+	others := slices.DeleteFunc(l.peers, func(known sampledPeer) bool { return known.ID == answer.ID })
+	l.peers = slices.Insert(others[:min(len(others), loadSampleCount-1)], 0, sampledPeer{answer, fairByteCount})
 }
 
-// GetMeanByteCount returns the mean load of the sampled peers, or 0 if there is none.
-func (l *LoadSample) GetMeanByteCount() (mean int64) {
-	reports := l.reports[:min(l.reportCount, loadSampleCount)]
-	for _, report := range reports {
-		mean += report.ByteCount / int64(len(reports))
+// GetUsedShare returns the share of their storage that the sampled peers use, or 0 if there is none.
+// A peer that reports no storage counts with ownStorage.
+func (l *LoadSample) GetUsedShare(ownStorage int64) float64 {
+	var byteCount, storage float64
+	for _, report := range l.reports[:min(l.reportCount, loadSampleCount)] {
+		byteCount, storage = byteCount+float64(report.ByteCount), storage+float64(cmp.Or(report.Storage, ownStorage))
 	}
-	return mean
+	return byteCount / max(storage, 1)
 }
 
 // IsArchiveFull reports whether the sampled peers and own together use more than MaxStoredShare of their storage.
-// fairByteCount, the present mean load, must agree, because the sample may be older than a delete or a join.
+// The sample may be older than a delete or a join, so it is scaled down as far as the mean load has since fallen to fairByteCount.
 func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, fairByteCount int64) bool {
-	peerCount, byteCount, storage := 1.0, float64(own.ByteCount), float64(own.Storage)
+	peerCount, byteCount, storage, fairTotal := 1.0, float64(own.ByteCount), float64(own.Storage), float64(fairByteCount)
 	for _, peer := range l.peers {
 		if report := peer.Load; report.Storage > 0 {
 			peerCount, byteCount, storage = peerCount+1, byteCount+float64(report.ByteCount), storage+float64(report.Storage)
+			fairTotal += float64(peer.fairByteCount)
 		}
 	}
-	return min(byteCount, peerCount*float64(fairByteCount)) > MaxStoredShare*storage
+	return byteCount*min(peerCount*float64(fairByteCount)/max(fairTotal, 1), 1) > MaxStoredShare*storage
 }
 
 // GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.

@@ -134,7 +134,7 @@ func (s *runningSearch) isLimitLifted() bool {
 	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > cmp.Or(s.TimeLimit/2, limitedDuration) &&
 		s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
 		return true
-	case s.Scale.getUtilization(s.declined[0].Load) >= 1:
+	case s.Scale.getOverloadPenalty(s.declined[0].Load) > 0:
 		return len(s.asked) >= CandidateCount
 	default:
 		return len(s.asked) >= limitedOfferCount
@@ -229,7 +229,7 @@ func WithdrawOffer(r *reactor.Reactor, receiver protocol.PeerID, id protocol.Gro
 
 func (s *runningSearch) recordAnswer(answer Receiver) {
 	if s.Sample != nil {
-		s.Sample.addReport(answer)
+		s.Sample.addReport(answer, s.Scale.FairByteCount)
 	}
 	if answer.Load.IsDeclined {
 		s.declined = append(s.declined, answer)
