@@ -220,6 +220,48 @@ func TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation(t *testing.T) {
 	}
 }
 
+// waitForEmptyHolder returns an error if holder still has a copy after 90 s.
+func (c *cluster) waitForEmptyHolder(holder *host) error {
+	return catchFailure(func() {
+		c.waitForCondition(90*time.Second, "the holder has no copy", func() bool { return len(holder.disk.copies) == 0 })
+	})
+}
+
+func TestGroupReleasesAWitnessForALeavingHolder(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		c.listReceivers()[0].crashPeer(true)
+		holder.setState(protocol.PeerLeaving)
+		c.assertNoError(c.waitForEmptyHolder(holder))
+		c.endFaults()
+		holder.setState(protocol.PeerActive)
+	})
+}
+
+func TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		c.listReceivers()[0].crashPeer(true)
+		_, followers := c.getRoles()
+		var released *host
+		c.dropMessages(func(from, to *host, _ protocol.Message) bool {
+			if released == nil && slices.Contains(followers, to) && !c.isWitness(to, 0) {
+				released = to
+			}
+			return released != nil && (from == holder && to == released || from == released && to == holder)
+		})
+		holder.setState(protocol.PeerDanger)
+		violation = c.waitForEmptyHolder(holder)
+		c.assertTrue(released != nil, "no witness was released")
+		c.endFaults()
+		holder.setState(protocol.PeerActive)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestKnownIssueEvacuationWaitsBesideThreeWitnesses(t *testing.T) {
 	t.Parallel()
 	size := minimalShape

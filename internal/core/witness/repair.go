@@ -158,7 +158,7 @@ func (r *repairer) repairGroup() {
 	}
 }
 
-// releaseReceiver reports whether it removed a healthy follower, because only witnesses are eligible and a holder in danger needs a receiver.
+// releaseReceiver reports whether it removed a healthy follower, because only witnesses are eligible and an evacuating holder needs a receiver.
 func (r *repairer) releaseReceiver() bool {
 	members := r.leader.GetRoute().Members
 	isUnhealthy := func(member protocol.Member) bool {
@@ -170,7 +170,7 @@ func (r *repairer) releaseReceiver() bool {
 	holders := r.leader.GetLedger().GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
 	index := slices.IndexFunc(members, r.canLead)
 	if index < 0 || !slices.ContainsFunc(holders, func(load protocol.HolderLoad) bool {
-		return r.table.IsInDanger(load.Holder) && !r.table.IsAbsent(load.Holder) && !r.table.IsRetired(load.Holder)
+		return r.table.IsEvacuating(load.Holder) && !r.table.IsAbsent(load.Holder) && !r.table.IsRetired(load.Holder)
 	}) {
 		return false
 	}
