@@ -128,6 +128,11 @@ func TestAppendedFieldsOfStoredStructsKeepTheirOrder(t *testing.T) {
 	expectFixturesDecode(t, "testdata/stored_structs.json")
 }
 
+// These fixtures are the shorter encodings that peers of release 71a83a0 send. -update-fixtures does not rewrite them.
+func TestReleasedStructsDecodeToTheSameFields(t *testing.T) {
+	expectFixturesDecode(t, "testdata/structs_71a83a0.json")
+}
+
 func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {
 	if *updatesFixtures {
 		writeCurrentFixtures(t)
