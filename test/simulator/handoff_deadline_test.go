@@ -474,6 +474,28 @@ func TestFirstStoreAvoidsAnUplinkThatProvesTooSlow(t *testing.T) {
 	})
 }
 
+func TestDeclinedStreamUsesNoneOfTheStoreTimeout(t *testing.T) {
+	t.Parallel()
+	runScript(t, createEpochShape(time.Minute), func(c *cluster) {
+		c.setUplinks(256e3 / 8 / defaultLinkRate)
+		c.RunFor(10 * time.Second) // The first election must not count against the timeout.
+		var outageEnd time.Duration
+		c.dropMessages(func(_, _ *host, message protocol.Message) bool {
+			request, isRequest := message.(*protocol.GroupRequest)
+			if !isRequest {
+				return false
+			}
+			prepare, isPrepare := request.Body.Message.(*protocol.PrepareStore)
+			if isPrepare && len(prepare.Avoid) == 2 && outageEnd == 0 {
+				outageEnd = c.GetNow() + 9*time.Second // A store without declines survives this.
+			}
+			return isPrepare && c.GetNow() < outageEnd
+		})
+		c.storeLargeDocuments(c.objects, 6<<20)
+		c.assertTrue(outageEnd != 0, "fewer than 2 receivers declined the store")
+	})
+}
+
 func TestFirstStoreSucceedsIfEveryUplinkProvesTooSlow(t *testing.T) {
 	t.Parallel()
 	runScript(t, createEpochShape(time.Minute), func(c *cluster) {

@@ -53,6 +53,7 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
+	declinedDuration   time.Duration // Of the run's declined streams. It extends the deadline, but permits no further decline.
 	// laterWrites wait for further requests, because a receiver had no room for them together with the current one.
 	laterWrites   []*Write
 	maxWriteCount int                // Of one request.
@@ -86,7 +87,7 @@ func (s *store) resumeStore(onEnd func()) {
 }
 
 func (s *store) beginRun(onEnd func()) {
-	s.isRunning, s.endHandlers = true, []func(){onEnd}
+	s.isRunning, s.endHandlers, s.declinedDuration = true, []func(){onEnd}, 0
 	s.retrier = newRetrier(s.client.reactor, s.client.writeTimeout-s.getResolutionTimeout())
 }
 
@@ -204,7 +205,7 @@ func (s *store) abortTransfer(transfer protocol.TransferID) {
 func (s *store) sendObjects(prepared *protocol.Prepared) {
 	header := &protocol.StreamHeader{
 		Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes)),
-		Leader: s.client.router.GetLeader(s.group), MayDecline: s.retrier.getRemaining() > minDeclineTime,
+		Leader: s.client.router.GetLeader(s.group), MayDecline: s.retrier.getRemaining()-s.declinedDuration > minDeclineTime,
 	}
 	bodies := make([]io.WriterTo, 0, len(s.writes))
 	for index, w := range s.writes {
@@ -225,6 +226,11 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		stallErr, progressDuration := m.stopChecks(), m.getProgressDuration()
 		if err == nil {
 			err = checkCodeCount(outcome.Codes, len(s.writes))
+		}
+		if header.MayDecline && protocol.GetCode(err) == protocol.CodeIneligible && s.failureCount < maxExtensionCount {
+			// A receiver that declines after measuring its uplink must not use up the store's timeout.
+			progressDuration = s.client.reactor.GetNow() - startedAt
+			s.declinedDuration += progressDuration
 		}
 		if err != nil {
 			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), progressDuration)
