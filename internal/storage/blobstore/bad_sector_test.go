@@ -6,6 +6,8 @@ import (
 	"io"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/test/testassert"
@@ -72,4 +74,19 @@ func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f badSectorFile) ReadDeviceAt(buffer []byte, offset int64) (int, error) {
 	return f.reader.ReadAt(buffer, offset)
+}
+
+type slowFailureReader struct{}
+
+func (slowFailureReader) ReadAt([]byte, int64) (int, error) {
+	time.Sleep(7 * time.Second)
+	return 0, syscall.EIO
+}
+
+func TestOneSlowReadFailureDoesNotFailAnIntactCopy(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	reader := store.NewReader(testGroup, getRefs(storeObjects(t, store, 1, 1000)...))
+	defer reader.Close()
+	reader.decoder.objects.cached = slowFailureReader{}
+	synctest.Test(t, func(t *testing.T) { testassert.RequireErrorIs(t, reader.CopyObject(io.Discard, 0), nil) })
 }
