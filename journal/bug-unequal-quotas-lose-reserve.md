@@ -14,7 +14,8 @@
   | A: Rotation prefers receivers below two thirds of their storage. Timeliness and the cap of three times the mean come first. | 87 to 88% |
   | B: A briefly emptied peer counts with its sample's used share, not with its mean bytes. | 84% |
   | A and B | 78% |
-  | A and B, and the ledger's mean load scales the sample only by how far it has fallen since | 73 to 74% |
+  | B and C: The ledger's mean load scales the sample only by how far it has fallen since. | 83% |
+  | A, B and C | 73 to 74% |
 
   30 peers with 4 and 20 MB fill 70%, 12 with 5 and 12 MB 71%, and 18 with equal quotas 68 to 69%. A sixth of the peers could evacuate in each run.
 - **Cost:** Two appended fields. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.

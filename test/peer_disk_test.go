@@ -178,9 +178,14 @@ func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 		}
 		return usedBytes
 	}
-	// Stores fill two thirds of the quota, and handoffs the rest.
+	// Stores and rotation fill two thirds of the quota, and evacuations the rest.
 	cluster.ResumeRotation()
+	evacuationCount := 0
 	cluster.WaitUntil("the quota has no space for two more documents", func(context.Context) error {
+		directory := cluster.GetPeers()[evacuationCount%6].DataDirectory
+		evacuationCount++
+		cluster.RunCommand("danger", "--wait", "--data-dir", directory).ExpectExitCode(0)
+		defer func() { cluster.RunCommand("danger", "--clear", "--data-dir", directory).ExpectExitCode(0) }()
 		if usedBytes := measureUsage(); usedBytes+2*size <= quota {
 			return fmt.Errorf("the copies occupy %d of %d bytes", usedBytes, quota)
 		}
