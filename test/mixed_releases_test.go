@@ -20,14 +20,19 @@ const previousReleaseCommit = "84893f1"
 
 func buildPreviousRelease(t *testing.T) (binaryPath string) {
 	t.Helper()
+	return buildRelease(t, previousReleaseCommit)
+}
+
+func buildRelease(t *testing.T, commit string) (binaryPath string) {
+	t.Helper()
 	directory := t.TempDir()
-	if output, err := exec.Command("git", "-C", "..", "archive", "-o", filepath.Join(directory, "source.tar"), previousReleaseCommit).CombinedOutput(); err != nil {
-		testassert.SkipOutsideCI(t, "commit %s is unavailable: %v: %s", previousReleaseCommit, err, output)
+	if output, err := exec.Command("git", "-C", "..", "archive", "-o", filepath.Join(directory, "source.tar"), commit).CombinedOutput(); err != nil {
+		testassert.SkipOutsideCI(t, "commit %s is unavailable: %v: %s", commit, err, output)
 	}
 	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -o previous ./cmd/custody")
 	build.Dir = directory
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build commit %s: %v\n%s", previousReleaseCommit, err, output)
+		t.Fatalf("build commit %s: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(directory, "previous")
 }

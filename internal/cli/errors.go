@@ -84,7 +84,7 @@ var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeOutcomeUnknown:     {exitOutcomeUnknown, "Check with 'custody stat NAME'. The write may still apply, so repeat it only with --if-version."},
 	protocol.CodeMissing:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
 	protocol.CodeCorrupt:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
-	protocol.CodeUnrecovered:        {exitRefused, "Ask the administrator to complete 'custody recover-group'."},
+	protocol.CodeUnrecovered:        {exitRefused, "Ask the administrator to complete 'custody recover-group'. If that lists a kept copy of the document, it must be saved or discarded."},
 	protocol.CodeNotHolder:          {exitRefused, "'custody stat NAME' shows the current holder."},
 }
 

@@ -113,7 +113,7 @@ type CheckCopies struct {
 	// ChecksUnservedCopies asks for CopyStatuses.MayHoldUnservedCopy. Copies must be empty.
 	ChecksUnservedCopies bool
 	Digests              CopyDigests
-	// CommittedIndexes are those of the copies that the group has called current, and since then unknown. Sorted.
+	// CommittedIndexes are those of the copies that the group has called current. A holder may omit those that it is sending. Sorted.
 	CommittedIndexes []int
 	// ForeignIndexes repeats the verdicts of CopyStatuses.ForeignIndexes, because a compaction removes their evidence. Sorted.
 	ForeignIndexes []int
@@ -165,7 +165,7 @@ type CopyStatuses struct {
 	MayHoldUnservedCopy bool
 	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group needs no spare and was never rebuilt.
 	ListsNoCopy bool
-	// ForeignIndexes are those of the copies that the group's committed log has not prepared.
+	// ForeignIndexes are those of the copies that the group's committed log has not prepared, or whose commit it has lost.
 	ForeignIndexes []int
 }
 

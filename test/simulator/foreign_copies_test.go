@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -207,6 +208,117 @@ func TestKnownIssueRestoreDuringAHandoffWipesItsCopy(t *testing.T) {
 		stored := c.listOracleRecords()
 		c.restoreAfterPowerFailure(backups, 0)
 		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// Every running peer has the same state as in TestKnownIssueRestoreDuringAHandoffWipesItsCopy, but no disk was restored.
+func TestPowerFailureBeforeACommitLeavesOneCopyBesideAnAbsentSender(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.waitForStep(stepKeysWriting)
+		sender, label := c.getHolder(c.objects[0]), c.listOracleRecords()[0].Label
+		removeCut := c.isolateHosts(c.listWitnesses()...)
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return len(c.listIntactCopies(label)) == 2 }), "the receiver has no copy")
+		c.cutPowerOfAllHosts()
+		c.RunFor(time.Minute)
+		removeCut()
+		c.startPeersExcept(sender)
+		c.RunFor(70 * time.Second)
+		c.assertTrue(c.getHolder(label.Object) == sender && len(c.listIntactCopies(label)) == 1,
+			"the copies are %+v, expected only that of the sender", c.listIntactCopies(label))
+	})
+}
+
+func TestRunningHolderKeepsACopyWhoseCommitTheRestoredWitnessesLack(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.waitForStep(stepBytesReceived)
+		sender := c.getHolder(c.objects[0])
+		backups := c.backUpWitnesses()
+		c.setRotationPaused(true)
+		c.RunFor(5 * time.Second)
+		sender.crashPeer(false) // It would report its copy as missing, which makes the other one a spare.
+		stored := c.listOracleRecords()
+		c.restoreBesideRunningPeers(backups, func() {})
+		c.assertCopiesExist(stored)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		sender.startPeer()
+		c.RunFor(10 * time.Second)
+		c.requirePlan().requireFinish()
+		c.assertContentsAreRecorded(stored)
+	})
+}
+
+// restoreBesideRunningPeers calls runIsolated before the restored witnesses reach another peer, and returns after each holder's next check.
+func (c *cluster) restoreBesideRunningPeers(backups []hostBackup, runIsolated func()) {
+	c.oracle.hasForked = true
+	for _, backup := range backups {
+		backup.host.cutPower()
+	}
+	c.RunFor(time.Second)
+	c.cutOffFromPeers(c.restoreWitnesses(backups))
+	c.RunFor(10 * time.Second)
+	runIsolated()
+	c.cuts = nil
+	c.RunFor(5 * time.Minute)
+}
+
+// recoverAfterLaterStore recovers a restored group that has lost the store of the first object, and prepared a store with a higher version.
+func (c *cluster) recoverAfterLaterStore() {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	backups := c.backUpWitnesses()
+	c.assertResult(c.storeFirstObject(), resultOK)
+	stored := c.listOracleRecords()
+	c.restoreBesideRunningPeers(backups, func() {
+		for range 20 {
+			c.proposeEntry(c.getLeader())
+		}
+		c.cuts = nil
+		c.isolateHosts(c.hostsByID[stored[0].GetHolder()])
+		command := &protocol.PrepareStore{
+			Token: protocol.WriteToken{Request: protocol.RequestID{1}}, Items: []protocol.StoreItem{{Object: protocol.ObjectID{15: 0xff}, Name: []byte("name"), Size: 1}},
+		}
+		process, leader := c.clients[0].process, c.getLeader().record.ID
+		process.Run(func() {
+			process.Reactor.Notify(leader, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
+		})
+		c.RunFor(10 * time.Second)
+	})
+	c.requirePlan().requireFinish()
+	c.assertCopiesExist(stored)
+}
+
+func TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.recoverAfterLaterStore()
+		c.assertResult(c.readFirstObject(), resultRefused)
+		kept := c.getLeader().node.Witness.GetLedger(0).ListKeptRecords()
+		c.assertTrue(len(kept) == 1, "the group keeps %d versions, expected 1", len(kept))
+		administrator := c.startClient(protocol.RoleAdministrator)
+		administrator.process.Run(func() {
+			command := &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept[0].Label.GetRef()}}
+			routing.Call(administrator.router, 0, command, operationTimeout, func(_ *protocol.Outcome, err error) { c.assertNoError(err) })
+		})
+		c.waitForCondition(time.Minute, "the object is not found", func() bool {
+			_, err := c.getLeader().node.Witness.GetLedger(0).GetRecord(c.objects[0])
+			return err != nil && err.Code == protocol.CodeNotFound
+		})
+	})
+}
+
+func TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		c.recoverAfterLaterStore()
+		if page := c.getLeader().node.Witness.GetLedger(0).ListRecords(&protocol.ListRecords{}); len(page.Records) == 0 && !page.Incomplete {
+			violation = errors.New("a complete listing omits an acknowledged store whose copy the recovery has found")
+		}
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -261,6 +261,27 @@ func TestKnownIssueRebootBesideADeadWitnessStopsItsGroup(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+// Release 0.1.0 leaves no volatile watermark, so an upgrade is a reboot. A peer that still runs it has another wire version, and is unreachable.
+func TestKnownIssueWitnessThatIsLateForTheFirstUpgradeStopsItsGroup(t *testing.T) {
+	t.Parallel()
+	var violation error
+	size := threeVoterShape
+	size.peerCount, size.witnessCount = 10, 5
+	runPausedScript(t, size, func(c *cluster) {
+		late := c.listWitnesses()[0]
+		c.cutPowerOfAllHosts()
+		c.startPeersExcept(late)
+		c.RunFor(2 * time.Minute)
+		if c.readFirstObject().result == resultRefused {
+			violation = errors.New("the holder and four of five witnesses are upgraded, and their group refuses a read")
+		}
+		late.startPeer()
+		c.RunFor(time.Minute)
+		c.assertResult(c.readFirstObject(), resultOK)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 // Each peer is away for up to 10 minutes and has then rebooted, or a new one takes its place. The rate is ten times the required 5% an hour.
 func TestChurnWithRebootsNeedsNoAdministrator(t *testing.T) {
 	t.Parallel()

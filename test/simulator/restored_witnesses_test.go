@@ -415,3 +415,14 @@ func TestRecoveryFromASurvivorBehindTheRouteWipesNothingOnSilence(t *testing.T) 
 		}
 	})
 }
+
+func TestStatusCountsAForkedReplicaAsDisqualified(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		restored, _ := c.restoreBeforeReplacement(60)
+		for _, h := range restored[1:] {
+			status := h.node.Witness.GetStatus()
+			c.assertTrue(status.DisqualifiedCount == 1, "peer %s has the status %+v, expected one disqualified replica", h, status)
+		}
+	})
+}

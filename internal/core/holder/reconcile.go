@@ -95,7 +95,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
 	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}
 	for index, held := range copies {
-		if held.wasCurrent && held.isUnknown {
+		if held.wasCurrent && (held.isUnknown || held.state != stateSending) {
 			query.CommittedIndexes = append(query.CommittedIndexes, index)
 		}
 		if held.isForeign {

@@ -77,6 +77,9 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	case l.isUnrecovered(id, found):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d was rebuilt and has not found a copy of object %s", l.route.Group, id)
+	case found == nil && l.keepsForkedVersion(id):
+		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
+			"group %d keeps a copy of object %s whose store it may have lost: see --save and --discard of 'custody recover-group'", l.route.Group, id)
 	case found == nil:
 		return protocol.Record{}, protocol.NewError(protocol.CodeNotFound, "object %s does not exist", id)
 	default:
@@ -91,6 +94,13 @@ func (l *Ledger) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyR
 		return found.Label.GetRef(), l.getHolder(found)
 	}
 	return protocol.CopyRef{}, 0
+}
+
+// RecordsEarlierTransfer reports whether ref is from this generation, and the record has its version with a lower transfer.
+// The handoffs of one version commit in the order of their IDs, so this log has then not committed ref.
+func (l *Ledger) RecordsEarlierTransfer(ref protocol.CopyRef) bool {
+	recorded, _ := l.FindRecordedCopy(ref.Object)
+	return recorded.Version == ref.Version && recorded.Transfer < ref.Transfer && !l.isInherited(protocol.Position(ref.Transfer))
 }
 
 // CheckCopies returns the status of each copy.

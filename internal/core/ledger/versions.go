@@ -108,6 +108,15 @@ func (l *Ledger) discardVersions(command *protocol.DiscardVersions) protocol.Mes
 	return &protocol.Outcome{Codes: codes}
 }
 
+// keepsForkedVersion reports whether an object has a kept copy that no known delete withholds, and that may be from a history that no survivor has.
+func (l *Ledger) keepsForkedVersion(id protocol.ObjectID) bool {
+	return slices.ContainsFunc(l.recovery.kept[id], func(kept protocol.KnownVersion) bool {
+		version := kept.Record.Label.Version
+		return kept.Verdict != protocol.VerdictObsolete && kept.Record.Damage != protocol.CodeUnrecovered &&
+			version < l.recovery.uncomparedBelow && version >= l.recovery.tombstones[id].Limits.WithheldBelow
+	})
+}
+
 func compareObjectIDs(left, right protocol.ObjectID) int { return bytes.Compare(left[:], right[:]) }
 
 // listKnownVersions returns protocol.LedgerSnapshot.KeptVersions, which includes the discarded ones.

@@ -122,7 +122,7 @@ func (h *Host) GetStatus() Status {
 		if replica.leadership != nil {
 			status.LeaderCount++
 		}
-		if replica.isDisqualified {
+		if replica.isDisqualified || replica.isForked() {
 			status.DisqualifiedCount++
 		} else if !replica.isTrusted {
 			status.UntrustedCount++

@@ -22,6 +22,12 @@ type waitingCheck struct {
 	expiresAt reactor.Instant // Noticed at the next tick.
 }
 
+// isCommitted reports whether the holder has seen the group record the copy at index.
+func (w waitingCheck) isCommitted(index int) bool {
+	_, isListed := slices.BinarySearch(w.request.CommittedIndexes, index)
+	return isListed
+}
+
 // copyChecker tells holders the status of their copies.
 type copyChecker struct {
 	leaderContext
@@ -63,11 +69,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 // answerConfirmedCheck stops the group only for a copy that its holder has seen recorded, because an earlier release stores any label that a client sends.
 func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
 	statuses := c.getCopyStatuses(check)
-	isCommitted := func(index int) bool {
-		_, isListed := slices.BinarySearch(check.request.CommittedIndexes, index)
-		return isListed
-	}
-	if check.reply(statuses); slices.ContainsFunc(statuses.ForeignIndexes, isCommitted) && !c.table.IsRevoked(check.holder) {
+	if check.reply(statuses); slices.ContainsFunc(statuses.ForeignIndexes, check.isCommitted) && !c.table.IsRevoked(check.holder) {
 		c.reactor.Defer(func() { c.leader.DisqualifyGroup(check.holder) })
 	}
 }
@@ -100,6 +102,12 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses
 		status := reply.CopyStatuses[index]
 		return copies[index].Object.GetGroup(groupCount) == c.group && (status == protocol.CopyStatusObsolete || status == protocol.CopyStatusUnknown)
 	})
+	for index, ref := range copies {
+		if reply.CopyStatuses[index] == protocol.CopyStatusObsolete && check.isCommitted(index) &&
+			c.leader.GetLedger().RecordsEarlierTransfer(ref) && !slices.Contains(reply.ForeignIndexes, index) {
+			reply.ForeignIndexes = append(reply.ForeignIndexes, index)
+		}
+	}
 	for _, index := range reply.ForeignIndexes {
 		// A later transfer of the same version follows the rollback, so its copy exists. A rescue of the foreign copy leads to one.
 		ref := copies[index]
