@@ -43,6 +43,7 @@ type damageState struct {
 	rereadAt    reactor.Instant // See rereadPauseFactor.
 	retryCount  int
 	isVerifying bool
+	scrub       scrubState
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
 	trustsFreeSlots bool
 	checkCount      int                       // Each startCheck counts until startNotificationDelay after its last answer.
@@ -56,6 +57,7 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
 		notifiedGroups: map[protocol.GroupID]bool{}, absentGroups: map[protocol.GroupID]bool{},
 	}
+	h.damage.scrub.timer = h.reactor.NewTimer(h.scrubNextCopy)
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.checkCount++
 	h.updateUnlabelledSpace()
@@ -263,7 +265,7 @@ func (h *Holder) listUnreadableCopies() []*heldCopy {
 // verifyDamagedCopies reads damaged labels and copies again, and returns to rotation those that are intact.
 func (h *Holder) verifyDamagedCopies() {
 	d := &h.damage
-	if d.isVerifying {
+	if d.scrub.defersVerification = d.scrub.isReading; d.isVerifying || d.scrub.isReading {
 		return
 	}
 	startedAt := h.reactor.GetNow()
@@ -288,8 +290,8 @@ func (h *Holder) verifyDamagedCopies() {
 func (h *Holder) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 	d := &h.damage
 	h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
-		now := h.reactor.GetNow()
-		d.isVerifying, d.rereadAt = false, min(max(d.rereadAt, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
+		d.isVerifying = false
+		h.postponeRereads(startedAt)
 		h.applyVerification(copies, readable)
 		h.saveSuspicions()
 		h.updateUnlabelledSpace()
@@ -299,6 +301,12 @@ func (h *Holder) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 			h.scheduleVerification()
 		}
 	})
+}
+
+// postponeRereads applies rereadPauseFactor to the reads that began at startedAt.
+func (h *Holder) postponeRereads(startedAt reactor.Instant) {
+	now := h.reactor.GetNow()
+	h.damage.rereadAt = min(max(h.damage.rereadAt, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
 }
 
 func (h *Holder) scheduleVerification() {
