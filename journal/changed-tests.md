@@ -137,3 +137,4 @@ It found that the second successor omitted the later run that records the name, 
 | The simulator's `ListCopies` | It excuses no hidden label on a marked disk that has a zeroed one. | A recovery must wait for it. Only the new test has such a disk. |
 | `TestKnownIssueStoresOverfillManyUnequalQuotas` | It is `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, with the same case and limit. | It is fixed. |
 | `TestFullPeerStaysWithinItsQuota` | Other peers evacuate in turn until the quota is full. Its assertions are unchanged. | [Rotation alone no longer fills a quota](bug-unequal-quotas-lose-reserve.md) beside peers with room. |
+| `TestMergedShardsGiveTheFiguresOfTheWholeArchive` | Its shards have reads of unreachable holders, some of them dead. It expects 50% answered, and 75% without dead holders. | Since `AnsweredWhereUpPercent` was removed, both expected values were 90%, so it did not show that a read is disregarded. |

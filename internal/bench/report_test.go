@@ -44,8 +44,16 @@ func writeTestResults(t *testing.T, results ...*Result) (paths []string) {
 }
 
 func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
-	merged, err := MergeFiles(writeTestResults(t,
-		newTestResult(Shard{Index: 0, Count: 2}, time.Millisecond), newTestResult(Shard{Index: 1, Count: 2}, 100*time.Millisecond)))
+	results := []*Result{newTestResult(Shard{Index: 0, Count: 2}, time.Millisecond), newTestResult(Shard{Index: 1, Count: 2}, 100*time.Millisecond)}
+	for _, result := range results {
+		for index := range result.Intervals {
+			// 90 of 180 reads are answered, or 90 of 120 without DeadHolderCount.
+			reads := &result.Intervals[index].Flows.Reads
+			reads.addCount(VerdictHolderUnreachable, 80)
+			reads.DeadHolderCount = 60
+		}
+	}
+	merged, err := MergeFiles(writeTestResults(t, results...))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,8 +72,8 @@ func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 		"CPU per handoff":   {report.Run.CPUPerHandoff, 1000},
 		"CPU per peer":      {report.Run.PeerCorePercent, 2},
 		"fullest peer":      {report.Run.FullestOverMean, 1.3},
-		"answered":          {report.Run.Reads.AnsweredPercent, 90},
-		"with live holders": {report.Run.Reads.AnsweredWithoutDeadHoldersPercent, 90},
+		"answered":          {report.Run.Reads.AnsweredPercent, 50},
+		"with live holders": {report.Run.Reads.AnsweredWithoutDeadHoldersPercent, 75},
 		"read p50":          {report.Run.Reads.P50, 1},
 		"read p99":          {report.Run.Reads.P99, 100},
 		"relative range":    {report.Ranges[0].Seconds, 10},
