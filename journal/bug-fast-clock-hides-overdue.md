@@ -1,7 +1,9 @@
-# A former leader's fast clock hides an overdue document (open)
+# A leader's fast clock hid an overdue document
 
-- **Found by:** An independent tester of the operator's tools, as a lead. A test of the ledger confirmed it; it was not run on real processes.
-- **Symptom:** `status` and `audit` count a document as overdue only late, by the offset between the two leaders' clocks. Its handoff follows the holder's own clock.
-- **Cause:** `HeldSince` is on the clock of the leader that recorded it. The holder's clock can refute an overdue record, but not add one.
-- **Open:** No fix was built. A holder reports only its oldest hold over all groups, so `audit` could not tell which document that is.
-- **Test:** `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject`.
+- **Found by:** An independent tester of the operator's tools, as a lead. Real processes with shifted clocks confirmed it.
+- **Symptom:** `status` and `audit` counted a document as overdue only late, by the offset of the clock that had dated its last move.
+- **Cause:** `HeldSince` is on the clock of the leader that recorded it. The holder's clock could refute an overdue record, but not add one.
+- **Fix:** A holder that has run for an epoch plus 60 s adds the copies that it finds overdue. It names them in its reply to the audit's probe, and `status` uses its count.
+  A younger process would rely on its wall clock, which may have stepped across the restart.
+- **Cost:** One appended field. The count in `status` can include an overdue bucket marker. For a holder that is unreachable or has just restarted, only the record decides, as it does in the audit of an earlier release's peer.
+- **Test:** `TestVerifyCopiesNamesCopiesThatTheProcessHasHeldForTooLong`, `TestHolderAddsOverdueDocumentsWhoseRecordsSeemRecent`.

@@ -110,7 +110,9 @@ func TestDomainAlertNamesAnExpiredHolder(t *testing.T) {
 
 	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.ExpirePeer(holder.ID) })
 	killEachPeer(witnesses)
-	if result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: otherDomain})); !result.MayLackExpiredHolders {
-		t.Errorf("the result is %+v, expected it to be incomplete without the group", result)
+	for _, alertedDomain := range []string{otherDomain, "unlisted"} {
+		if result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: alertedDomain})); !result.MayLackExpiredHolders {
+			t.Errorf("the result for %q is %+v, expected it to be incomplete without the group", alertedDomain, result)
+		}
 	}
 }

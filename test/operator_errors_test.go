@@ -19,11 +19,14 @@ func TestRenewWithoutALifetimeShortensNoCertificate(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
 	expected := time.Now().Add(2 * identity.DefaultLifetime)
 	cluster.RunCommand("renew", "--lifetime", (3 * identity.DefaultLifetime).String()).ExpectExitCode(0)
-	cluster.RunCommand("renew").ExpectExitCode(0)
+	reportedExpiry := testcluster.ParseJSON[struct{ Expiry time.Time }](cluster.RunCommand("renew", "--json").ExpectExitCode(0)).Expiry
 	profileExpiry := runReportCommand[admin.Credential](t, cluster, 0, "whoami").Expiry
 	peerExpiry := testassert.RequireValue(datadir.Open(cluster.GetPeers()[0].DataDirectory)).Identity.GetExpiry()
 	if profileExpiry.Before(expected) || peerExpiry.Before(expected) {
 		t.Errorf("the profile expires at %s and a peer at %s, expected both after %s", profileExpiry, peerExpiry, expected)
+	}
+	if !reportedExpiry.Equal(profileExpiry) {
+		t.Errorf("the reported expiry is %s, expected %s", reportedExpiry, profileExpiry)
 	}
 }
 

@@ -41,7 +41,7 @@ Both also work after a certificate has expired. IDs and keys never change. Only 
 }
 
 func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths []string) (err error) {
-	report := renewalReport{Expiry: time.Now().Add(issuer.Lifetime).UTC().Truncate(time.Second), RenewedPaths: paths}
+	report := renewalReport{RenewedPaths: paths}
 	if len(paths) == 0 {
 		if report.RenewedPaths, err = app.listOperatorProfiles(); err != nil {
 			return err
@@ -57,7 +57,7 @@ func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths
 			return err
 		}
 	}
-	report.FailedPeerCount = len(report.Failures)
+	report.Expiry, report.FailedPeerCount = issuer.EarliestRenewedExpiry.UTC(), len(report.Failures)
 	if err := app.printObject(report); err != nil || report.FailedPeerCount == 0 {
 		return err
 	}

@@ -57,8 +57,8 @@ func (z Abort) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AbsentCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -72,6 +72,14 @@ func (z *AbsentCopies) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Corrupt[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Corrupt", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Overdue)))
+	for za0003 := range z.Overdue {
+		o, err = z.Overdue[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overdue", za0003)
 			return
 		}
 	}
@@ -129,6 +137,27 @@ func (z *AbsentCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overdue")
+			return
+		}
+		if cap(z.Overdue) >= int(zb0004) {
+			z.Overdue = (z.Overdue)[:zb0004]
+		} else {
+			z.Overdue = make([]CopyRef, zb0004)
+		}
+		for za0003 := range z.Overdue {
+			bts, err = z.Overdue[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overdue", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -150,6 +179,10 @@ func (z *AbsentCopies) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Corrupt {
 		s += z.Corrupt[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Overdue {
+		s += z.Overdue[za0003].Msgsize()
 	}
 	return
 }

@@ -152,6 +152,7 @@ type VerifyCopies struct {
 type AbsentCopies struct {
 	Copies  []CopyRef
 	Corrupt []CopyRef // Those of Copies whose bytes fail verification.
+	Overdue []CopyRef // The other requested copies that the peer's running process has held for too long.
 }
 
 // GetCertificate asks a peer for its PeerCertificate, whose public key the administrator certifies again.

@@ -54,3 +54,35 @@ func TestVerifyCopiesTellsCorruptFromMissing(t *testing.T) {
 		c.assertResult(c.storeFirstObject(), resultOK)
 	})
 }
+
+func TestVerifyCopiesNamesCopiesThatTheProcessHasHeldForTooLong(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isOffer := message.(*protocol.Offer)
+			return isOffer
+		})
+		c.RunFor(protocol.GracePeriod)
+		h, held := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		administrator := c.startClient(protocol.RoleAdministrator).process
+		expectOverdue := func(expected ...protocol.CopyRef) {
+			isAnswered := false
+			administrator.Run(func() {
+				reactor.Call(administrator.Reactor, h.record.ID, &protocol.VerifyCopies{Copies: []protocol.CopyRef{held}}, time.Second, func(reply *protocol.AbsentCopies, err error) {
+					c.assertNoError(err)
+					c.assertTrue(slices.Equal(reply.Overdue, expected), "the overdue copies are %v, expected %v", reply.Overdue, expected)
+					isAnswered = true
+				})
+			})
+			c.waitForCondition(time.Second, "the host has replied", func() bool { return isAnswered })
+		}
+		isOverdue := func() bool { return h.node.Holder.GetStatus().OverdueCount == 1 }
+		expectOverdue()
+		c.waitForCondition(2*c.epoch, "the copy is overdue", isOverdue)
+		expectOverdue(held)
+		h.restartPeer() // The earlier part of the hold is now known only from the wall clock.
+		c.waitForCondition(10*time.Second, "the copy is overdue after a restart", isOverdue)
+		expectOverdue()
+	})
+}

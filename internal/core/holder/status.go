@@ -86,6 +86,13 @@ func (h *Holder) isOverdue(b *batch) bool {
 	return isMovable && h.reactor.GetNow()-max(b.acquiredAt, h.scheduler.resumedAt) > h.scheduler.epoch+protocol.GracePeriod
 }
 
+// IsCopyOverdue reports whether this process alone has held a movable copy for too long, so that no wall clock is involved.
+func (h *Holder) IsCopyOverdue(ref protocol.CopyRef) bool {
+	held := h.findCopy(ref)
+	return held != nil && (held.state == stateCurrent || held.state == stateSending) && h.isOverdue(held.batch) &&
+		h.reactor.GetNow()-h.scheduler.startedAt > h.scheduler.epoch+protocol.GracePeriod
+}
+
 // GetUplinkEstimate returns what the peer has measured of its uplink.
 func (h *Holder) GetUplinkEstimate() bandwidth.Estimate { return h.link.GetEstimate() }
 

@@ -88,6 +88,8 @@ func (s *requestServer) handleVerifyCopies(request reactor.Request, query *proto
 				if codes[index] != protocol.CodeOK {
 					absent.Copies = append(absent.Copies, ref)
 					s.Holder.ReportFailedProbe(ref, codes[index])
+				} else if s.Holder.IsCopyOverdue(ref) {
+					absent.Overdue = append(absent.Overdue, ref)
 				}
 				if codes[index] == protocol.CodeCorrupt {
 					absent.Corrupt = append(absent.Corrupt, ref)

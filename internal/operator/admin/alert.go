@@ -42,12 +42,13 @@ func (a *Admin) RaiseAlert(ctx context.Context, scope AlertScope) (result AlertR
 	if err != nil {
 		return result, err
 	}
-	if holders := subtractIDs(sweep.listDomainHolders(scope.Domain), peers.active); len(holders) > 0 {
+	mayLackHolders := len(peers.expired) > 0 && sweep.totals.GroupsWithoutMajority+sweep.totals.RecoveringGroupCount > 0
+	if holders := subtractIDs(sweep.listDomainHolders(scope.Domain), peers.active); len(holders) > 0 || mayLackHolders && len(peers.active) == 0 {
 		result, err = deliverOrder(append(slices.DeleteFunc(holders, a.isRetiredPeer), peers.active...))
 	} else if len(peers.active) == 0 {
 		err = protocol.NewError(protocol.CodeInvalid, "no current peer has the domain %q: 'custody peers' lists the domains", scope.Domain)
 	}
-	result.MayLackExpiredHolders = len(peers.expired) > 0 && sweep.totals.GroupsWithoutMajority+sweep.totals.RecoveringGroupCount > 0
+	result.MayLackExpiredHolders = mayLackHolders
 	return result, err
 }
 

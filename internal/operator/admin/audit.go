@@ -181,6 +181,7 @@ func (r *audit) finishReport() *AuditReport {
 type copyProbe struct {
 	absent     []protocol.CopyRef // Missing or corrupt.
 	corrupt    []protocol.CopyRef
+	overdue    []protocol.CopyRef // By the peer's own clock.
 	unanswered []protocol.CopyRef // The peer did not reply, or the read of this copy failed.
 }
 
@@ -197,6 +198,7 @@ func probeInChunks(copies []protocol.CopyRef, verify func([]protocol.CopyRef) (*
 		switch reply, err := verify(chunk); {
 		case err == nil:
 			probe.absent, probe.corrupt = append(probe.absent, reply.Copies...), append(probe.corrupt, reply.Corrupt...)
+			probe.overdue = append(probe.overdue, reply.Overdue...)
 		case isReadError(err) && len(chunk) > 1:
 			chunks = append(chunks, chunk[:len(chunk)/2], chunk[len(chunk)/2:])
 		default:

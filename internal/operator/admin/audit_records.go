@@ -116,11 +116,13 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 	return concurrency.VisitItems(ctx, holders, holderConcurrency, func(ctx context.Context, _ int, holder protocol.PeerID) error {
 		expected := window[holder]
 		probe := r.probeCopies(ctx, holder, expected.all)
-		isUnanswered := map[protocol.CopyRef]bool{}
-		for _, ref := range probe.unanswered {
-			isUnanswered[ref] = true
+		// The record of such a copy can seem recent, if the clock of the leader that dated it was ahead.
+		r.addFindings(FindingOverdue, group, holder, probe.overdue...)
+		isClassified := map[protocol.CopyRef]bool{}
+		for _, ref := range slices.Concat(probe.unanswered, probe.overdue) {
+			isClassified[ref] = true
 		}
-		if overdue := slices.DeleteFunc(expected.overdue, func(ref protocol.CopyRef) bool { return isUnanswered[ref] }); len(overdue) > 0 {
+		if overdue := slices.DeleteFunc(expected.overdue, func(ref protocol.CopyRef) bool { return isClassified[ref] }); len(overdue) > 0 {
 			if status, err := r.admin.GetPeerStatus(ctx, holder, protocol.GetPeerStatus{}); err == nil && r.admin.GetSettings().deniesOverdue(status) {
 				overdue = slices.DeleteFunc(overdue, func(ref protocol.CopyRef) bool { return !expected.isOverwritten[ref] })
 			}

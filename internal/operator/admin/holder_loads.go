@@ -52,10 +52,10 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		peer.ObjectCount, peer.ByteCount = load.objectCount, load.byteCount
 		peer.OverdueCount, peer.DamagedCount, peer.LostCount = load.overdueCount, load.damagedCount, load.lostCount
 		if peer.deniesOverdue {
-			refutedCount := min(load.unchangedOverdueCount, load.overdueCount)
-			s.Status.OverdueCount -= refutedCount
-			peer.OverdueCount -= refutedCount
+			peer.OverdueCount -= min(load.unchangedOverdueCount, load.overdueCount)
 		}
+		peer.OverdueCount = max(peer.OverdueCount, min(peer.minOverdueCount, load.objectCount))
+		s.Status.OverdueCount += peer.OverdueCount - load.overdueCount
 		switch {
 		case peer.IsReachable || peer.isUnpolled:
 			peer.StrandedCount = min(peer.unreadableCount, load.objectCount-load.lostCount)

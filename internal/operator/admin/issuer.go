@@ -31,6 +31,8 @@ type Issuer struct {
 	Lifetime time.Duration
 	// KeepsLaterExpiry makes a renewal keep an expiry beyond Lifetime, because the local clock may be behind.
 	KeepsLaterExpiry bool
+	// EarliestRenewedExpiry is zero until a certificate has been renewed.
+	EarliestRenewedExpiry time.Time
 	// CurrentEpoch goes into each invitation. It is initially zero, which means unknown.
 	CurrentEpoch profile.Duration
 	// Register records each certificate that the Issuer creates or renews.

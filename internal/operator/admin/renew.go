@@ -40,7 +40,7 @@ func (a *Admin) RenewPeers(ctx context.Context, issuer *Issuer) (renewedCount in
 		}
 		return nil
 	})
-	return len(renewed), failures, errors.Join(err, issuer.Register.RecordCredentials(renewed...))
+	return len(renewed), failures, errors.Join(err, issuer.recordRenewals(renewed...))
 }
 
 func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.PeerID) (Credential, error) {
@@ -76,7 +76,16 @@ func (i *Issuer) renewCertificate(certificate string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return renewed, i.Register.RecordCredentials(DescribeCredential(renewed, ""))
+	return renewed, i.recordRenewals(DescribeCredential(renewed, ""))
+}
+
+func (i *Issuer) recordRenewals(renewed ...Credential) error {
+	for _, credential := range renewed {
+		if i.EarliestRenewedExpiry.IsZero() || credential.Expiry.Before(i.EarliestRenewedExpiry) {
+			i.EarliestRenewedExpiry = credential.Expiry
+		}
+	}
+	return i.Register.RecordCredentials(renewed...)
 }
 
 // RenewPath renews, in place, a client's profile or the data directory of a stopped peer. The certificate may have expired.

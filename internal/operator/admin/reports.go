@@ -131,6 +131,7 @@ type Peer struct {
 	uptime             time.Duration
 	unreadableCount    int64  // As in protocol.HolderCounters.
 	deniesOverdue      bool   // See Settings.deniesOverdue.
+	minOverdueCount    int64  // See Settings.countAdmittedOverdue.
 	sentCount          uint64 // Copies handed off during uptime.
 	isUnpolled         bool
 	isUplinkMeasured   bool

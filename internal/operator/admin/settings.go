@@ -44,6 +44,11 @@ func (s Settings) deniesOverdue(status *protocol.PeerStatus) bool {
 	return status.Holder.OldestHoldDuration <= s.GetEpoch()+protocol.GracePeriod
 }
 
+// countAdmittedOverdue returns the copies that a holder's running process has held for too long, whatever their records say.
+func (s Settings) countAdmittedOverdue(status *protocol.PeerStatus, uptime time.Duration) int64 {
+	return int64(countIf(s.isOverdue(uptime)) * status.Holder.OverdueCount)
+}
+
 // ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".
 func (s *Settings) ApplyAssignment(assignment string) error {
 	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")

@@ -96,6 +96,19 @@ func TestOverdueRecordNeedsTheClockOfItsHolder(t *testing.T) {
 	}
 }
 
+func TestHolderAddsOverdueDocumentsWhoseRecordsSeemRecent(t *testing.T) {
+	settings := Settings{Epoch: profile.Duration(10 * time.Minute), Rotation: RotationOn}
+	status := &protocol.PeerStatus{Holder: protocol.HolderCounters{OverdueCount: 3}}
+	for uptime, expectedCount := range map[time.Duration]int64{time.Minute: 0, time.Hour: 3} {
+		holder := Peer{ID: 1, IsReachable: true, minOverdueCount: settings.countAdmittedOverdue(status, uptime)}
+		survey := Survey{Status: Status{Settings: settings}, Peers: []Peer{holder}}
+		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: holderLoad{}.addGroupLoad(protocol.HolderLoad{ObjectCount: 5}, false)})
+		if count := survey.Status.OverdueCount; count != expectedCount || len(survey.ListSlowHolders()) != countIf(expectedCount > 0) {
+			t.Errorf("%d documents are overdue after an uptime of %s, expected %d", count, uptime, expectedCount)
+		}
+	}
+}
+
 func TestHolderCannotRefuteAnOverdueDocumentThatWasOverwritten(t *testing.T) {
 	survey := Survey{Status: Status{OverdueCount: 5}, Peers: []Peer{{ID: 1, IsReachable: true, deniesOverdue: true}}}
 	load := protocol.HolderLoad{ObjectCount: 5, OverdueCount: 5, UnchangedOverdueCount: 3}
