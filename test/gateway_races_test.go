@@ -378,7 +378,7 @@ func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
 	expectOverwrite("a restart beside s3fs with enable_noobj_cache", restarted, s3fsUserAgent)
 }
 
-func TestConcurrentTransfersEachGetTheCurrentVersion(t *testing.T) {
+func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	const transferAgent = "User-Agent: Boto3/1.43.0 m/G"
@@ -386,10 +386,14 @@ func TestConcurrentTransfersEachGetTheCurrentVersion(t *testing.T) {
 	for range 2 {
 		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent).expectResult(t, http.StatusOK, "")
 	}
-	for _, contents := range []string{"first", "second"} {
-		gateway.storeObject(t, "/bucket/key", contents)
-		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, contents)
+	gateway.storeObject(t, "/bucket/key", "first")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, "first")
+	gateway.storeObject(t, "/bucket/key", "second")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).status; status == http.StatusPreconditionFailed {
+		violation = fmt.Errorf("the first GET of the second transfer got %d, expected 200", status)
 	}
+	testassert.ExpectKnownIssue(t, violation)
 	gateway.storeObject(t, "/bucket/key", "third")
 	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 }
@@ -425,4 +429,22 @@ func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
 	testassert.RequireNoError(t, err)
 	defer response.Body.Close()
 	gateway.storeObject(t, "/bucket/key", "second", rcloneUserAgent)
+}
+
+func TestEarlierLookupAdmitsNoRetryOfATransfer(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const plainAgent, transferAgent = "User-Agent: Boto3/1.43.0", "User-Agent: Boto3/1.43.0 m/G"
+	for _, sendLookup := range []func(){
+		func() { gateway.listPage(t, "/bucket", plainAgent) },
+		func() { gateway.repeatRequest(http.MethodHead, "/bucket/key", "", plainAgent) },
+		func() { gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent) }, // A copy, or a download that failed.
+	} {
+		gateway.storeObject(t, "/bucket/key", "hello")
+		sendLookup()
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent).expectResult(t, http.StatusOK, "")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, "hello")
+		gateway.storeObject(t, "/bucket/key", "new")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+	}
 }

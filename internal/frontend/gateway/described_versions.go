@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"hash/maphash"
-	"sync"
 	"time"
 
 	"custody/client"
@@ -18,9 +16,6 @@ import (
 // recentVersionAge exceeds the time from an overwrite until the resumption of a download, including the skew of clocks.
 const recentVersionAge = time.Hour
 
-// unreadGenerationSize is the least number of recent names whose unreadLookup is retained.
-const unreadGenerationSize = 1 << 18
-
 // description is one version of an object, as a response has stated it to a caller.
 type description struct {
 	caller     callerID
@@ -30,32 +25,8 @@ type description struct {
 // descriptionTable has the recent descriptions. The zero value is ready for use.
 type descriptionTable struct {
 	versions recentSet[description]
-
-	mutex         sync.Mutex
-	unreadLookups recentMap[uint64, unreadLookup] // By the hash of a description without an ETag.
-}
-
-// unreadLookup counts the lookups of one name by botocore that no managed download has followed yet.
-type unreadLookup struct {
-	count     int
-	countedAt time.Time
-}
-
-// updateUnreadCount returns the count before the update. Of those older than a minute only one is kept, because a copy downloads nothing.
-func (t *descriptionTable) updateUnreadCount(caller callerID, name string, update func(count int) int) (previousCount int) {
-	key := maphash.Comparable(setSeed, newDescription(caller, name, ""))
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	unread, _ := t.unreadLookups.findValue(key)
-	if time.Since(unread.countedAt) > time.Minute {
-		unread.count = min(unread.count, 1)
-	}
-	if count := update(unread.count); count <= 0 {
-		t.unreadLookups.deleteKey(key)
-	} else if count != unread.count {
-		t.unreadLookups.setValue(key, unreadLookup{count, time.Now()}, unreadGenerationSize)
-	}
-	return unread.count
+	// unreadNames has, without an ETag, each name that botocore has looked up since its last managed download of it.
+	unreadNames recentSet[description]
 }
 
 func newDescription(caller callerID, name, etag string) description {
@@ -66,22 +37,17 @@ func newDescription(caller callerID, name, etag string) description {
 }
 
 // recordLookup takes a version that a listing or HeadObject states.
-func (t *descriptionTable) recordLookup(current *call, name, etag string, modifiedAt time.Time) {
-	caller := current.caller
+func (t *descriptionTable) recordLookup(caller callerID, name, etag string, modifiedAt time.Time) {
 	t.recordVersion(newDescription(caller, name, etag), modifiedAt)
-	if caller.isManagedTransfer && current.operation == headObject {
-		t.updateUnreadCount(caller, name, func(count int) int { return count + 1 })
-	} else if caller.isBotocore() {
-		t.updateUnreadCount(caller, name, func(count int) int { return max(count, 1) })
+	if caller.isBotocore() {
+		t.unreadNames.addKey(newDescription(caller, name, ""))
 	}
 }
 
 func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
 	if caller.isRclone() || caller.isManagedTransfer {
 		t.recordVersion(newDescription(caller, info.Name, info.GetETag()), info.ModifiedAt)
-	}
-	if caller.isManagedTransfer {
-		t.updateUnreadCount(caller, info.Name, func(count int) int { return count - 1 })
+		t.unreadNames.deleteKey(newDescription(caller, info.Name, ""))
 	}
 }
 
@@ -95,7 +61,7 @@ func (t *descriptionTable) recordVersion(described description, modifiedAt time.
 func (t *descriptionTable) isUnexpected(current *call, reader *client.Reader) bool {
 	caller := current.caller
 	mayContinue := caller.isRclone() && reader.Offset > 0 ||
-		caller.isManagedTransfer && !current.hasRange && t.updateUnreadCount(caller, reader.Name, func(count int) int { return count }) == 0
+		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name, ""))
 	return mayContinue && time.Since(reader.ModifiedAt) < recentVersionAge && !t.versions.hasKey(newDescription(caller, reader.Name, reader.GetETag()))
 }
 

@@ -90,7 +90,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			result.AddPrefix(entry.Key)
 			continue
 		}
-		b.descriptions.recordLookup(current, joinName(bucket, entry.Key), entry.ETag, time.UnixMilli(entry.ModifiedAt))
+		b.descriptions.recordLookup(current.caller, joinName(bucket, entry.Key), entry.ETag, time.UnixMilli(entry.ModifiedAt))
 		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
 			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
 		}

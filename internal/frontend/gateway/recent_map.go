@@ -51,3 +51,9 @@ func (s *recentSet[K]) hasKey(key K) bool {
 	_, exists := s.hashes.findValue(maphash.Comparable(setSeed, key))
 	return exists
 }
+
+func (s *recentSet[K]) deleteKey(key K) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hashes.deleteKey(maphash.Comparable(setSeed, key))
+}
