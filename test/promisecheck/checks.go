@@ -318,6 +318,12 @@ func listHoldDurations(history *record) (holdDurations []holdDuration) {
 		isConsecutive := isKnown && event.Epoch == last.Epoch+1
 		if isConsecutive {
 			period := interval{held[event.Object].Sub(history.Origin), event.CommittedAt.Sub(history.Origin)}
+			// P5 does not apply in a pause, during which a new witness still hands off the copies of its group.
+			for _, final := range history.FinalStates {
+				if final.PausedAt > period.Start {
+					period.End = min(period.End, final.PausedAt)
+				}
+			}
 			holdDurations = append(holdDurations, holdDuration{period, event.Object, last.Holder, groups[event.Object]})
 		}
 		if previous[event.Object] = event; !isConsecutive || event.Holder != last.Holder {

@@ -429,3 +429,17 @@ func TestLostWritesExplainOnlyALastDeleteOrRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldDurationEndsWhereRotationIsPaused(t *testing.T) {
+	origin := time.Now()
+	for pausedAt, expectedCount := range map[time.Duration]int{rotationGracePeriod: 0, rotationGracePeriod + 2*time.Second: 1} {
+		history := &record{
+			Origin: origin, Epoch: time.Second,
+			Events:      []epochEvent{{client.ObjectID{1}, 1, 1, origin}, {client.ObjectID{1}, 2, 2, origin.Add(pausedAt + 50*time.Second)}},
+			FinalStates: []*finalState{{PausedAt: pausedAt, Rotated: []custodyRecord{{HeldSince: origin}}}},
+		}
+		if violations := checkRotation(history); len(violations) != expectedCount {
+			t.Errorf("a pause after %s gives the violations %q, expected %d", pausedAt, violations, expectedCount)
+		}
+	}
+}

@@ -314,6 +314,7 @@ func (e *experiment) collectFinalState(ctx context.Context, stopLoad func(), los
 	appendTo(e.history, &e.history.FinalStates, final)
 	e.waitForRotation(ctx, final)
 	stopLoad()
+	final.PausedAt = e.history.getNow()
 	if err := e.setRotation(ctx, "paused"); err != nil {
 		return err
 	}

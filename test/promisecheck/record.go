@@ -238,6 +238,7 @@ type massLoss struct {
 type finalState struct {
 	RotatedAt time.Duration   // When the listing Rotated began.
 	Rotated   []custodyRecord // The last listing before rotation was paused.
+	PausedAt  time.Duration   // When the command that paused rotation began.
 	diskScan
 	BeforeDiscard *diskScan   `json:",omitempty"` // Only after a recovery.
 	Reads         []operation // One get of every name of the workload.
