@@ -139,3 +139,4 @@ It found that the second successor omitted the later run that records the name, 
 | `TestFullPeerStaysWithinItsQuota` | Other peers evacuate in turn until the quota is full. Its assertions are unchanged. | [Rotation alone no longer fills a quota](bug-unequal-quotas-lose-reserve.md) beside peers with room. |
 | `TestMergedShardsGiveTheFiguresOfTheWholeArchive` | Its shards have reads of unreachable holders, some of them dead. It expects 50% answered, and 75% without dead holders. | Since `AnsweredWhereUpPercent` was removed, both expected values were 90%, so it did not show that a read is disregarded. |
 | `TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite` | It is `TestConcurrentTransfersEachGetTheCurrentVersion` with the same requests, and expects the refusal of the second GET. | Its fix [joined two versions](bug-s3-earlier-lookup-admits-a-retry.md), and was undone. |
+| `TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease` | It was deleted, and is restored with the same case. It clears `IsRepeated` before the reply is encoded, and its deletes are in the checked history. | It cleared the mark after the encoding, so the client still got it. The oracle also rejected the wipe of its unrecorded delete. |

@@ -60,3 +60,35 @@ func TestKeyedDeleteUsesNoRequestIDBeyondTheSequenceLimit(t *testing.T) {
 		runDeletion(&second, protocol.CodeInvalid)
 	})
 }
+
+func TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		unmarkedCount := 0
+		c.RewriteMessage = func(message protocol.Message) protocol.Message {
+			if response, isResponse := message.(*protocol.GroupResponse); isResponse {
+				if outcome, isOutcome := response.Body.Message.(*protocol.Outcome); isOutcome && outcome.IsRepeated {
+					rewritten, unmarked := *response, *outcome
+					rewritten.Body.Message, unmarked.IsRepeated = &unmarked, false
+					unmarkedCount++
+					return &rewritten
+				}
+			}
+			return message
+		}
+		runDeletion := func() (op *operation) {
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				op, _ = cl.beginWrite(kindDelete, c.objects[0], false)
+				cl.runDeletion(op, &clientcore.Deletion{Object: c.objects[0], Key: protocol.RequestID{1}}, false, done)
+			})
+			return op
+		}
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.assertResult(runDeletion(), resultNotFound)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertResult(runDeletion(), resultOK)
+		c.assertTrue(unmarkedCount > 0, "the leader has replayed no outcome")
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		c.assertResult(c.storeFirstObject(), resultOK)
+	})
+}

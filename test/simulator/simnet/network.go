@@ -96,6 +96,9 @@ func (p *Process) RetainConnection(peer protocol.PeerID) {
 }
 
 func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
+	if p.world.RewriteMessage != nil {
+		envelope.Body.Message = p.world.RewriteMessage(envelope.Body.Message)
+	}
 	w, encoded := p.world, protocol.Encode(&envelope)
 	if len(encoded) > protocol.MaxMessageSize {
 		panic(fmt.Sprintf("%s has %d bytes, the limit is %d", protocol.GetMessageName(envelope.Body.Message), len(encoded), protocol.MaxMessageSize))

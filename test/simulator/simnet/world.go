@@ -23,7 +23,9 @@ type World struct {
 	ObserveSend func(from *Process, to protocol.PeerID, envelope protocol.Envelope, size int)
 	// Intercept may take over a message by returning true. Each call of deliver, then or later, sends one copy.
 	Intercept func(from, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool
-	Logger    *slog.Logger
+	// RewriteMessage, if not nil, returns the message to send instead of its argument, which it must not modify.
+	RewriteMessage func(protocol.Message) protocol.Message
+	Logger         *slog.Logger
 
 	now        time.Duration
 	events     eventHeap
