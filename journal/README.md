@@ -133,46 +133,65 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The advice for a nameless record deleted an intact document](bug-advice-deletes-nameless-document.md)
 - [An alert on a default failure domain ended when the peer restarted](bug-alert-ends-at-restart.md)
 - [An alert missed a peer whose domain had a typographic apostrophe](bug-alert-misses-domain-spelling.md)
+- [`alert --domain` rejected a real domain beside a group without a majority](bug-alert-rejects-unlisted-domain.md)
 - [`alert` exited with 0 although an alerted peer had not received it](bug-alert-succeeds-beside-unconfirmed-peer.md)
 - [`alert --wait` exited with 0 beside disks with documents](bug-alert-wait-skips-peers.md)
 - [`audit` reported documents as lost whose holder had left while it ran](bug-audit-calls-evacuated-documents-lost.md)
+- [`audit` misses a kept copy that rotates](bug-audit-misses-a-rotating-kept-copy.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
 - [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
+- [A peer in danger spent its disk's time on known bad sectors (narrowed)](bug-bad-sector-rereads-delay-evacuation.md)
+- [Balancing gave the peers of small failure domains more than twice their share](bug-balancing-exceeds-share.md)
+- [`bench` reported no violation beside objects that were lost](bug-bench-ignores-lost-objects.md)
 - [A put took the class of its body's error](bug-body-error-has-wrong-class.md)
 - [Bucket markers counted as stranded or lost documents](bug-bucket-markers-count-as-documents.md)
 - [After a bulk write, obsolete copies stayed for up to 10 minutes](bug-bulk-write-displaces-wipes.md)
+- [A BulkWriter stored documents with the metadata of a later one](bug-bulk-writer-stores-other-metadata.md)
 - [`BulkWriter` exceeded its bound on memory and temporary files](bug-bulk-writer-unbounded.md)
 - [`founders.bundle` put every founder's key on every machine](bug-bundle-has-every-key.md)
 - [`host --bundle` on a replaced disk recreated empty replicas](bug-bundle-recreates-replicas.md)
+- [A holder wiped a second content before its adoption](bug-check-precedes-alias.md)
 - [`danger --clear` said "back in service" on a drained or revoked peer](bug-clear-claims-return-to-service.md)
 - [Clearing one domain ended another alert on a peer that had moved](bug-clear-ends-alert-of-other-domain.md)
 - [A peer "had left" with documents on its disk](bug-cleared-leave-exits.md)
 - [A retry in a closed group made a delete apply twice](bug-closed-group-displaces-outcome.md)
 - [A comparison of views gave late contacts too little time, and a store ignored isolation](bug-comparison-too-short.md)
+- [Thousands of concurrent deletes had an unknown outcome for good](bug-concurrent-deletes-stay-unknown.md)
 - [Two processes with one identity kept running](bug-copied-data-directory-starts.md)
 - [A deleted copy stayed on a holder that found no receiver](bug-copy-without-receiver-never-checked.md)
 - [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
+- [Spares were wiped although the holder knew that its disk damages copies](bug-damaging-disk-checks-no-other-copy.md)
 - [A witness in danger was never released while another was down](bug-danger-blocked-by-dead-witness.md)
 - [A danger report was lost if its peer died at once](bug-danger-report-dies-with-its-peer.md)
 - [Danger waited for a slow receiver](bug-danger-waits-for-slow-receiver.md)
 - [The dashboard showed a green "disk empty" beside copies](bug-dashboard-false-empty-disk.md)
 - [The dashboard dropped or misnamed three errors](bug-dashboard-misleading-errors.md)
 - [Behind a router, the default domain was the private address until a restart](bug-default-domain-is-private-address.md)
+- [Beside a slow learner, a bulk delete delayed evacuations and stores](bug-deletes-crowd-out-transfers.md)
 - [Bulk deletes kept a distant learner from becoming a voter](bug-deletes-delay-witness-replacement.md)
 - [The invitation of a peer that had left could be used again](bug-departed-peer-rejoins.md)
+- [A deposed leader's answer kept a duplicate until the next sweep (open)](bug-deposed-leader-confirms-a-moved-copy.md)
 - [A depositor could not repeat an empty put](bug-depositor-empty-put-denied.md)
 - [Any peer could probe the ports of another's home network](bug-dial-back-probes-home-network.md)
 - [Open: the directory keeps the ID of every former peer](bug-directory-keeps-every-id.md)
 - [`danger --discard-damaged` kept the peer from starting](bug-discard-blocks-start.md)
 - [`danger --discard-damaged` on a stopped peer cleared the disk's fault](bug-discard-clears-damage.md)
 - [`danger --discard-damaged` erased an intact copy after one wrong read](bug-discard-erases-intact-copy.md)
+- [`doctor` missed a forked replica](bug-doctor-misses-a-forked-replica.md)
+- [`doctor` found no fault on a witness whose replicas no longer voted](bug-doctor-omits-disqualified-replicas.md)
+- [`alert --domain` succeeded without a holder that had been away for a week](bug-domain-alert-omits-expired-holder.md)
 - [A refused `revoke --drain` lowered `evacuation_blocked` to a warning](bug-drain-hides-blocked-evacuation.md)
 - [`revoke --drain` waited for a peer that had left meanwhile](bug-drain-waits-for-departed-peer.md)
+- [`revoke --dry-run` listed a bucket marker as a document](bug-dry-run-lists-bucket-marker.md)
 - [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
+- [The command of an earlier release recovered a group on upgraded peers](bug-earlier-command-skips-consent.md)
+- [A peer that left under an earlier release can rejoin (open)](bug-earlier-departure-can-rejoin.md)
 - [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
 - [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
 - [A recovery lost one of two contents with the same version](bug-equal-versions-of-two-histories.md)
+- [Three errors gave wrong or no advice](bug-errors-give-wrong-advice.md)
+- [Partly open: a holder in danger waited beside five idle witnesses](bug-evacuation-waits-beside-witnesses.md)
 - [An evacuation on a slow path waited for declined offers](bug-evacuation-waits-for-declined-offers.md)
 - [`events` missed epochs and printed no gap](bug-events-omits-a-gap.md)
 - [An expired peer could announce that it had left](bug-expired-peer-announces-departure.md)
@@ -187,9 +206,11 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [After a failed wipe the last intact copy could not be rescued](bug-failed-wipe-blocks-rescue.md)
 - [A failing receiver won each search, and unused reservations filled the good one](bug-failing-receiver-answers-first.md)
 - [A peer whose streams always failed declared no fault](bug-failing-streams-declare-no-fault.md)
+- [A leader's fast clock hid an overdue document](bug-fast-clock-hides-overdue.md)
 - [`get` and `put` on a FIFO ignored the timeout and signals](bug-fifo-ignores-timeout.md)
 - [`credentials` omits a client that release 0.1.0 invited](bug-first-release-profiles-are-unlisted.md)
 - [A depositor could add a second entry for a name](bug-forged-listing-entry.md)
+- [A forged route admits an outsider to a replica, or stops its group (open)](bug-forged-routes.md)
 - [A recovery believed the silence of a forked log](bug-forked-survivor-wipes-only-copies.md)
 - [The former machine of a moved witness vouched for its old copy](bug-former-machine-vouches-for-old-disk.md)
 - [A power failure in a wipe on a full file system lost up to 31 other documents](bug-full-disk-wipe-skips-backup.md)
@@ -211,17 +232,25 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Intact documents stayed reported as lost](bug-intact-copy-stays-marked.md)
 - [An empty peer that was killed in a transfer never became safe](bug-interrupted-receive-is-never-safe.md)
 - [An interrupted retry in a closed group made a delete apply twice](bug-interrupted-retry-deletes-twice.md)
+- [An interrupted `Stat` called a healthy holder unreachable](bug-interrupted-stat-blames-holder.md)
 - [A wipe rewrote a kept backup that had the only label of another copy](bug-kept-backup-rewritten-without-backup.md)
 - [Kept copies never rotated](bug-kept-copies-never-rotate.md)
 - [The last reachable copy of a kept version was wiped](bug-kept-copy-of-revoked-holder.md)
 - [`recover-group` listed kept copies that no disk had](bug-kept-listing-shows-absent-copies.md)
+- [A recovery answered "not found" for documents that it had found](bug-kept-lost-store-is-not-found.md)
 - [A key backup succeeded and could not be restored](bug-key-backup-cannot-be-restored.md)
 - [`init`, `invite` and `keys backup` replaced files with keys](bug-key-files-are-replaced.md)
 - [A wiped key stayed on a full copy-on-write file system (narrowed)](bug-key-stays-on-full-copy-on-write.md)
+- [A keyed delete applied again soon after its success](bug-keyed-delete-applies-after-its-failure-is-discarded.md)
+- [Beside witnesses of an earlier release, a keyed delete replayed a failure](bug-keyed-delete-beside-an-earlier-release.md)
+- [A keyed delete that succeeded after 256 failures could apply again](bug-keyed-delete-beyond-its-sequence.md)
+- [A leader of an earlier release misses the later success of a keyed delete (open)](bug-keyed-delete-under-an-earlier-leader.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
+- [A label far beyond the object file made the store refuse every batch](bug-label-beyond-the-object-file.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)
 - [A document that fitted on no receiver kept the rest of its batch in place](bug-large-copy-keeps-its-batch.md)
 - [One file that fitted on no peer made `import` refuse the small files of its batch](bug-large-file-fails-import-batch.md)
+- [A put hung with the largest timeout](bug-largest-timeout-overflows.md)
 - [A late Adopt recorded a copy that had been wiped](bug-late-adoption-records-wiped-copy.md)
 - [A late notification made an evacuated peer report a missing document](bug-late-notification-reports-missing.md)
 - [After an outage, `put` advised adding storage](bug-late-store-blames-receiver.md)
@@ -248,7 +277,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Peers announced a private address that an observer behind a proxy reported](bug-observer-behind-proxy.md)
 - [An administrator that was restored offline stayed unknown to the others](bug-offline-credentials-stay-unlisted.md)
 - [An offline `renew FILE` replaced the contacts of a profile](bug-offline-renew-replaces-contacts.md)
+- [One peer with a fast clock made `get` fail as denied](bug-one-fast-clock-denies-reads.md)
 - [The only peer with space was never offered the document](bug-only-receiver-never-offered.md)
+- [OpenAndRun returned nil after its connection had failed](bug-open-and-run-hides-a-failed-connection.md)
 - [`Open` and `Scan` counted copies differently](bug-open-and-scan-disagree.md)
 - [`Open` sometimes succeeded with an expired context](bug-open-ignores-expired-context.md)
 - [The original peer sometimes yielded to its empty duplicate](bug-original-peer-yields.md)
@@ -259,9 +290,12 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
 - [One crash of a receiver made a large document late](bug-pace-leaves-no-second-attempt.md)
 - [A follower that had been paused delayed an election by 15 s](bug-paused-follower-delays-election.md)
+- [A leader that kept pausing stopped its group](bug-pausing-leader-stops-its-group.md)
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
 - [An interrupted put in a busy group stayed unresolved](bug-put-in-busy-group-stays-unresolved.md)
 - [A peer outside a group could crash its witnesses for good](bug-raft-input-crashes-witness.md)
+- [A disk that reads slowly could receive no large document](bug-read-back-outlasts-the-stream.md)
+- [The benchmark's read-back overloaded slow holders](bug-read-back-overloads-holders.md)
 - [A start on a read-only file system retired intact replicas](bug-read-only-start-retires-replicas.md)
 - [A read outlasted its timeout while it pinged an absent holder](bug-read-outlasts-timeout-beside-absent-holder.md)
 - [A read via a named peer was refused while the client compared views](bug-read-via-peer-refused.md)
@@ -273,21 +307,27 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A retry applied twice after a recovery](bug-recovery-forgets-tokens.md)
 - [A recovery undid acknowledged writes without being asked to](bug-recovery-guesses-by-default.md)
 - [A recovery served the loser of a compare-and-set](bug-recovery-ignores-precondition.md)
+- [A recovery without a ledger finished beside a label that read as zeros (narrowed)](bug-recovery-misses-a-zeroed-label.md)
 - [After a recovery, a peer released the bytes of a label that read as zeros](bug-recovery-releases-a-misread-copy.md)
 - [A recovery wiped the documents of two diverged histories](bug-recovery-wipes-diverged-histories.md)
 - [A recovery that skips an absent holder can answer wrongly (open)](bug-recovery-without-absent-holder.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
+- [`renew` with a slow clock replaced a valid profile by an expired one](bug-renew-shortens-certificates.md)
 - [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)
 - [An intact spare rescued nothing in an archive of the minimum size](bug-rescue-needs-third-peer.md)
 - [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)
 - [`restic init` replaced the configuration of a repository](bug-restic-init-replaces-config.md)
+- [`restic prune` deleted the packs of a running backup](bug-restic-prune-ignores-lock.md)
+- [A restore to the middle of a handoff wiped its only copy](bug-restore-during-a-handoff-wipes-its-copy.md)
 - [Restored followers answered the clients of an earlier release](bug-restored-followers-answer-earlier-clients.md)
+- [Restored witnesses had only copies wiped](bug-restored-leader-wipes-foreign-copy.md)
 - [Restored witnesses answered for groups that had moved](bug-restored-witnesses-answer.md)
 - [Restored witnesses that a newer route still listed answered wrongly](bug-restored-witnesses-in-newer-route.md)
 - [Resumed witnesses replace the only intact one (open)](bug-resumed-witnesses-replace-intact-one.md)
 - [A peer with a missing copy accepted transfers that did not fit](bug-retained-space-counts-as-free.md)
+- [A returning holder made every listing fail](bug-returning-holder-fails-listings.md)
 - [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
 - [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
@@ -295,26 +335,33 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Revoked witnesses that are cut off with a client answer it (open)](bug-revoked-witnesses-answer.md)
 - [The alert for a rolled-back disk did not fire after 15 minutes of downtime](bug-rollback-alert-never-fires.md)
 - [A witness on an old disk voted after 20 s, and the only copy was wiped](bug-rolled-back-witness-votes.md)
+- [A command of root left entries that the peer's user could not open](bug-root-creates-unwritable-entries.md)
 - [`doctor --clear-damage` as root left a file that counted as damage](bug-root-leaves-unreadable-damage-record.md)
 - [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
 - [A running upload counted twice against the quota](bug-running-upload-counts-twice.md)
 - [An aborted upload replaced the object](bug-s3-aborted-upload.md)
+- [boto3 kept the tail of a broken download](bug-s3-boto3-keeps-tail.md)
 - [Three deviations from S3](bug-s3-compatibility.md)
 - [The token of a delete replayed a failure](bug-s3-delete-token.md)
 - [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
+- [After its own listing, boto3 joined two versions](bug-s3-earlier-lookup-admits-a-retry.md)
 - [rclone overwrote a document after a failed HeadObject](bug-s3-failed-head-overwrites.md)
 - [rclone overwrote documents after a failed listing](bug-s3-failed-listing.md)
 - [A slow upload ended the guard after a failed listing](bug-s3-guard-expires.md)
 - [An empty condition or copy source destroyed the object](bug-s3-ignored-headers.md)
 - [An interrupted `rclone ls` made later syncs fail](bug-s3-interrupted-listing-blocks-sync.md)
+- [A key in the form of a marker made a listing loop](bug-s3-key-resembles-marker.md)
 - [`Last-Modified` went backwards](bug-s3-last-modified.md)
 - [Clients joined two versions](bug-s3-mixed-download.md)
+- [The write-back of an idle `rclone mount` was refused for good](bug-s3-mount-write-back-stays-refused.md)
 - [`rclone move --update` deleted a newer document unread](bug-s3-move-deletes-unread-document.md)
 - [A negative `max-keys` listed nothing](bug-s3-negative-max-keys.md)
+- [`aws s3 cp` could not download a large document from a slow holder](bug-s3-own-ranges-refuse-download.md)
 - [The gateway acknowledged requests of which it ignored a part](bug-s3-partly-understood-requests.md)
 - [rclone deleted an upload whose holder restarted just afterwards](bug-s3-placeholder-fails-upload.md)
 - [The placeholder's false `mtime` was stored for good](bug-s3-placeholder-time-is-stored.md)
 - [Placeholders made rclone delete intact documents, and originals](bug-s3-placeholders.md)
+- [A new gateway process admitted the writes of a misled rclone](bug-s3-restart-forgets-guards.md)
 - [A retry reported contents that were never stored](bug-s3-retry-results.md)
 - [A copy onto itself undid a later write](bug-s3-self-copy.md)
 - [A large PUT outlasted the 60 s of the AWS tools](bug-s3-slow-put-times-out.md)
@@ -322,6 +369,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A page came from an older listing](bug-s3-stale-page.md)
 - [An upload ran as CreateBucket](bug-s3-upload-becomes-bucket.md)
 - [An append through s3fs replaced a document whose group had no majority](bug-s3fs-append-replaces-document.md)
+- [A name of both a document and a directory stalled `ls` through s3fs](bug-s3fs-listing-stalls.md)
+- [s3fs could not rename onto an existing file](bug-s3fs-rename-onto-file.md)
+- [s3fs replaced documents by zeros](bug-s3fs-stores-zeros.md)
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)
 - [`danger --wait` said SAFE on a disk whose labels were unreadable](bug-safe-without-labels.md)
 - [`salvage` reported 0 documents after its source had restarted](bug-salvage-count-resets.md)
@@ -361,10 +411,13 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
 - [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
 - [The retry of an undecided put was refused, together with its batch](bug-undecided-key-is-refused.md)
+- [With unequal quotas, stores used the room that an evacuation needs](bug-unequal-quotas-lose-reserve.md)
 - [`revoke` printed "Revoked" for an administrator that kept its access](bug-unlisted-administrator-stays-valid.md)
+- [Partly open: a slow peer took too much before it knew its uplink](bug-unmeasured-uplink-takes-too-much.md)
 - [A stream without a PrepareStore became a copy](bug-unprepared-stream.md)
 - [An unreadable header deleted an otherwise intact witness log](bug-unreadable-header-drops-witness-log.md)
 - [One witness with a failing disk stopped its group](bug-unwritable-witness-blocks-election.md)
+- [An upgraded peer was not safe once it was revoked, or beside a recovery (narrowed)](bug-upgraded-peer-keeps-unmarked-slots.md)
 - [A slow uplink idled after a wave of stores](bug-uplink-idles-after-a-wave.md)
 - [Open: an uplink that slows down makes its copies late](bug-uplink-slows-down.md)
 - [Slow uploads used all the pending transfers of a group](bug-uploads-fill-pending-transfers.md)

@@ -33,6 +33,9 @@ The first scan after the heal waits 20 s for the machine that lost power, so tho
 
 In run 2 a scan delayed the heal by about 5 s, and the range of the figure did not move with it. From 5 s after the actual heal, every read of a running holder was answered until the end of that range. The script now uses the actual time.
 
+Run 3 repeated run 1 at c07c8ed, with seed 9268. It had no wrong answer, and answered every read of a running holder after the heal. Its 106 spare copies were gone after 22 s.
+The read-back had 45,972 answers and 1,102 unreachable holders, and the audit 20,906 stranded documents and no other finding.
+
 ## What this shows
 
 A split leaves spare copies, and each was wiped after the heal. That supports the explanation of the duplicates by links that stayed broken. With a complete import, no answer was "not found".

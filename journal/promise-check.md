@@ -449,3 +449,13 @@ The load average of the 32 cores was between 30 and 250. The small runs have 14 
 
 The first failure was the checker's. It killed the gateway after 1.5 s on average, and a new gateway's first write takes 2 to 4 s on those links, so only 99 calls ended.
 With `-links` a gateway now lives three times as long. The check is unchanged. It has little margin: the two later runs had 2 and 4 replays.
+
+## A pause counted as a hold
+
+| Seed | Product | Links, peers | Operations | Faults | Known | Result |
+|---|---|---|---|---|---|---|
+| 628181935 | c07c8ed | mixed, 24 | 89,863 | 47 | 3, 0 | pass; longest hold 31.0 s |
+| 855297248 | 289229f | home, 70% outbound-only, 36 | 99,543 | 60 | 1, 14 | **P5: two objects stayed for 71.3 s;** the other 25 checks pass |
+
+Those objects arrived at 224.6 s. The checker paused rotation at about 246 s, and they left at 295.9 s, as a witness's copies do after 50 s of a pause. P5 does not apply in a pause,
+so a hold now ends where the checker begins that command. The 21 s before the pause are within the limit, and their cause was not looked for.
