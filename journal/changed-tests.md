@@ -128,6 +128,8 @@ It found that the second successor omitted the later run that records the name, 
 | The oracle of the recovery seeds | Stricter. An ended version may be kept only if it precedes a generation that did start from a log that ends before the route. | `hasOutdatedOrigin` excused all later versions too, and also a log that had merely not applied the route. |
 | `TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness` | It checks the run's report instead of the ledger. | The report is what its mutation changes for a user. The witness is also an unasked peer, which keeps the group closed until its ledger is merged. |
 | The oracle's `unverifiedOffers` | **After a failure.** It also has the unverified copies that a peer lists to a leader. | Seed 10259 of `TestCombinedRecoveryFaultSeeds` took the rescue of such a copy for a violation. The oracle allowed it after an administrator's `Adopt`, but a leader's own run sends no message. |
+| The same `unverifiedOffers` | **Looser than needed,** in the later judgement of another independent tester. Not yet tightened. | It should mark a copy only when its `Adopt` is applied. |
+| `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup` | **Weaker,** in that tester's judgement: its holders now keep running. | [A restarted holder no longer stops the group.](bug-restored-leader-wipes-foreign-copy.md) `…StaysOnARestartedHolder` checks only that its copies stay and can be recovered. |
 | Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |
 | `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | Their cases of a plain restart are ordinary tests. They now run the cases that remain. | Those cases are fixed. An independent tester judged this row and the next as strict or stricter, except that the ordinary test accepted any failure; it now requires the 412. |
 | `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bug-s3fs-listing-stalls.md) |

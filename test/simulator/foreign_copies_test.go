@@ -266,6 +266,85 @@ func (c *cluster) restoreBesideRunningPeers(backups []hostBackup, runIsolated fu
 	c.RunFor(5 * time.Minute)
 }
 
+// storeAfterBackup backs up the witnesses, commits 5 entries, and stores the first object.
+func (c *cluster) storeAfterBackup() (backups []hostBackup, stored []protocol.Record) {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	backups = c.backUpWitnesses()
+	for range 5 {
+		c.proposeEntry(c.getLeader())
+	}
+	c.assertResult(c.storeFirstObject(), resultOK)
+	return backups, c.listOracleRecords()
+}
+
+func TestRefusedHandoffAtThePositionOfALostStoreLeavesItsCopyForeign(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		holder := c.hostsByID[stored[0].GetHolder()]
+		receiver := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })[0]
+		c.restoreBesideRunningPeers(backups, func() {
+			c.cuts = nil
+			holder.process.Run(func() {
+				for number := range uint64(20) {
+					command := &protocol.PrepareHandoff{Attempt: protocol.Attempt{Number: number + 1}, Receiver: receiver.record.ID, Copies: []protocol.CopyRef{stored[0].Label.GetRef()}}
+					routing.Call(holder.node.Router, 0, command, operationTimeout, func(*protocol.Prepared, error) {})
+				}
+			})
+		})
+		c.assertCopiesExist(stored)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestKnownIssueRunningHolderOfAnEarlierReleaseStopsNoRestoredGroup(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		// The check of an earlier release, which has only Copies, replaces those of the holder.
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			if request, isRequest := message.(*protocol.GroupRequest); isRequest {
+				if check, isCheck := request.Body.Message.(*protocol.CheckCopies); isCheck {
+					return len(check.CommittedIndexes) > 0
+				}
+			}
+			return false
+		})
+		c.restoreBesideRunningPeers(backups, func() {})
+		holder := c.hostsByID[stored[0].GetHolder()]
+		holder.process.Run(func() {
+			query := &protocol.CheckCopies{Copies: []protocol.CopyRef{stored[0].Label.GetRef()}}
+			routing.Call(holder.node.Router, 0, query, operationTimeout, func(_ *protocol.CopyStatuses, err error) { c.assertNoError(err) })
+		})
+		c.RunFor(time.Minute)
+		if c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged store is not found, although its holder has kept running")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		c.restoreBesideRunningPeers(backups, func() {
+			for _, backup := range backups {
+				backup.host.restartPeer()
+				backup.host.node.Witness.ObserveApplied(nil)
+				c.RunFor(5 * time.Second)
+			}
+		})
+		if c.assertCopiesExist(stored); c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged store is not found, although its holder has kept running")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 // recoverAfterLaterStore recovers a restored group that has lost the store of the first object, and prepared a store with a higher version.
 func (c *cluster) recoverAfterLaterStore() {
 	c.setRotationPaused(true)

@@ -53,8 +53,12 @@ func (l *Leader) listPreparedObjects(entryIndex uint64) map[protocol.ObjectID]bo
 			objects[command.Items[index].Object] = true
 		}
 	case *protocol.PrepareHandoff:
+		position := protocol.NewPosition(l.GetLedger().GetApplied().GetGeneration(), entryIndex)
 		for _, ref := range command.Copies {
-			objects[ref.Object] = true
+			// The refused handoff of a foreign copy can take the position of that copy's own transfer.
+			if protocol.Position(ref.Transfer) < position {
+				objects[ref.Object] = true
+			}
 		}
 	}
 	return objects
