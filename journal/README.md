@@ -108,6 +108,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Review of the stated limits](stated-limits.md)
 - [Review of the changed tests](changed-tests.md)
 - [A limit that held only for five schedules](lateness-at-high-load.md)
+- [Four unexplained observations](stall-leads.md)
 - [The fleet's fault test on one machine](fleet-on-one-machine.md)
 
 ## Measurement
@@ -137,7 +138,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`alert` exited with 0 although an alerted peer had not received it](bug-alert-succeeds-beside-unconfirmed-peer.md)
 - [`alert --wait` exited with 0 beside disks with documents](bug-alert-wait-skips-peers.md)
 - [`audit` reported documents as lost whose holder had left while it ran](bug-audit-calls-evacuated-documents-lost.md)
-- [`audit` misses a kept copy that rotates](bug-audit-misses-a-rotating-kept-copy.md)
+- [`audit` missed a kept copy that rotated](bug-audit-misses-a-rotating-kept-copy.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
 - [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
@@ -161,7 +162,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Two processes with one identity kept running](bug-copied-data-directory-starts.md)
 - [A deleted copy stayed on a holder that found no receiver](bug-copy-without-receiver-never-checked.md)
 - [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
-- [Spares were wiped although the holder knew that its disk damages copies](bug-damaging-disk-checks-no-other-copy.md)
+- [Spares were wiped although the holder knew that its disk damages copies (open)](bug-damaging-disk-checks-no-other-copy.md)
 - [A witness in danger was never released while another was down](bug-danger-blocked-by-dead-witness.md)
 - [A danger report was lost if its peer died at once](bug-danger-report-dies-with-its-peer.md)
 - [Danger waited for a slow receiver](bug-danger-waits-for-slow-receiver.md)
@@ -187,6 +188,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An earlier `alert --clear` cancelled a later alert](bug-earlier-clear-cancels-alert.md)
 - [The command of an earlier release recovered a group on upgraded peers](bug-earlier-command-skips-consent.md)
 - [A peer that left under an earlier release can rejoin (open)](bug-earlier-departure-can-rejoin.md)
+- [A revoked peer without any copy never became safe](bug-emptied-revoked-peer-is-not-safe.md)
 - [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
 - [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
 - [A recovery lost one of two contents with the same version](bug-equal-versions-of-two-histories.md)
@@ -311,6 +313,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [After a recovery, a peer released the bytes of a label that read as zeros](bug-recovery-releases-a-misread-copy.md)
 - [A recovery wiped the documents of two diverged histories](bug-recovery-wipes-diverged-histories.md)
 - [A recovery that skips an absent holder can answer wrongly (open)](bug-recovery-without-absent-holder.md)
+- [A refused handoff made its holder wipe a foreign copy](bug-refused-handoff-wipes-foreign-copy.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
@@ -338,6 +341,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A command of root left entries that the peer's user could not open](bug-root-creates-unwritable-entries.md)
 - [`doctor --clear-damage` as root left a file that counted as damage](bug-root-leaves-unreadable-damage-record.md)
 - [A roster could give a volunteer the earlier invitation of another](bug-roster-adoption-swaps-ids.md)
+- [A running holder does not always stop a restored group](bug-running-holder-stops-no-restored-group.md)
 - [A running upload counted twice against the quota](bug-running-upload-counts-twice.md)
 - [An aborted upload replaced the object](bug-s3-aborted-upload.md)
 - [boto3 kept the tail of a broken download](bug-s3-boto3-keeps-tail.md)
@@ -362,6 +366,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The placeholder's false `mtime` was stored for good](bug-s3-placeholder-time-is-stored.md)
 - [Placeholders made rclone delete intact documents, and originals](bug-s3-placeholders.md)
 - [A new gateway process admitted the writes of a misled rclone](bug-s3-restart-forgets-guards.md)
+- [boto3 joins two versions if an overwrite restores earlier contents (open)](bug-s3-restored-contents-admit-retry.md)
 - [A retry reported contents that were never stored](bug-s3-retry-results.md)
 - [A copy onto itself undid a later write](bug-s3-self-copy.md)
 - [A large PUT outlasted the 60 s of the AWS tools](bug-s3-slow-put-times-out.md)

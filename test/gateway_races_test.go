@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -396,6 +397,23 @@ func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 	gateway.storeObject(t, "/bucket/key", "third")
 	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+}
+
+func TestKnownIssueRestoredContentsAdmitTheRetryOfADownload(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const transferAgent = "User-Agent: Boto3/1.43.0 m/G"
+	for _, contents := range []string{"first", "second"} {
+		gateway.storeObject(t, "/bucket/key", contents)
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent).expectResult(t, http.StatusOK, "")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, contents)
+	}
+	gateway.storeObject(t, "/bucket/key", "first")
+	var violation error
+	if gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).body == "first" {
+		violation = errors.New("the retry of a download got another version, expected 412")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 // With --copy-dest, rclone uploads a file whose copy was refused.

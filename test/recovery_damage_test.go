@@ -168,17 +168,15 @@ func TestUnrecordedCopyThatReturnsAfterRecoveryIsKept(t *testing.T) {
 	cluster.WaitForSingleCopies(0, destroyed...)
 }
 
-func TestKnownIssueAuditMissesAKeptCopyThatRotates(t *testing.T) {
+func TestAuditReportsAKeptCopyThatRotates(t *testing.T) {
 	t.Parallel()
 	cluster, documents := startPausedGroup(t, 1)
 	expectOrphanedCopy(t, cluster, recoverWithUnmountedHolder(t, cluster, cluster.GetWitnesses(0)), documents["papers/0"])
 	cluster.ResumeRotation()
 	report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--recheck", "10m", "--json"))
-	var violation error
-	if kept := testassert.RequireValue(cluster.Admin.ListKeptCopies(t.Context(), 0)); len(kept) > 0 && report.UndecidedCount == 0 {
-		violation = errors.New("the audit reports no undecided copy, although the group keeps one")
+	if report.UndecidedCount != 1 {
+		t.Errorf("the audit reports %d undecided copies, expected 1", report.UndecidedCount)
 	}
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestKeptCopyIsSavedAfterItsHandoff(t *testing.T) {

@@ -99,3 +99,24 @@ func TestBytesOfAZeroedLabelStayWhileItsGroupNeedsASpare(t *testing.T) {
 		})
 	}
 }
+
+// A peer has bytes without any label if it is killed after its last wipe, while the space of earlier wipes is still set aside.
+func TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 13, GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder, witnesses := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
+	objectsPath := listPeerCopies(t, holder)[0].Path
+	objects, labels := testassert.RequireValue(os.ReadFile(objectsPath)), testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	cluster.RunCommand("rm", "papers/0").ExpectExitCode(0)
+	cluster.WaitForSingleCopies(0)
+	killAndRevokePeers(cluster, holder)
+	const labelSize = 128
+	freeSlots := bytes.Repeat(labels[len(labels)-labelSize:], len(labels)/labelSize)
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), freeSlots, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(objectsPath, objects, 0o600))
+	destroyPeers(cluster, witnesses...)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+	cluster.StartPeer(holder)
+	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "60s").ExpectExitCode(0)
+}

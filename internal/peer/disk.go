@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -219,15 +218,4 @@ func (s copyStore) FindReadable(copies []protocol.CopyRef, done func([]protocol.
 		}
 		return nil
 	}, func(error) { done(readable) })
-}
-
-func (s copyStore) ReadCopy(ref protocol.CopyRef, done func(protocol.Code)) {
-	s.peer.runInBackground(func() error {
-		return s.peer.disk.store.CopyRange(io.Discard, s.peer.getGroup(ref.Object), ref, 0, -1)
-	}, func(err error) {
-		if !errors.Is(err, blobstore.ErrMissing) && !errors.Is(err, blobstore.ErrCorrupt) {
-			err = nil
-		}
-		done(protocol.GetCode(err))
-	})
 }

@@ -185,18 +185,6 @@ func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.Copy
 	})
 }
 
-// ReadCopy implements holder.Store.
-func (d *disk) ReadCopy(ref protocol.CopyRef, done func(protocol.Code)) {
-	d.totalRereadDuration += d.rereadDuration
-	d.host.process.Post(d.rereadDuration, func() {
-		if damage := d.readCopy(ref); damage == protocol.CodeMissing || damage == protocol.CodeCorrupt {
-			done(damage)
-		} else {
-			done(protocol.CodeOK)
-		}
-	})
-}
-
 // Wipe implements holder.Store.
 func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	var effects []func()

@@ -371,6 +371,20 @@ func (c *cluster) recoverAfterLaterStore() {
 	c.assertCopiesExist(stored)
 }
 
+func TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		c.recoverAfterLaterStore()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		if c.readFirstObject().result == resultRefused {
+			violation = errors.New("the read of a deleted name is refused, expected not found")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard(t *testing.T) {
 	t.Parallel()
 	runScript(t, restoreShape, func(c *cluster) {

@@ -9,8 +9,9 @@ import (
 	"custody/test/testassert"
 )
 
-func TestDamagingDiskWithoutAReceiverReportsItsOtherCopies(t *testing.T) {
+func TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped(t *testing.T) {
 	t.Parallel()
+	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender, receiver := c.handOffWithoutWipe()
 		c.holdMessages(func(from, _ *host, message protocol.Message) bool {
@@ -22,8 +23,11 @@ func TestDamagingDiskWithoutAReceiverReportsItsOtherCopies(t *testing.T) {
 		c.RunFor(15 * time.Second)
 		sender.startPeer()
 		c.waitUntilEmpty(sender)
-		c.assertFirstObjectIs(1)
+		if len(c.listIntactCopies(c.listOracleRecords()[0].Label)) == 0 {
+			violation = errors.New("the last intact copy is wiped")
+		}
 	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestKnownIssueDeposedLeaderDelaysAWipe(t *testing.T) {

@@ -43,7 +43,6 @@ type damageState struct {
 	rereadAt    reactor.Instant // See rereadPauseFactor.
 	retryCount  int
 	isVerifying bool
-	scrub       scrubState
 	// trustsFreeSlots is false for a while after the start, when a label may have been misread as free.
 	trustsFreeSlots bool
 	checkCount      int                       // Each startCheck counts until startNotificationDelay after its last answer.
@@ -57,7 +56,6 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
 		notifiedGroups: map[protocol.GroupID]bool{}, absentGroups: map[protocol.GroupID]bool{},
 	}
-	h.damage.scrub.timer = h.reactor.NewTimer(h.scrubNextCopy)
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.checkCount++
 	h.updateUnlabelledSpace()
@@ -95,8 +93,8 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
 		query.ChecksSpares = h.store.HasZeroedLabels()
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-			// No group notifies a revoked peer, so it keeps the bytes until no record names it.
-			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check) && !reply.ListsNoCopy
+			// No group notifies a revoked peer, so it keeps the bytes of unverified slots until no record names it.
+			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.store.HasUnlabelledBytes() && h.store.HasUnverifiedSlots() && !reply.ListsNoCopy
 			if hasFailed = hasFailed || err != nil; mayLackCopy || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
 				check.unresolved = append(check.unresolved, id)
 			}
@@ -265,7 +263,7 @@ func (h *Holder) listUnreadableCopies() []*heldCopy {
 // verifyDamagedCopies reads damaged labels and copies again, and returns to rotation those that are intact.
 func (h *Holder) verifyDamagedCopies() {
 	d := &h.damage
-	if d.scrub.defersVerification = d.scrub.isReading; d.isVerifying || d.scrub.isReading {
+	if d.isVerifying {
 		return
 	}
 	startedAt := h.reactor.GetNow()
@@ -290,8 +288,8 @@ func (h *Holder) verifyDamagedCopies() {
 func (h *Holder) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 	d := &h.damage
 	h.store.FindReadable(getRefs(copies), func(readable []protocol.CopyRef) {
-		d.isVerifying = false
-		h.postponeRereads(startedAt)
+		now := h.reactor.GetNow()
+		d.isVerifying, d.rereadAt = false, min(max(d.rereadAt, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
 		h.applyVerification(copies, readable)
 		h.saveSuspicions()
 		h.updateUnlabelledSpace()
@@ -301,12 +299,6 @@ func (h *Holder) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 			h.scheduleVerification()
 		}
 	})
-}
-
-// postponeRereads applies rereadPauseFactor to the reads that began at startedAt.
-func (h *Holder) postponeRereads(startedAt reactor.Instant) {
-	now := h.reactor.GetNow()
-	h.damage.rereadAt = min(max(h.damage.rereadAt, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
 }
 
 func (h *Holder) scheduleVerification() {

@@ -20,9 +20,6 @@ type Store interface {
 	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))
 	// FindReadable reads every byte of the copies from the device, and passes those that match their digest to done.
 	FindReadable(copies []protocol.CopyRef, done func(readable []protocol.CopyRef))
-	// ReadCopy reads a copy as a handoff does, so that one which is intact only in the page cache can still leave.
-	// damage is CodeMissing, CodeCorrupt, or else CodeOK.
-	ReadCopy(ref protocol.CopyRef, done func(damage protocol.Code))
 	// GetDamagedLabelCount returns the number of labels that are set aside, with the space that they may refer to.
 	GetDamagedLabelCount() int
 	// ReloadLabels reads the labels again, and passes the copies that it had not found before to done.

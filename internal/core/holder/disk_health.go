@@ -61,7 +61,6 @@ func (h *Holder) announceDamage() {
 		cause = fmt.Errorf("%d faults and %d damaged labels", h.damage.record.FaultCount, h.damage.labelCount)
 	}
 	h.health.SetFault(protocol.RefusalDamagedDisk, cause)
-	h.updateScrub()
 }
 
 // ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.

@@ -91,6 +91,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
 	if err == nil {
+		run.addKeptFindings()
 		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
 	}
 	if err != nil {
@@ -112,6 +113,9 @@ type audit struct {
 	mutex  sync.Mutex
 	report AuditReport
 	counts map[FindingKind]int64
+	// keptCopies are those that the groups list, and undecidedCopies those that stayed on one disk.
+	keptCopies      []RecordedCopy
+	undecidedCopies []protocol.CopyRef
 }
 
 // copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
@@ -139,6 +143,9 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer protocol.PeerID, copies ...protocol.CopyRef) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if kind == FindingUndecided {
+		r.undecidedCopies = append(r.undecidedCopies, copies...)
+	}
 	for _, ref := range copies {
 		if sealing.IsBucketMarker(ref.Object) && kind != FindingDuplicate && kind != FindingUndecided {
 			continue // A bucket needs only its record.
