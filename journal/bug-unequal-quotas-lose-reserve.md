@@ -18,5 +18,6 @@
   | A, B and C | 73 to 74% |
 
   30 peers with 4 and 20 MB fill 70%, 12 with 5 and 12 MB 71%, and 18 with equal quotas 68 to 69%. A sixth of the peers could evacuate in each run.
+- **Still open:** Another tester filled 80% with 2 quotas of 30 MB and 24 of 4 MB, and a large peer in danger kept 22 documents. By reading, the cap of three times the mean outranks rule A there. No fix was built. `TestKnownIssueStoresOverfillBesideFewLargeQuotas`.
 - **Cost:** Two appended fields. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
 - **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`.

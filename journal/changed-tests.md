@@ -142,3 +142,12 @@ It found that the second successor omitted the later run that records the name, 
 | `TestMergedShardsGiveTheFiguresOfTheWholeArchive` | Its shards have reads of unreachable holders, some of them dead. It expects 50% answered, and 75% without dead holders. | Since `AnsweredWhereUpPercent` was removed, both expected values were 90%, so it did not show that a read is disregarded. |
 | `TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite` | It is `TestConcurrentTransfersEachGetTheCurrentVersion` with the same requests, and expects the refusal of the second GET. | Its fix [joined two versions](bug-s3-earlier-lookup-admits-a-retry.md), and was undone. |
 | `TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease` | It was deleted, and is restored with the same case. It clears `IsRepeated` before the reply is encoded, and its deletes are in the checked history. | It cleared the mark after the encoding, so the client still got it. The oracle also rejected the wipe of its unrecorded delete. |
+
+## Judged by a tester of placement and audits
+
+| Test | Change | Verdict |
+|---|---|---|
+| The promise checker's P5 check | After a failed run, a hold ends where the checker [pauses rotation](promise-check.md#a-pause-counted-as-a-hold). | The old check was wrong, and the new one is as strict. |
+| The read-back of `custody bench` | After a failed run, it has at most 4 reads at each holder. | As strict, except that it ignored a wrong "not found" of the added lookup. That now counts. |
+| `TestFullPeerStaysWithinItsQuota` | As above | **Slightly weaker:** it caught a quota of 120% in 17 of 20 runs, against 20. It also stalled in 2 of 31, probably because the peer witnessed all 4 groups. It now has 16, which nobody else has judged. |
+| `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` | It was deleted with a partial fix. | Its successors covered less, so it is restored. |

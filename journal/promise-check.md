@@ -456,6 +456,7 @@ With `-links` a gateway now lives three times as long. The check is unchanged. I
 |---|---|---|---|---|---|---|
 | 628181935 | c07c8ed | mixed, 24 | 89,863 | 47 | 3, 0 | pass; longest hold 31.0 s |
 | 855297248 | 289229f | home, 70% outbound-only, 36 | 99,543 | 60 | 1, 14 | **P5: two objects stayed for 71.3 s;** the other 25 checks pass |
+| 115514331 | bd00e64, with the corrected check | the same | 92,915 | 53 | 5, 0 | pass; longest hold 36.7 s |
 
 Those objects arrived at 224.6 s. The checker paused rotation at about 246 s, and they left at 295.9 s, as a witness's copies do after 50 s of a pause. P5 does not apply in a pause,
 so a hold now ends where the checker begins that command. The 21 s before the pause are within the limit, and their cause was not looked for.

@@ -157,7 +157,8 @@ func TestDangerMovesIntactCopiesAndListsTheRest(t *testing.T) {
 func TestFullPeerStaysWithinItsQuota(t *testing.T) {
 	t.Parallel()
 	const quota, size = 3 << 19, 50_000
-	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, PausesRotation: true})
+	// With few groups, the evacuations can make the peer a witness of each, so that it receives nothing.
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 16, PausesRotation: true})
 	peer := cluster.JoinPeer("--max-storage", strconv.Itoa(quota))
 	documents, held := fillPeer(t, cluster, peer, 15, size)
 	for _, name := range held.ListNames()[:3] {

@@ -55,10 +55,11 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	attemptRead := func(index int) operationResult {
 		// Reads of 4 KiB use little of a holder's uplink, and a Stat would double their cost.
 		if b.Dataset.Sizes != SizesSmall {
+			floor, _ := b.oracle.getFloor(index)
 			record, err := b.client.StatRecord(ctx, b.Dataset.GetName(index))
 			if err == nil {
 				defer slots.acquireSlot(record.Holder)()
-			} else if verdict := classifyFailure(err); verdict.isRefusal() {
+			} else if verdict := classifyFailure(err); verdict != VerdictWrong || b.oracle.checkAbsence(index, floor) != nil {
 				return operationResult{verdict: verdict, err: err}
 			}
 		}

@@ -213,14 +213,14 @@ func TestConcurrentStoresDoNotOverloadOneSlowPeer(t *testing.T) {
 	})
 }
 
-// fillUnequalQuotas gives a sixth of the peers largeQuota, and stores until it is refused.
+// fillUnequalQuotas gives largeCount peers largeQuota, and stores until it is refused.
 // It returns an error if too much was stored. Otherwise a sixth of the peers must be able to evacuate.
-func (c *cluster) fillUnequalQuotas(largeQuota, smallQuota int64) error {
+func (c *cluster) fillUnequalQuotas(largeCount int, largeQuota, smallQuota int64) error {
 	const documentSize = 200_000
 	var totalQuota int64
 	c.links.isUnlimited = true
 	for index, h := range c.hosts {
-		if h.disk.quota = smallQuota; index < len(c.hosts)/6 {
+		if h.disk.quota = smallQuota; index < largeCount {
 			h.disk.quota = largeQuota
 		}
 		totalQuota += h.disk.quota
@@ -249,14 +249,23 @@ func (c *cluster) fillUnequalQuotas(largeQuota, smallQuota int64) error {
 func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
 	t.Parallel()
 	size := shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}
-	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(12e6, 5e6)) })
+	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(2, 12e6, 5e6)) })
 }
 
 func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	t.Parallel()
 	size := shape{peerCount: 60, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
 	var violation error
-	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(8e6, 2e6) })
+	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(10, 8e6, 2e6) })
 	testassert.RequireNoError(t, result.Err)
 	testassert.RequireNoError(t, violation)
+}
+
+func TestKnownIssueStoresOverfillBesideFewLargeQuotas(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 24, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
+	var violation error
+	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(2, 30e6, 4e6) })
+	testassert.RequireNoError(t, result.Err)
+	testassert.ExpectKnownIssue(t, violation)
 }
