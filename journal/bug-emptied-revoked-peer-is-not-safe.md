@@ -3,6 +3,8 @@
 - **Found by:** The promise checker, in one run of `go test` on a busy machine.
 - **Symptom:** `danger --wait` exited with 4 for bytes without a label, although every slot of the label file had its free marker.
 - **Cause:** The peer had handed everything off within seconds of a restart, while the gaps of earlier wipes were still set aside, and was then killed. Bytes without any label counted as misread labels, and a rebuilt group vouches for no revoked peer.
-- **Fix:** A revoked peer needs that assurance only if a slot is unverified or the label file is lost. Otherwise an answer from every group suffices.
-- **Cost:** If the file system has dropped exactly the label pages in use, a revoked peer erases their bytes, whose keys are then gone.
-- **Test:** `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery`.
+- **Fix:** A revoked peer needs that assurance only if a slot is unverified or the label file is lost. Otherwise each group's majority must confirm that no record or kept version names it.
+- **A regression:** At first any answer sufficed. An independent tester gave the peer an outdated label page, and it erased a recorded copy.
+- **Cost:** One appended field. With such a page, or a hole, a revoked peer erases the bytes of a copy that no group records there.
+- **Still open:** The same tester found an older loss: if another label is readable, the peer takes the bytes for a gap, and asks no group about them. No fix was built. `TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage`.
+- **Test:** `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery`, `TestRevokedPeerWithOnlyFreeSlotsKeepsTheBytesOfARecordedCopy`.

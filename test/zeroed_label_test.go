@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,4 +120,33 @@ func TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery(t *testing.T) {
 	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
 	cluster.StartPeer(holder)
 	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "60s").ExpectExitCode(0)
+}
+
+// findReleaseOfRecordedBytes replaces one label of a revoked peer by a free slot, as a lost write would, and evacuates that peer.
+func findReleaseOfRecordedBytes(t *testing.T, documentCount int) error {
+	const labelSize = 128
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 3, PausesRotation: true})
+	revoked, _ := findLargestHolder(cluster, storeGeneratedDocuments(cluster, documentCount))
+	killAndRevokePeers(cluster, revoked)
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(revoked)))
+	copy(labels[:labelSize], labels[len(labels)-labelSize:])
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(revoked), labels, 0o600))
+	cluster.StartPeer(revoked)
+	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(1)
+	output := runOnPeerDirectory(cluster, revoked, "danger", "--wait", "--timeout", "45s")
+	if output.ExitCode == 0 {
+		return errors.New("the peer has released the bytes of a copy that a record names")
+	}
+	expectOutputText(t, output.ExpectExitCode(4).Stderr, "without a label")
+	return nil
+}
+
+func TestRevokedPeerWithOnlyFreeSlotsKeepsTheBytesOfARecordedCopy(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findReleaseOfRecordedBytes(t, 1))
+}
+
+func TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findReleaseOfRecordedBytes(t, 10))
 }

@@ -1848,8 +1848,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -1865,6 +1865,7 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.ForeignIndexes {
 		o = msgp.AppendInt(o, z.ForeignIndexes[za0003])
 	}
+	o = msgp.AppendBool(o, z.OmitsCaller)
 	return
 }
 
@@ -1968,6 +1969,14 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmitsCaller, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsCaller")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1982,7 +1991,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize
 	return
 }
 

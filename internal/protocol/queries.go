@@ -167,6 +167,8 @@ type CopyStatuses struct {
 	ListsNoCopy bool
 	// ForeignIndexes are those of the copies that the group's committed log has not prepared, or whose commit it has lost.
 	ForeignIndexes []int
+	// OmitsCaller is the weaker form of ListsNoCopy: a majority confirms that no record or kept version names the revoked caller.
+	OmitsCaller bool
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

@@ -93,8 +93,9 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
 		query.ChecksSpares = h.store.HasZeroedLabels()
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-			// No group notifies a revoked peer, so it keeps the bytes of unverified slots until no record names it.
-			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.store.HasUnlabelledBytes() && h.store.HasUnverifiedSlots() && !reply.ListsNoCopy
+			// No group notifies a revoked peer, so it keeps the bytes until no record names it. An unverified slot may also be an unrecorded copy.
+			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check) &&
+				!reply.ListsNoCopy && (!reply.OmitsCaller || h.store.HasUnverifiedSlots())
 			if hasFailed = hasFailed || err != nil; mayLackCopy || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
 				check.unresolved = append(check.unresolved, id)
 			}

@@ -109,7 +109,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.CheckCopies:
 		switch {
 		case request.ChecksUnservedCopies && l.table.IsRevoked(caller.ID):
-			l.checker.checkRevokedHolder(reply)
+			l.checker.checkRevokedHolder(caller.ID, reply)
 		case request.ChecksUnservedCopies && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID),
 			request.ChecksSpares && l.leader.GetLedger().MayNeedSpare(l.table.IsRevoked):
 			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
