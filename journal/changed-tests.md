@@ -151,3 +151,9 @@ It found that the second successor omitted the later run that records the name, 
 | The read-back of `custody bench` | After a failed run, it has at most 4 reads at each holder. | As strict, except that it ignored a wrong "not found" of the added lookup. That now counts. |
 | `TestFullPeerStaysWithinItsQuota` | As above | **Slightly weaker:** it caught a quota of 120% in 17 of 20 runs, against 20. It also stalled in 2 of 31, probably because the peer witnessed all 4 groups. It now has 16, which nobody else has judged. |
 | `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` | It was deleted with a partial fix. | Its successors covered less, so it is restored. |
+
+## Known issues of the gateway that became tests of a fix
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by its author: it requires 412, also for rclone. |

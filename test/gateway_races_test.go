@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -399,21 +398,36 @@ func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
 	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 }
 
-func TestKnownIssueRestoredContentsAdmitTheRetryOfADownload(t *testing.T) {
+func TestRestoredContentsAdmitNoRetryOfADownload(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	for _, retryHeaders := range [][]string{{"User-Agent: Boto3/1.43.0 m/G"}, {rcloneUserAgent, "Range: bytes=3-"}} {
+		for _, secondAge := range []time.Duration{0, 2 * time.Hour} {
+			storeAndDownload := func(contents string, age time.Duration) {
+				testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", contents, client.PutOptions{ModifiedAt: time.Now().Add(-age)}))
+				gateway.repeatRequest(http.MethodHead, "/bucket/key", "", retryHeaders[0]).expectResult(t, http.StatusOK, "")
+				gateway.repeatRequest(http.MethodGet, "/bucket/key", "", retryHeaders[0]).expectBody(t, contents)
+			}
+			storeAndDownload("first", 0)
+			storeAndDownload("second", secondAge)
+			gateway.storeObject(t, "/bucket/key", "first")
+			gateway.repeatRequest(http.MethodGet, "/bucket/key", "", retryHeaders...).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+	}
+}
+
+func TestDescriptionOutlastsAStalePageAndAnIdenticalStore(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	const transferAgent = "User-Agent: Boto3/1.43.0 m/G"
-	for _, contents := range []string{"first", "second"} {
-		gateway.storeObject(t, "/bucket/key", contents)
-		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", transferAgent).expectResult(t, http.StatusOK, "")
-		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectBody(t, contents)
-	}
+	const listingPath = "/bucket?list-type=2&max-keys=1"
+	gateway.storeObject(t, "/bucket/a", "hello")
 	gateway.storeObject(t, "/bucket/key", "first")
-	var violation error
-	if gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).body == "first" {
-		violation = errors.New("the retry of a download got another version, expected 412")
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	_, token := gateway.listPage(t, listingPath, rcloneUserAgent)
+	gateway.storeObject(t, "/bucket/key", "second")
+	gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusOK, "")
+	gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
+	gateway.storeObject(t, "/bucket/key", "second")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent, "Range: bytes=3-").expectResult(t, http.StatusPartialContent, "")
 }
 
 // With --copy-dest, rclone uploads a file whose copy was refused.

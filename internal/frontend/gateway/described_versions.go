@@ -1,14 +1,17 @@
 package gateway
 
 import (
+	"hash/maphash"
+	"sync"
 	"time"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/listing"
 )
 
 // rclone obtains the size and ETag of an object before it reads it, but resumes a broken download with a bare Range.
 // The gateway may not have seen the break: it may have restarted, or the connection may have lost the sent bytes. So it
-// serves rclone a range that starts inside a recent version only if this process has described that version to it.
+// serves rclone a range that starts inside a recent version only if that is the last version that this process has described to it.
 //
 // A managed transfer of boto3 or the aws CLI also looks an object up first. After a break it requests the whole object again,
 // and writes it over the partial one. So only its first download after a lookup may have a recent version that was not described.
@@ -16,63 +19,102 @@ import (
 // recentVersionAge exceeds the time from an overwrite until the resumption of a download, including the skew of clocks.
 const recentVersionAge = time.Hour
 
-// description is one version of an object, as a response has stated it to a caller.
+// description identifies an object, and the caller to which a response has described it.
 type description struct {
-	caller     callerID
-	name, etag string
+	caller callerID
+	name   string
+}
+
+// describedVersion identifies contents by their ETag, so that a store of the same contents interrupts no download.
+type describedVersion struct {
+	version  client.Version
+	etagHash uint64
 }
 
 // descriptionTable has the recent descriptions. The zero value is ready for use.
 type descriptionTable struct {
-	versions recentSet[description]
-	// unreadNames has, without an ETag, each name that botocore has looked up since its last managed download of it.
+	mutex sync.Mutex // Guards versions.
+	// versions has only the latest one for each caller and name, because an overwrite may restore earlier contents.
+	versions     recentMap[uint64, describedVersion]
+	placeholders recentSet[string] // ETags.
+	// unreadNames has each name that botocore has looked up since its last managed download of it.
 	unreadNames recentSet[description]
 }
 
-func newDescription(caller callerID, name, etag string) description {
+func newDescription(caller callerID, name string) description {
 	if caller.isBotocore() {
 		caller = callerID{address: caller.address, userAgent: "Botocore"} // Its user agent differs from call to call.
 	}
-	return description{caller, name, etag}
+	return description{caller, name}
 }
 
-// recordLookup takes a version that a listing or HeadObject states.
-func (t *descriptionTable) recordLookup(caller callerID, name, etag string, modifiedAt time.Time) {
-	t.recordVersion(newDescription(caller, name, etag), modifiedAt)
+// recordLookup takes a version that HeadObject states.
+func (t *descriptionTable) recordLookup(caller callerID, info *client.Info) {
+	t.recordVersion(caller, info, false)
+	t.markUnread(caller, info.Name)
+}
+
+// recordEntry takes a version that a listing states.
+func (t *descriptionTable) recordEntry(caller callerID, name string, entry listing.Entry) {
+	attributes := client.Attributes{CustomETag: entry.ETag, ModifiedAt: time.UnixMilli(entry.ModifiedAt)}
+	t.recordVersion(caller, &client.Info{Name: name, Version: client.Version(entry.Version), Attributes: attributes}, true)
+	t.markUnread(caller, name)
+}
+
+func (t *descriptionTable) markUnread(caller callerID, name string) {
 	if caller.isBotocore() {
-		t.unreadNames.addKey(newDescription(caller, name, ""))
+		t.unreadNames.addKey(newDescription(caller, name))
 	}
 }
 
 func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
 	if caller.isRclone() || caller.isManagedTransfer {
-		t.recordVersion(newDescription(caller, info.Name, info.GetETag()), info.ModifiedAt)
-		t.unreadNames.deleteKey(newDescription(caller, info.Name, ""))
+		t.recordVersion(caller, info, false)
+		t.unreadNames.deleteKey(newDescription(caller, info.Name))
 	}
 }
 
-func (t *descriptionTable) recordVersion(described description, modifiedAt time.Time) {
-	if (described.caller.isRclone() || described.caller.isBotocore()) && time.Since(modifiedAt) < recentVersionAge {
-		t.versions.addKey(described)
+// recordVersion replaces the latest description, unless info is from a snapshot that is older than it.
+func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isFromSnapshot bool) {
+	if !caller.isRclone() && !caller.isBotocore() {
+		return
 	}
+	key := maphash.Comparable(setSeed, newDescription(caller, info.Name))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch latest, _ := t.versions.findValue(key); {
+	case isFromSnapshot && info.Version < latest.version:
+	case time.Since(info.ModifiedAt) < recentVersionAge:
+		t.versions.setValue(key, describedVersion{info.Version, maphash.String(setSeed, info.GetETag())}, setGenerationSize)
+	default:
+		t.versions.deleteKey(key)
+	}
+}
+
+// isDescribed reports whether the latest description of info.Name to caller has the true or the placeholder ETag of info.
+func (t *descriptionTable) isDescribed(caller callerID, info *client.Info) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	latest, _ := t.versions.findValue(maphash.Comparable(setSeed, newDescription(caller, info.Name)))
+	return latest.etagHash == maphash.String(setSeed, info.GetETag()) || latest.etagHash == maphash.String(setSeed, getPlaceholderETag(info))
 }
 
 // isUnexpected reports whether the caller may take the bytes of reader for those of an earlier version.
 func (t *descriptionTable) isUnexpected(current *call, reader *client.Reader) bool {
 	caller := current.caller
 	mayContinue := caller.isRclone() && reader.Offset > 0 ||
-		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name, ""))
-	return mayContinue && time.Since(reader.ModifiedAt) < recentVersionAge && !t.versions.hasKey(newDescription(caller, reader.Name, reader.GetETag()))
+		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
+	return mayContinue && time.Since(reader.ModifiedAt) < recentVersionAge && !t.isDescribed(caller, &reader.Info)
 }
 
 // recordPlaceholder takes a record that is about to be published. Listings are shared, so it counts for every caller.
 func (t *descriptionTable) recordPlaceholder(record *client.Record) {
 	if record.Damage != client.CodeOK {
-		t.versions.addKey(description{etag: getPlaceholderETag(&record.Info)})
+		t.placeholders.addKey(getPlaceholderETag(&record.Info))
 	}
 }
 
 // hasPlaceholder reports whether etag has been published as a placeholder, so that a caller may have cached it.
 func (t *descriptionTable) hasPlaceholder(etag string) bool {
-	return t.versions.hasKey(description{etag: etag})
+	return t.placeholders.hasKey(etag)
 }

@@ -90,7 +90,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			result.AddPrefix(entry.Key)
 			continue
 		}
-		b.descriptions.recordLookup(current.caller, joinName(bucket, entry.Key), entry.ETag, time.UnixMilli(entry.ModifiedAt))
+		b.descriptions.recordEntry(current.caller, joinName(bucket, entry.Key), entry)
 		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
 			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
 		}
@@ -145,5 +145,5 @@ func (b *backend) newListingEntry(record *client.Record) listing.Entry {
 	b.descriptions.recordPlaceholder(record)
 	_, key, _ := strings.Cut(record.Name, "/")
 	info := getPublishedInfo(record)
-	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli()}
+	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli(), Version: uint64(info.Version)}
 }

@@ -34,7 +34,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
-	b.descriptions.recordLookup(current.caller, record.Name, record.GetETag(), record.ModifiedAt)
+	b.descriptions.recordLookup(current.caller, &record.Info)
 	return current.checkRecord(key, &record)
 }
 

@@ -28,6 +28,7 @@ type Entry struct {
 	ETag       string // Empty for a common prefix.
 	Size       int64
 	ModifiedAt int64 // Unix milliseconds.
+	Version    uint64
 }
 
 // IsCommonPrefix reports whether the entry stands for all keys that start with Key.
