@@ -115,3 +115,10 @@ func callWithDescriptor(file *os.File, operation string, call func(descriptor in
 	}
 	return nil
 }
+
+// RenameWithoutReplacing renames an entry of directory, or fails with fs.ErrExist. Some file systems, such as NFS, do not support it.
+func RenameWithoutReplacing(directory *os.File, sourceName, targetName string) error {
+	return callWithDescriptor(directory, "renameat2", func(descriptor int) error {
+		return unix.Renameat2(descriptor, sourceName, descriptor, targetName, unix.RENAME_NOREPLACE)
+	})
+}

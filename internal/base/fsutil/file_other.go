@@ -33,3 +33,6 @@ func DisableCopyOnWrite(*os.File) {}
 
 // EnableDirectIO does nothing on this platform.
 func EnableDirectIO(*os.File, int) (isEnabled bool) { return false }
+
+// RenameWithoutReplacing is supported only on Linux.
+func RenameWithoutReplacing(*os.File, string, string) error { return errors.ErrUnsupported }

@@ -312,7 +312,26 @@ func (j *exporter) writeFile(path string, reader *client.Reader) (isDurable bool
 	return isDurable, errors.Join(err, file.Close())
 }
 
+// renameExclusively fails if path exists, or if the file system has neither an exclusive rename nor hard links.
+func (j *exporter) renameExclusively(temporaryPath, path string) error {
+	directory, err := j.root.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if fsutil.RenameWithoutReplacing(directory, filepath.Base(temporaryPath), filepath.Base(path)) == nil {
+		return nil
+	}
+	if err := j.root.Link(temporaryPath, path); err != nil {
+		return err
+	}
+	return j.root.Remove(temporaryPath)
+}
+
 func (j *exporter) renameFile(temporaryPath, path string, info client.Info) error {
+	if !j.Overwrite && j.renameExclusively(temporaryPath, path) == nil {
+		return nil
+	}
 	if _, err := j.root.Lstat(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
