@@ -13,5 +13,25 @@
 - **Cost:** 53 fault-free commands of rclone 1.73.3, its mount, s3fs 1.90, restic 0.14, the aws CLI and boto3 ran over an existing document, each on a new gateway. Three with `--no-check-dest` needed their second attempt, and `copy --no-check-dest --retries 1` to the root of a bucket failed. Its requests equal those of a copy whose listing has failed unseen, so no rule admits only one. The others were not affected. An `rcat` that began before the gateway is refused for the same reason. `TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup`. Up to two million hashes in memory.
 - **The alternative:** `56a7e44` withdrew the rule for stores, after a tester showed that a refused `rcat` cannot repeat its input. It was restored, because that command reports its failure, whereas the overwrite silently destroys an acknowledged document.
 - **A regression:** A GET counted only after its body had been sent, so a write could overtake it, and an existing test failed under load. `TestDownloadCountsAsALookupBeforeItEnds`.
-- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running; an expiry of lookups, which would cover only runs that are far apart, was not built. A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
+- **Still open:** A second rclone on the machine can supply 1 to 3 for the first, and so can a refusal that is lost on its way. So can an earlier run, if the network loses a listing while the gateway keeps running; [an expiry of lookups failed](#three-builds-with-an-expiry). A file that is edited after the start meets 4. `TestKnownIssueGatewayForgetsAFailedListing`.
 - **Test:** `TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed`, `TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp`, `TestRefusedCopyAdmitsNoUpload`. `TestRcloneOverwritesWithoutALookupOnANewGateway` covers the exemptions.
+
+## Three builds with an expiry
+
+A gateway sees a network outage only as a time without requests. Each build dropped its record of rclone's lookups after such a time: 5 s in these trials.
+With default flags a listing failed after 233 s, so a real limit must be below that. Each command ran once, with rclone 1.73.3 and a real gateway.
+
+| Case | No expiry | As after a restart | Only for uploads of files older than the gateway | That, and once for each key |
+|---|---|---|---|---|
+| `copy --ignore-existing` loses its listing | **Overwrites** | Right | Right | Right |
+| It does so in two runs | **Overwrites** | Right | Right | **Overwrites** |
+| It does so after the file was edited | **Overwrites** | **Overwrites** | **Overwrites** | **Overwrites** |
+| No fault: `rm` in an idle mount | Right | **EIO** | Right | Right |
+| No fault: a slow `rcat` beside an `lsf` | Right | **Fails, and its input is gone** | Right | Right |
+| No fault: `copy` pauses after its listing, by `--interactive` or `--tpslimit` | Right | **Every attempt fails** | **Every attempt fails** | Right |
+| That, by `--interactive`, with `--retries 1` | Right | **Fails** | **Fails** | **Fails** |
+
+None was kept: each fails commands in a healthy archive, and none protects an edited file, which is what `--ignore-existing` is for.
+
+No rule can separate the cases. A listing, a pause and a PUT are both a slow healthy run, and an earlier run followed by a misled one.
+A bare PUT with a recent `mtime` is both the upload of an edited file and an `rcat`, which cannot be repeated.

@@ -480,3 +480,21 @@ func TestEarlierLookupAdmitsNoRetryOfATransfer(t *testing.T) {
 		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", transferAgent).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 	}
 }
+
+// The time of a version is its writer's, and a client can resume after any delay.
+func TestVersionWithAnOldTimeAdmitsNoRetryOfADownload(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	options := client.PutOptions{ModifiedAt: time.Now().Add(-2 * time.Hour)}
+	for _, retryHeaders := range [][]string{{"User-Agent: Boto3/1.43.0 m/G"}, {rcloneUserAgent, "Range: bytes=3-"}} {
+		testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "first", options))
+		gateway.listPage(t, "/bucket", retryHeaders[0])
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", retryHeaders[0]).expectBody(t, "first")
+		testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "second", options))
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", retryHeaders...).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+		gateway.listPage(t, "/bucket", retryHeaders[0])
+		if response := gateway.repeatRequest(http.MethodGet, "/bucket/key", "", retryHeaders...); !strings.HasSuffix(response.body, "ond") {
+			t.Errorf("response after a listing is %d %s, expected the second version", response.status, response.body)
+		}
+	}
+}

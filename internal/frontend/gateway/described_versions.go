@@ -82,20 +82,23 @@ func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isF
 	key := maphash.Comparable(setSeed, newDescription(caller, info.Name))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch latest, _ := t.versions.findValue(key); {
-	case isFromSnapshot && info.Version < latest.version:
-	case time.Since(info.ModifiedAt) < recentVersionAge:
+	latest, exists := t.versions.findValue(key)
+	if !isFromSnapshot || info.Version >= latest.version && (exists || isRecentVersion(info)) { // Old entries of a listing would displace all others.
 		t.versions.setValue(key, describedVersion{info.Version, maphash.String(setSeed, info.GetETag())}, setGenerationSize)
-	default:
-		t.versions.deleteKey(key)
 	}
 }
 
-// isDescribed reports whether the latest description of info.Name to caller has the true or the placeholder ETag of info.
-func (t *descriptionTable) isDescribed(caller callerID, info *client.Info) bool {
+func isRecentVersion(info *client.Info) bool { return time.Since(info.ModifiedAt) < recentVersionAge }
+
+// matchesDescription reports whether the latest description of info.Name to caller has the true or the placeholder ETag of info.
+// Without a description, only an old version matches.
+func (t *descriptionTable) matchesDescription(caller callerID, info *client.Info) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	latest, _ := t.versions.findValue(maphash.Comparable(setSeed, newDescription(caller, info.Name)))
+	latest, exists := t.versions.findValue(maphash.Comparable(setSeed, newDescription(caller, info.Name)))
+	if !exists {
+		return !isRecentVersion(info)
+	}
 	return latest.etagHash == maphash.String(setSeed, info.GetETag()) || latest.etagHash == maphash.String(setSeed, getPlaceholderETag(info))
 }
 
@@ -104,7 +107,7 @@ func (t *descriptionTable) isUnexpected(current *call, reader *client.Reader) bo
 	caller := current.caller
 	mayContinue := caller.isRclone() && reader.Offset > 0 ||
 		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
-	return mayContinue && time.Since(reader.ModifiedAt) < recentVersionAge && !t.isDescribed(caller, &reader.Info)
+	return mayContinue && !t.matchesDescription(caller, &reader.Info)
 }
 
 // recordPlaceholder takes a record that is about to be published. Listings are shared, so it counts for every caller.
