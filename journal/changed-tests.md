@@ -149,7 +149,7 @@ It found that the second successor omitted the later run that records the name, 
 |---|---|---|
 | The promise checker's P5 check | After a failed run, a hold ends where the checker [pauses rotation](promise-check.md#a-pause-counted-as-a-hold). | The old check was wrong, and the new one is as strict. |
 | The read-back of `custody bench` | After a failed run, it has at most 4 reads at each holder. | As strict, except that it ignored a wrong "not found" of the added lookup. That now counts. |
-| `TestFullPeerStaysWithinItsQuota` | As above | **Slightly weaker:** it caught a quota of 120% in 17 of 20 runs, against 20. It also stalled in 2 of 31, probably because the peer witnessed all 4 groups. It now has 16, which nobody else has judged. |
+| `TestFullPeerStaysWithinItsQuota` | As above | **Slightly weaker:** it caught a quota of 120% in 17 of 20 runs, against 20. It also stalled in 2 of 31, probably because the peer witnessed all 4 groups. It now has 16. Another reader judged that change as strict: it caught a mutation in 92% of the runs, against 79%. |
 | `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` | It was deleted with a partial fix. | Its successors covered less, so it is restored. |
 
 ## Known issues of the gateway that became tests of a fix
