@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	clientcore "custody/internal/core/operation"
 	"custody/internal/protocol"
@@ -91,4 +94,86 @@ func TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease(t *testing.T) {
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		c.assertResult(c.storeFirstObject(), resultOK)
 	})
+}
+
+// One process deletes with the second request ID of a key. Another sends the first, whose failure the group has discarded when it applies it.
+func TestConcurrentDeletesWithOneKeyApplyOnce(t *testing.T) {
+	t.Parallel()
+	const retainedOutcomeCount = 4096
+	for name, testCase := range map[string]struct {
+		writeCount                     int
+		isFirstApplied, replacesLeader bool
+	}{
+		"uncommitted success":  {writeCount: retainedOutcomeCount},
+		"inherited success":    {writeCount: retainedOutcomeCount, replacesLeader: true},
+		"uncommitted eviction": {writeCount: retainedOutcomeCount - 256, isFirstApplied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPausedScript(t, spareShape, func(c *cluster) {
+				leader, _ := c.getRoles()
+				cl, key, activeCount, otherID := c.clients[0], protocol.RequestID{1}, 0, protocol.RequestID{2}
+				var since protocol.Position
+				sendDelete := func(command protocol.Delete, id protocol.RequestID, expected protocol.Code) {
+					if leader.isRunning() {
+						since = leader.node.Witness.GetLedger(0).GetApplied()
+					}
+					command.Token = protocol.WriteToken{Request: id, Since: since}
+					activeCount++
+					cl.process.Run(func() {
+						callGroup(cl, command.Object, &command, c.GetNow()+time.Minute, func(outcome *protocol.Outcome, err error) {
+							c.assertTrue(err == nil && outcome.Codes[0] == expected, "the delete returned %v and %v, expected %s", outcome, err, expected)
+							activeCount--
+						})
+					})
+				}
+				sendOtherDeletes := func() {
+					for range 256 {
+						otherID = otherID.DeriveNext()
+						sendDelete(protocol.Delete{Object: protocol.ObjectID{15: 0xff}}, otherID, protocol.CodeNotFound)
+					}
+				}
+				waitForReplies := func() {
+					c.waitForCondition(time.Minute, "every write has ended", func() bool { return activeCount == 0 })
+				}
+				command := protocol.Delete{Object: c.objects[0], FirstRequest: key}
+				failing := command
+				failing.Precondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: 1 << 30}
+				sendDelete(failing, key, protocol.CodePreconditionFailed)
+				waitForReplies()
+				for range testCase.writeCount / 256 {
+					sendOtherDeletes()
+					waitForReplies()
+				}
+
+				var stored *operation
+				deliverCommit := c.holdMessages(isGroupRequest[*protocol.Commit])
+				activeCount++
+				cl.process.Run(func() { stored = cl.storeObjects(c.objects[:1], smallObjectSize, false, func() { activeCount-- })[0] })
+				c.RunFor(200 * time.Millisecond)
+				holdsAcknowledgements := !testCase.isFirstApplied
+				deliverAcknowledgements := c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+					return holdsAcknowledgements && hasRaftMessage(message, raftpb.MsgAppResp)
+				})
+				c.oracle.recordDiscard(c.oracle.objects[c.objects[0]].record.Label) // The history does not have this delete.
+				sendDelete(command, key.DeriveNext(), protocol.CodeOK)
+				c.RunFor(50 * time.Millisecond)
+				deliverCommit()
+				c.RunFor(100 * time.Millisecond)
+				holdsAcknowledgements = true
+				sendOtherDeletes()
+				c.RunFor(50 * time.Millisecond)
+				if testCase.replacesLeader {
+					leader.crashPeer(false)
+					c.waitForCondition(time.Minute, "the group has a leader", func() bool { return slices.ContainsFunc(c.hosts, isLeader) })
+				}
+				sendDelete(command, key, protocol.CodeOK)
+				c.RunFor(700 * time.Millisecond)
+				c.passMessages()
+				deliverAcknowledgements()
+				waitForReplies()
+				c.assertFirstObjectIs(c.assertResult(stored, resultOK).value)
+			})
+		})
+	}
 }

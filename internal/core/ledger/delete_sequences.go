@@ -6,7 +6,7 @@ import "custody/internal/protocol"
 // Once the outcome of a failed request is discarded, another process would use that ID again, and delete a second time.
 // Only the leader calls it, so that Apply stays the same in every release.
 func (l *Ledger) FindKeyedDelete(command *protocol.Delete) (reply *protocol.Outcome) {
-	if command.FirstRequest == (protocol.RequestID{}) || len(l.outcomes.ordered) < maxOutcomeCount {
+	if command.FirstRequest == (protocol.RequestID{}) {
 		return nil
 	}
 	id, isLater := command.FirstRequest, false

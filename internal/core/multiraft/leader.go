@@ -36,6 +36,7 @@ type Leader struct {
 	deleteCount    int // Of proposals.
 	lastProposal   uint64
 	lastApplied    uint64 // The last proposal of this term that has been applied.
+	inheritedIndex uint64 // Of the last entry of an earlier term.
 	reads          readQueue
 
 	followers          map[protocol.ReplicaID]*followerState
@@ -53,14 +54,14 @@ type proposalKey struct {
 // proposal is an unapplied command, and the requests that wait for it.
 type proposal struct {
 	key        proposalKey
-	isDelete   bool
+	deletion   *protocol.Delete // Nil for any other command.
 	proposedAt reactor.Instant
 	replies    []func(protocol.Message)
 }
 
 func newLeader(r *Replica, term uint64) *Leader {
 	l := &Leader{
-		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().index,
+		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().index, inheritedIndex: r.getTail().index,
 		proposals: map[uint64]*proposal{}, proposalsByKey: map[proposalKey]*proposal{}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
 		followers: map[protocol.ReplicaID]*followerState{},
 	}
@@ -116,6 +117,10 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	} else if pending != nil || l.countCompetingProposals(command) >= limit {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals))
 	}
+	deletion, _ := command.(*protocol.Delete)
+	if deletion != nil && l.mayHaveUnappliedKey(deletion) {
+		return protocol.NewError(protocol.CodeOverloaded, "group %d may have an uncommitted delete with the same key", l.replica.group)
+	}
 	l.lastProposal++
 	encoded := protocol.Encode(&protocol.LogEntry{
 		Proposal: l.lastProposal, Caller: caller, Time: l.reactor.Clock.GetWallTime(), Command: protocol.Operation{Message: command},
@@ -127,12 +132,26 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
 	added := &proposal{key: key, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}}
-	if _, added.isDelete = command.(*protocol.Delete); added.isDelete {
+	if added.deletion = deletion; deletion != nil {
 		l.deleteCount++
 	}
 	l.proposals[l.lastProposal], l.proposalsByKey[key] = added, added
 	l.replica.host.markDirty(l.replica)
 	return nil
+}
+
+// mayHaveUnappliedKey reports whether an unapplied entry may have another request ID of the key of deletion.
+// Ledger.FindKeyedDelete cannot see such an entry, so both would apply.
+func (l *Leader) mayHaveUnappliedKey(deletion *protocol.Delete) bool {
+	if deletion.FirstRequest == (protocol.RequestID{}) {
+		return false
+	}
+	for _, pending := range l.proposals {
+		if other := pending.deletion; other != nil && other.FirstRequest == deletion.FirstRequest && other.Token.Request != deletion.Token.Request {
+			return true
+		}
+	}
+	return l.replica.getAppliedIndex() < l.inheritedIndex
 }
 
 // countCompetingProposals omits the deletes for a new transfer, whose limit is lower than theirs.
@@ -159,7 +178,7 @@ func (l *Leader) finishProposal(id uint64, outcome protocol.Message) {
 	if pending := l.proposals[id]; pending != nil {
 		delete(l.proposals, id)
 		delete(l.proposalsByKey, pending.key)
-		if pending.isDelete {
+		if pending.deletion != nil {
 			l.deleteCount--
 		}
 		for _, reply := range pending.replies {
