@@ -498,3 +498,40 @@ func TestVersionWithAnOldTimeAdmitsNoRetryOfADownload(t *testing.T) {
 		}
 	}
 }
+
+func TestS3fsGetsNoRangeOfAnotherVersion(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	expectRanges := func(status int, code string) {
+		t.Helper()
+		for _, header := range []string{"Range: bytes=0-2", "Range: bytes=3-4"} {
+			gateway.repeatRequest(http.MethodGet, "/bucket/key", "", s3fsUserAgent, header).expectResult(t, status, code)
+		}
+	}
+	gateway.storeObject(t, "/bucket/key", "first")
+	gateway.repeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
+	expectRanges(http.StatusPartialContent, "")
+	gateway.storeObject(t, "/bucket/key", "flushed", s3fsUserAgent)
+	expectRanges(http.StatusPartialContent, "")
+	gateway.storeObject(t, "/bucket/key", "other")
+	expectRanges(http.StatusPreconditionFailed, "PreconditionFailed")
+	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "").expectResult(t, http.StatusNoContent, "")
+	expectRanges(http.StatusPreconditionFailed, "PreconditionFailed")
+}
+
+// A reader that opens the file again and seeks sends the same requests.
+func TestKnownIssueLookupAdmitsS3fsToAnotherVersion(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	var contents string
+	for index, version := range []string{"aa", "bb"} {
+		gateway.storeObject(t, "/bucket/key", version)
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
+		contents += gateway.repeatRequest(http.MethodGet, "/bucket/key", "", s3fsUserAgent, fmt.Sprintf("Range: bytes=%d-%[1]d", index)).body
+	}
+	var violation error
+	if contents == "ab" {
+		violation = fmt.Errorf("an open file has the contents %q, expected one version", contents)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -15,6 +15,8 @@ import (
 //
 // A managed transfer of boto3 or the aws CLI also looks an object up first. After a break it requests the whole object again,
 // and writes it over the partial one. So only its first download after a lookup may have a recent version that was not described.
+//
+// s3fs looks an object up when it opens it, and then requests any range of it without a condition.
 
 // recentVersionAge exceeds the time from an overwrite until the resumption of a download, including the skew of clocks.
 const recentVersionAge = time.Hour
@@ -67,6 +69,13 @@ func (t *descriptionTable) markUnread(caller callerID, name string) {
 	}
 }
 
+// recordStore takes a version that caller has stored. s3fs goes on reading an open file after its flush.
+func (t *descriptionTable) recordStore(caller callerID, info *client.Info) {
+	if caller.isS3fs() {
+		t.recordVersion(caller, info, false)
+	}
+}
+
 func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
 	if caller.isRclone() || caller.isManagedTransfer {
 		t.recordVersion(caller, info, false)
@@ -76,7 +85,7 @@ func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
 
 // recordVersion replaces the latest description, unless info is from a snapshot that is older than it.
 func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isFromSnapshot bool) {
-	if !caller.isRclone() && !caller.isBotocore() {
+	if !caller.isRclone() && !caller.isBotocore() && !caller.isS3fs() {
 		return
 	}
 	key := maphash.Comparable(setSeed, newDescription(caller, info.Name))
@@ -105,7 +114,7 @@ func (t *descriptionTable) matchesDescription(caller callerID, info *client.Info
 // isUnexpected reports whether the caller may take the bytes of reader for those of an earlier version.
 func (t *descriptionTable) isUnexpected(current *call, reader *client.Reader) bool {
 	caller := current.caller
-	mayContinue := caller.isRclone() && reader.Offset > 0 ||
+	mayContinue := caller.isRclone() && reader.Offset > 0 || caller.isS3fs() ||
 		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
 	return mayContinue && !t.matchesDescription(caller, &reader.Info)
 }

@@ -157,6 +157,9 @@ func (b *backend) openReader(ctx context.Context, bucket, key string, options cl
 		hasSlept = !isRunning
 		reader, err = requestReader()
 	}
+	if errors.Is(err, client.ErrNotFound) && getCall(ctx).caller.isS3fs() { // It takes the body of a 404 for that of a range.
+		err = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the object was deleted after this client opened it")
+	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
