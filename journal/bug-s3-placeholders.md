@@ -3,9 +3,9 @@
 - **Found by:** An independent tester of the S3 gateway, on real processes. Two more broke the first fix by `--modify-window`, by an SFTP source, and by `--update` of a document without `mtime`.
 - **Symptom:** While a holder restarted, rclone deleted and overwrote its documents. `rclone copy --update` repaired no lost document, and `move --update` deleted its original. `If-None-Match` got 304 for a lost document.
 - **Cause:** S3 cannot mark a key as unreadable. The listing gave all such documents one ETag, the date 1970 and a wrong size, and HEAD failed, which rclone takes for the time "now".
-- **Fix:** The true date, a false ETag for each version, and HEAD 200 with `mtime` 3 s early, so that rclone compares digests. A known loss also changes the size, and dates a missing `mtime` to 1970. A 304 needs the holder.
+- **Fix:** The true date, a false ETag for each version, and HEAD 200 with `mtime` 3 s early, so that rclone compares digests. A known loss also changes the size. A 304 needs the holder.
 - **Cost:** Beside an unreachable holder, tools that compare only size and date see no difference.
-- **Test:** `TestRcloneFindsAndRepairsLostDocuments`, `TestAWSCLIKeepsOriginalsAndRepairsLostDocuments`, `TestRcloneMovesNoOriginalOntoAnUnreadableDocument`, `TestRcloneUpdatesALostDocumentThatHasNoModificationTime`.
+- **Test:** `TestRcloneFindsAndRepairsLostDocuments`, `TestAWSCLIKeepsOriginalsAndRepairsLostDocuments`, `TestRcloneMovesNoOriginalOntoAnUnreadableDocument`.
 
 ## Trials
 
@@ -39,7 +39,7 @@ With one group below its majority, and the gateway's `--timeout 2s`, all 33 comm
 
 ## What no placeholder can prevent
 
-- **The date.** `move --update --use-server-modtime` keeps an original only if the document seems older than it, and `sync --max-age --use-server-modtime` only if it seems recent. The two builds above show each side. The same choice for `mtime` is made only for a known loss that has none: there `move --update` is far more common than a deleting `sync --max-age`.
+- **The date.** `move --update --use-server-modtime` keeps an original only if the document seems older than it, and `sync --max-age --use-server-modtime` only if it seems recent. The two builds above show each side. A document without `mtime` has [the same conflict](bug-s3-false-age-deletes-last-copy.md) without that flag.
 - **The size.** An unreachable holder looks like a dead one. With a false size, `aws s3 sync` would replace an intact document by an older file, as it does in the state "lost".
 - **`--ignore-existing`** compares nothing. Only an omitted key would be repaired, and then `sync` from the archive would delete its original.
 

@@ -152,8 +152,9 @@ It found that the second successor omitted the later run that records the name, 
 | `TestFullPeerStaysWithinItsQuota` | As above | **Slightly weaker:** it caught a quota of 120% in 17 of 20 runs, against 20. It also stalled in 2 of 31, probably because the peer witnessed all 4 groups. It now has 16. Another reader judged that change as strict: it caught a mutation in 92% of the runs, against 79%. |
 | `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` | It was deleted with a partial fix. | Its successors covered less, so it is restored. |
 
-## Known issues of the gateway that became tests of a fix
+## Changed with the last fixes of the gateway
 
 | Test | Change | Verdict |
 |---|---|---|
 | `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by its author: it requires 412, also for rclone. |
+| `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. |

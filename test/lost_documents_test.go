@@ -233,9 +233,9 @@ func TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt(t *testing.T) {
 	}
 }
 
-func TestRcloneUpdatesALostDocumentThatHasNoModificationTime(t *testing.T) {
-	t.Parallel()
-	rclone := findTool(t, "rclone")
+// startLostDocument stores bucket/key without an mtime, and revokes its holder. directory has the original, which is an hour older.
+func startLostDocument(t *testing.T) (gateway *s3Gateway, directory string) {
+	t.Helper()
 	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	source, documents := t.TempDir(), testcluster.Documents{"bucket/key": []byte("hello")}
 	writeFileTree(t, source, documents)
@@ -248,8 +248,29 @@ func TestRcloneUpdatesALostDocumentThatHasNoModificationTime(t *testing.T) {
 		}
 		return nil
 	})
-	gateway.runTool(nil, rclone, "move", "--update", filepath.Join(source, "bucket"), "custody:bucket", "--config", gateway.writeConfig("rclone"))
-	cluster.ExpectDocuments(documents)
+	return gateway, filepath.Join(source, "bucket")
+}
+
+func TestRcloneKeepsTheLastCopyOfARecentLostDocument(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	gateway, directory := startLostDocument(t)
+	_, err := gateway.tryTool(nil, rclone, "sync", "--max-age", "30d", "custody:bucket", directory,
+		"--config", gateway.writeConfig("rclone"), "--retries", "1", "--low-level-retries", "1")
+	testassert.RequireErrorText(t, err, "ServiceUnavailable")
+	expectFileTree(t, directory, testcluster.Documents{"key": []byte("hello")})
+}
+
+func TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime(t *testing.T) {
+	t.Parallel()
+	rclone := findTool(t, "rclone")
+	gateway, directory := startLostDocument(t)
+	gateway.runTool(nil, rclone, "move", "--update", directory, "custody:bucket", "--config", gateway.writeConfig("rclone"))
+	var violation error
+	if response := gateway.sendRequest(http.MethodGet, "/bucket/key", ""); response.body != "hello" {
+		violation = fmt.Errorf("status after the move is %d, expected the contents of the original", response.status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestPlaceholderDoesNotEnterStoredMetadata(t *testing.T) {

@@ -38,9 +38,7 @@ func getPublishedInfo(record *client.Record) client.Info {
 	}
 	// rclone compares digests only if the times differ.
 	seconds, err := strconv.ParseFloat(info.Metadata[modificationTimeKey], 64)
-	if err != nil && client.IsLoss(record.Damage) {
-		seconds = 0 // The original is older than its store, so "rclone move --update" would delete it.
-	} else if err != nil {
+	if err != nil {
 		seconds = float64(info.ModifiedAt.Unix())
 	}
 	info.Metadata = map[string]string{}
