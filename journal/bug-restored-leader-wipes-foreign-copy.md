@@ -10,5 +10,5 @@
 - **A gap:** An independent tester restarted or replaced the restored witnesses, so the group continued, and its next compaction wiped the copies. A holder now logs the verdict, and repeats it until it restarts (`TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses`). A label has no room to make it durable.
 - **Rejected:** A mark on the holder once it has seen *unknown*: it may first ask after the position is reused. A bound at the last store: it covers no handoff, and rotation makes most copies the result of one.
 - **Cost:** The leader decodes one retained entry for each batch that it calls obsolete; not measured. A copy that a modified peer has streamed under another transfer's ID stays until that entry is compacted and its holder has restarted, and delays its receiver's evacuation.
-- **Still open:** The group answers until such a holder asks, and for good if only deletes were lost or all those holders have restarted (`TestKnownIssueRestoreOfEveryWitnessUndoesWrites`). A transfer that is pending in the backup is aborted, and its receiver has the same disk whether it had committed or not (`TestKnownIssueRestoreDuringAHandoffWipesItsCopy`). After later stores, a recovery cannot tell a lost version from a deleted one, and only keeps it. A compacted entry proves nothing (`TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction`), nor does one that prepares the same object. [The attempts on those two](bug-restore-during-a-handoff-wipes-its-copy.md) have their own entry.
+- **Still open:** The group answers until such a holder asks, and for good if only deletes were lost (`TestKnownIssueRestoreOfEveryWitnessUndoesWrites`). After later stores, a recovery cannot tell a lost version from a deleted one, and only keeps it. [A transfer that is pending in the backup](bug-restore-during-a-handoff-wipes-its-copy.md) and [a compacted entry](bug-late-holder-wipes-foreign-copy.md) have their own entries.
 - **Test:** `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup`, `TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder`, `TestCopyThatWasNeverRecordedStopsNoGroupAfterAPowerFailure`, `TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning`, `TestReusedAttemptPreparesNoOtherObject`.

@@ -158,3 +158,13 @@ It found that the second successor omitted the later run that records the name, 
 |---|---|---|
 | `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by its author: it requires 412, also for rclone. |
 | `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. |
+
+## Changed with the history IDs
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder` | **After a failure.** It expects the group to stop, and recovers it. `TestForeignCopyWithoutAHistoryStaysOnARestartedHolder` has the former steps and checks, on labels without a history ID. | A restarted holder now stops the group. |
+| `TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses` | **After a failure.** Its label has no history ID, five entries precede the store, and the holder also restarts. | With a history ID, the group stops before any replacement. |
+| `TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction` | Replaced by that restart, and by `TestHolderThatStartsAfterACompactionKeepsOnlyItsForeignCopy`. | Fixed. |
+| `TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted` | Now `TestRunningHolderStopsARestoredGroupThatHasRestarted`. | Fixed. `TestKnownIssueLateHolderStopsNoRestoredGroup` has the remainder. |
+| The replays of `multiraft/format_test.go`, `TestSnapshotOfEachVersionOpens` | **After a failure.** They reset the log history before they compare the encodings. | The fixtures' releases have no such field. Every other byte is compared as before. |

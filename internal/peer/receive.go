@@ -73,8 +73,9 @@ func (t *incomingTransfer) Interrupt() {
 	}
 }
 
-func (t *incomingTransfer) WriteKeys(done func(error)) {
+func (t *incomingTransfer) WriteKeys(history protocol.HistoryID, done func(error)) {
 	t.steps <- func() {
+		t.writer.SetHistory(history)
 		err := t.writer.WriteKeys(protocol.NewTimestamp(time.Now()))
 		if err == nil {
 			// Writes to files that were removed succeed, but must not be committed.

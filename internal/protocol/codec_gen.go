@@ -635,8 +635,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -661,6 +661,17 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.ForeignIndexes[za0005])
 	}
 	o = msgp.AppendBool(o, z.ChecksSpares)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
+	for za0006 := range z.Origins {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Origins[za0006].Transfer))
+		o, err = z.Origins[za0006].Command.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins", za0006, "Command")
+			return
+		}
+	}
 	return
 }
 
@@ -793,6 +804,57 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins")
+			return
+		}
+		if cap(z.Origins) >= int(zb0007) {
+			z.Origins = (z.Origins)[:zb0007]
+		} else {
+			z.Origins = make([]TransferOrigin, zb0007)
+		}
+		for za0006 := range z.Origins {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins", za0006)
+				return
+			}
+			for zb0008 > 0 {
+				{
+					var zb0009 uint64
+					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Origins", za0006, "Transfer")
+						return
+					}
+					z.Origins[za0006].Transfer = TransferID(zb0009)
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.Origins[za0006].Command.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origins", za0006, "Command")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -811,7 +873,10 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Origins {
+		s += 1 + msgp.Uint64Size + z.Origins[za0006].Command.Msgsize()
+	}
 	return
 }
 
@@ -1310,15 +1375,23 @@ func (z *ConfirmRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmWipes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, (z.Copies[za0001].Object)[:])
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForeignTransfers)))
+	for za0002 := range z.ForeignTransfers {
+		o, err = z.ForeignTransfers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1344,52 +1417,31 @@ func (z *ConfirmWipes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copies = make([]CopyRef, zb0002)
 		}
 		for za0001 := range z.Copies {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Copies[za0001].Object)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "Object")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Transfer")
-						return
-					}
-					z.Copies[za0001].Transfer = TransferID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Version")
-						return
-					}
-					z.Copies[za0001].Version = Version(zb0005)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers")
+			return
+		}
+		if cap(z.ForeignTransfers) >= int(zb0003) {
+			z.ForeignTransfers = (z.ForeignTransfers)[:zb0003]
+		} else {
+			z.ForeignTransfers = make([]HeldTransfer, zb0003)
+		}
+		for za0002 := range z.ForeignTransfers {
+			bts, err = z.ForeignTransfers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignTransfers", za0002)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1409,7 +1461,14 @@ func (z *ConfirmWipes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmWipes) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ForeignTransfers {
+		s += z.ForeignTransfers[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1848,8 +1907,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -1866,6 +1925,11 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.ForeignIndexes[za0003])
 	}
 	o = msgp.AppendBool(o, z.OmitsCaller)
+	o, err = z.LastCommand.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastCommand")
+		return
+	}
 	return
 }
 
@@ -1977,6 +2041,14 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastCommand.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastCommand")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1991,7 +2063,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize + z.LastCommand.Msgsize()
 	return
 }
 
@@ -4933,6 +5005,67 @@ func (z HandoffFailure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z HeldTransfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeldTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HeldTransfer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Histogram) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4998,6 +5131,95 @@ func (z *Histogram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Histogram) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Counts) * (msgp.Uint64Size)) + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z HistoryID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HistoryID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = HistoryID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HistoryID) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z HistoryPoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint32(o, uint32(z.History))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HistoryPoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History")
+				return
+			}
+			z.History = HistoryID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HistoryPoint) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -5753,8 +5975,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 38
-	o = append(o, 0xdc, 0x0, 0x26)
+	// array header, size 40
+	o = append(o, 0xdc, 0x0, 0x28)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -5892,6 +6114,22 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Forks[za0017]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.UncomparedBelow))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HistorySpanEnds)))
+	for za0018 := range z.HistorySpanEnds {
+		o, err = z.HistorySpanEnds[za0018].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HistorySpanEnds", za0018)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForeignTransfers)))
+	for za0019 := range z.ForeignTransfers {
+		o, err = z.ForeignTransfers[za0019].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers", za0019)
+			return
+		}
+	}
 	return
 }
 
@@ -6502,6 +6740,48 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0034 uint32
+		zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HistorySpanEnds")
+			return
+		}
+		if cap(z.HistorySpanEnds) >= int(zb0034) {
+			z.HistorySpanEnds = (z.HistorySpanEnds)[:zb0034]
+		} else {
+			z.HistorySpanEnds = make([]HistoryPoint, zb0034)
+		}
+		for za0018 := range z.HistorySpanEnds {
+			bts, err = z.HistorySpanEnds[za0018].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HistorySpanEnds", za0018)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0035 uint32
+		zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers")
+			return
+		}
+		if cap(z.ForeignTransfers) >= int(zb0035) {
+			z.ForeignTransfers = (z.ForeignTransfers)[:zb0035]
+		} else {
+			z.ForeignTransfers = make([]HeldTransfer, zb0035)
+		}
+		for za0019 := range z.ForeignTransfers {
+			bts, err = z.ForeignTransfers[za0019].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignTransfers", za0019)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6560,7 +6840,14 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0016 := range z.DoubtedVersions {
 		s += z.DoubtedVersions[za0016].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Forks) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Forks) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0018 := range z.HistorySpanEnds {
+		s += z.HistorySpanEnds[za0018].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0019 := range z.ForeignTransfers {
+		s += z.ForeignTransfers[za0019].Msgsize()
+	}
 	return
 }
 
@@ -8435,8 +8722,8 @@ func (z OrderKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
@@ -8449,6 +8736,11 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsRepeated)
 	o = msgp.AppendBool(o, z.IsIsolated)
+	o, err = z.Commit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
 	return
 }
 
@@ -8547,6 +8839,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Commit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8561,7 +8861,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + z.Commit.Msgsize()
 	return
 }
 
@@ -9479,14 +9779,15 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.FairLoad)
 	o = msgp.AppendInt(o, z.BatchLimit)
 	o = msgp.AppendUint64(o, uint64(z.Collector))
 	o = msgp.AppendInt(o, z.CollectorRoom)
 	o = msgp.AppendInt64(o, z.FairByteCount)
 	o = msgp.AppendInt(o, z.EligibleCount)
+	o = msgp.AppendUint32(o, uint32(z.TransferHistory))
 	return
 }
 
@@ -9551,6 +9852,18 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TransferHistory")
+				return
+			}
+			z.TransferHistory = HistoryID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9565,7 +9878,7 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementHints) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size
 	return
 }
 
@@ -12982,8 +13295,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -13024,6 +13337,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasFailedCheck)
+	o = msgp.AppendBool(o, z.AcceptsRollbackEvidence)
 	return
 }
 
@@ -13243,6 +13557,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsRollbackEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsRollbackEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13265,15 +13587,15 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o = msgp.AppendUint64(o, z.Sequence)
@@ -13299,6 +13621,7 @@ func (z *ReplicaWrite) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.AcceptsRollbackEvidence)
 	return
 }
 
@@ -13437,6 +13760,14 @@ func (z *ReplicaWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsRollbackEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsRollbackEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13459,14 +13790,15 @@ func (z *ReplicaWrite) Msgsize() (s int) {
 	for za0002 := range z.Watermarks {
 		s += z.Watermarks[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportDamage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Damage))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
@@ -13479,6 +13811,17 @@ func (z *ReportDamage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
 	for za0002 := range z.Digests {
 		o = msgp.AppendBytes(o, (z.Digests[za0002])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
+	for za0004 := range z.Origins {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Origins[za0004].Transfer))
+		o, err = z.Origins[za0004].Command.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins", za0004, "Command")
+			return
+		}
 	}
 	return
 }
@@ -13546,6 +13889,57 @@ func (z *ReportDamage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins")
+			return
+		}
+		if cap(z.Origins) >= int(zb0005) {
+			z.Origins = (z.Origins)[:zb0005]
+		} else {
+			z.Origins = make([]TransferOrigin, zb0005)
+		}
+		for za0004 := range z.Origins {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins", za0004)
+				return
+			}
+			for zb0006 > 0 {
+				{
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Origins", za0004, "Transfer")
+						return
+					}
+					z.Origins[za0004].Transfer = TransferID(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Origins[za0004].Command.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origins", za0004, "Command")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13564,7 +13958,10 @@ func (z *ReportDamage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0004 := range z.Origins {
+		s += 1 + msgp.Uint64Size + z.Origins[za0004].Command.Msgsize()
+	}
 	return
 }
 
@@ -15150,6 +15547,67 @@ func (z *TransferID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TransferID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TransferOrigin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	o, err = z.Command.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Command")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Command.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TransferOrigin) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize()
 	return
 }
 

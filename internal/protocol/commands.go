@@ -101,6 +101,8 @@ type Outcome struct {
 	IsRepeated bool
 	// IsIsolated replaces that of the GroupResponse when a receiver passes the Outcome to a client. A ledger never sets it.
 	IsIsolated bool
+	// Commit identifies the command in the leader's reply to a Commit. A ledger never sets it.
+	Commit HistoryPoint
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.
@@ -122,13 +124,21 @@ type Delete struct {
 type ReportDamage struct {
 	Damage Code // CodeMissing or CodeCorrupt.
 	Copies []CopyRef
-	// Digests is only for the leader, which omits it from the log.
+	// Digests and Origins are as in CheckCopies, and only for the leader, which omits them from the log.
 	Digests CopyDigests
+	Origins []TransferOrigin
 }
 
 // ConfirmWipes removes copies from the list of unconfirmed wipes. Only the leader proposes it.
 type ConfirmWipes struct {
-	Copies []CopyRef
+	Copies           []CopyRef
+	ForeignTransfers []HeldTransfer // Are added to LedgerSnapshot.ForeignTransfers.
+}
+
+// HeldTransfer names the copies of one transfer on one peer.
+type HeldTransfer struct {
+	Holder   PeerID
+	Transfer TransferID
 }
 
 // Adopt offers the copies on Holder's disk to a recovering group. The reply is

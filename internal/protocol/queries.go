@@ -115,10 +115,17 @@ type CheckCopies struct {
 	Digests              CopyDigests
 	// CommittedIndexes are those of the copies that the group has called current. A holder may omit those that it is sending. Sorted.
 	CommittedIndexes []int
-	// ForeignIndexes repeats the verdicts of CopyStatuses.ForeignIndexes, because a compaction removes their evidence. Sorted.
-	ForeignIndexes []int
+	ForeignIndexes   []int // Unused.
 	// ChecksSpares makes CopyStatuses.MayHoldUnservedCopy also tell that the group would rescue a spare copy. Copies must be empty.
 	ChecksSpares bool
+	Origins      []TransferOrigin // At most one for each transfer of Copies.
+}
+
+// TransferOrigin names a command that the group must have applied to judge the copies of Transfer:
+// the one that prepared it, or a later one at which the holder has seen them recorded.
+type TransferOrigin struct {
+	Transfer TransferID
+	Command  HistoryPoint
 }
 
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.
@@ -169,6 +176,7 @@ type CopyStatuses struct {
 	ForeignIndexes []int
 	// OmitsCaller is the weaker form of ListsNoCopy: a majority confirms that no record or kept version names the revoked caller.
 	OmitsCaller bool
+	LastCommand HistoryPoint // Of the ledger that gave CopyStatuses.
 }
 
 // GetPlacementHints asks the leader for PlacementHints.
@@ -185,10 +193,11 @@ type PlacementHints struct {
 	FairLoad   int // Estimated mean number of objects per peer.
 	BatchLimit int // Preferred maximum number of objects in one transfer.
 	// Collector is the receiver of the group's last small batch, or zero.
-	Collector     PeerID
-	CollectorRoom int   // Number of objects that would fill the collector's batch.
-	FairByteCount int64 // Estimated mean number of bytes per peer.
-	EligibleCount int   // The peers over which the means are taken. Zero from an earlier release.
+	Collector       PeerID
+	CollectorRoom   int       // Number of objects that would fill the collector's batch.
+	FairByteCount   int64     // Estimated mean number of bytes per peer.
+	EligibleCount   int       // The peers over which the means are taken. Zero from an earlier release.
+	TransferHistory HistoryID // Of the command that prepared GetPlacementHints.ReceivedTransfer.
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

@@ -48,6 +48,10 @@ type LedgerSnapshot struct {
 	// Forks are the positions from which two survivors' histories differ. No outcome of that generation is known from there on. Sorted.
 	Forks           []Position
 	UncomparedBelow Version // As UnprovenBelow, and also for the ledgers that are merged later.
+	// HistorySpanEnds has the last command of each recent leadership, oldest first. Its first element has no History, and ends the unknown entries.
+	HistorySpanEnds []HistoryPoint
+	// ForeignTransfers have copies without a HistoryID that the log contradicted before its compaction. Sorted by transfer and holder.
+	ForeignTransfers []HeldTransfer
 }
 
 // LogSummary describes the surviving logs of one generation.
@@ -112,13 +116,14 @@ type ReplicaWrite struct {
 	Sequence  uint64 // The replica's watermark once this write is durable.
 	IsRetired bool
 	// Snapshot, if not empty, is an encoded LedgerSnapshot that replaces the ledger and all entries.
-	Snapshot     []byte
-	SnapshotTerm uint64
-	Term         uint64
-	Vote         ReplicaID
-	Commit       uint64
-	Entries      []RaftEntry // Replace any entries at or after the first one's index.
-	Watermarks   []Watermark // Of the other members.
+	Snapshot                []byte
+	SnapshotTerm            uint64
+	Term                    uint64
+	Vote                    ReplicaID
+	Commit                  uint64
+	Entries                 []RaftEntry // Replace any entries at or after the first one's index.
+	Watermarks              []Watermark // Of the other members.
+	AcceptsRollbackEvidence bool        // As in ReplicaState.
 }
 
 // RaftEntry is a Raft log entry.

@@ -142,6 +142,8 @@ type ReplicaState struct {
 	MemberWatermarks []Watermark
 	// HasFailedCheck means that a watermark disqualified the replica during its restart check, in which it gave the same answer.
 	HasFailedCheck bool
+	// AcceptsRollbackEvidence means that the group has recently resumed from a reboot without a leader, as it would after a restore of all voters.
+	AcceptsRollbackEvidence bool
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

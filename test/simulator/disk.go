@@ -34,6 +34,7 @@ func compareCopyKeys(left, right copyKey) int {
 type storedCopy struct {
 	label           protocol.Label
 	storedAt        protocol.Timestamp
+	history         protocol.HistoryID
 	isCorrupt       bool
 	isTruncated     bool // The corruption shows in a listing.
 	hasDamagedLabel bool // Beyond repair. The peer notices that at its next start.
@@ -200,7 +201,7 @@ func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(err
 }
 
 // writeCopies makes the labelled copies durable and readable.
-func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
+func (d *disk) writeCopies(labels []protocol.Label, history protocol.HistoryID, done func(error)) {
 	var effects []func()
 	storedAt := d.host.process.GetWallTime()
 	for _, label := range labels {
@@ -209,7 +210,7 @@ func (d *disk) writeCopies(labels []protocol.Label, done func(error)) {
 			d.host.cluster.failRun("peer %s replaces its finished copy %+v", d.host, label.GetRef())
 		}
 		effects = append(effects, func() {
-			d.copies[key] = storedCopy{label: label, storedAt: storedAt}
+			d.copies[key] = storedCopy{label: label, storedAt: storedAt, history: history}
 			d.host.cluster.oracle.recordDurableCopy(d.host, label.GetRef())
 			if d.drawFault(d.corruptionProbability) {
 				d.corruptCopy(key)
@@ -233,7 +234,7 @@ func (d *disk) groupCopies(keys []copyKey) []holder.StoredBatch {
 		stored, group := d.copies[key], d.host.cluster.getGroup(key.object)
 		index := slices.IndexFunc(batches, func(batch holder.StoredBatch) bool { return batch.Group == group && batch.Transfer == key.transfer })
 		if index < 0 {
-			index, batches = len(batches), append(batches, holder.StoredBatch{Group: group, Transfer: key.transfer, StoredAt: stored.storedAt})
+			index, batches = len(batches), append(batches, holder.StoredBatch{Group: group, Transfer: key.transfer, StoredAt: stored.storedAt, History: stored.history})
 		}
 		batches[index].Labels = append(batches[index].Labels, stored.label)
 	}

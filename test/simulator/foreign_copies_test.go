@@ -110,53 +110,97 @@ func TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder(t *test
 	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, losesStores bool) {
 		stored := c.listOracleRecords()
 		c.restoreAfterPowerFailure(backups, entryCount)
+		c.assertCopiesExist(stored)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.requirePlan().requireFinish()
+		c.assertOneCopyAfterRotation(stored)
+	})
+}
+
+func TestForeignCopyWithoutAHistoryStaysOnARestartedHolder(t *testing.T) {
+	t.Parallel()
+	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, losesStores bool) {
+		stored := c.listOracleRecords()
+		c.clearLabelHistories()
+		c.restoreAfterPowerFailure(backups, entryCount)
 		// The group rescues the copy of a lost handoff by itself, once its log has passed that position.
 		if c.assertCopiesExist(stored); losesStores || entryCount == 0 {
 			c.destroyWitnesses()
 			c.requirePlan().requireFinish()
 		}
-		c.setRotationPaused(false)
-		c.RunFor(5 * time.Minute)
-		c.setRotationPaused(true)
-		c.RunFor(time.Minute)
-		c.assertContentsAreRecorded(stored)
-		for _, record := range stored {
-			c.assertTrue(len(c.listIntactCopies(record.Label)) == 1, "the copies are %+v, expected one", c.listIntactCopies(record.Label))
-		}
+		c.assertOneCopyAfterRotation(stored)
 	})
 }
 
-// replaceRestoredWitnesses returns a store that they have lost. A new witness starts from a snapshot, which has no entries.
-func (c *cluster) replaceRestoredWitnesses() []protocol.Record {
+// clearLabelHistories leaves every label as an earlier release writes it.
+func (c *cluster) clearLabelHistories() {
+	for _, h := range c.hosts {
+		for key, stored := range h.disk.copies {
+			stored.history = 0
+			h.disk.copies[key] = stored
+		}
+	}
+}
+
+func (c *cluster) assertOneCopyAfterRotation(stored []protocol.Record) {
+	c.setRotationPaused(false)
+	c.RunFor(5 * time.Minute)
 	c.setRotationPaused(true)
-	c.assertResult(c.readFirstObject(), resultNotFound)
-	backups := c.backUpWitnesses()
-	c.assertResult(c.storeFirstObject(), resultOK)
-	stored := c.listOracleRecords()
-	c.restoreAfterPowerFailure(backups, 0)
+	c.RunFor(time.Minute)
+	c.assertContentsAreRecorded(stored)
+	for _, record := range stored {
+		c.assertTrue(len(c.listIntactCopies(record.Label)) == 1, "the copies are %+v, expected one", c.listIntactCopies(record.Label))
+	}
+}
+
+// replaceRestoredWitnesses compacts the log, because a new witness starts from a snapshot.
+func (c *cluster) replaceRestoredWitnesses(backups []hostBackup) {
 	for _, backup := range backups {
 		backup.host.setState(protocol.PeerDanger)
 		c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
 	}
 	c.RunFor(time.Minute)
-	return stored
 }
 
 func TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses(t *testing.T) {
 	t.Parallel()
-	runScript(t, restoreShape, func(c *cluster) { c.assertCopiesExist(c.replaceRestoredWitnesses()) })
-}
-
-func TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction(t *testing.T) {
-	t.Parallel()
-	var violation error
 	runScript(t, restoreShape, func(c *cluster) {
-		stored := c.replaceRestoredWitnesses()
+		backups, stored := c.storeAfterBackup()
+		c.clearLabelHistories()
+		c.restoreAfterPowerFailure(backups, 0)
+		c.replaceRestoredWitnesses(backups)
+		c.assertCopiesExist(stored)
 		c.hostsByID[stored[0].GetHolder()].restartPeer()
 		c.RunFor(time.Minute)
-		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+		c.assertCopiesExist(stored)
 	})
-	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestHolderThatStartsAfterACompactionKeepsOnlyItsForeignCopy(t *testing.T) {
+	t.Parallel()
+	for _, isRestored := range []bool{true, false} {
+		runScript(t, restoreShape, func(c *cluster) {
+			backups, stored := c.storeAfterBackup()
+			holder := c.hostsByID[stored[0].GetHolder()]
+			if holder.cutPower(); !isRestored {
+				c.assertResult(c.deleteFirstObject(), resultOK)
+				c.RunFor(5 * time.Second)
+				backups = c.backUpWitnesses()
+			}
+			c.oracle.hasForked = true
+			c.cutPowerOfAllHosts()
+			c.startPeersExcept(append(c.restoreWitnesses(backups), holder)...)
+			c.RunFor(time.Minute)
+			c.replaceRestoredWitnesses(backups)
+			for range 20 {
+				c.proposeEntry(c.getLeader())
+			}
+			holder.startPeer()
+			c.RunFor(time.Minute)
+			copyCount := len(c.listIntactCopies(stored[0].Label))
+			c.assertTrue(copyCount == 1 == isRestored, "the version has %d copies, and isRestored is %t", copyCount, isRestored)
+		})
+	}
 }
 
 func TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning(t *testing.T) {
@@ -326,9 +370,25 @@ func TestKnownIssueRunningHolderOfAnEarlierReleaseStopsNoRestoredGroup(t *testin
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted(t *testing.T) {
+// The holder is off, and another peer sends what a holder of an earlier release would.
+func TestHandoffOfAForeignCopyStopsARestoredGroup(t *testing.T) {
 	t.Parallel()
-	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		c.hostsByID[stored[0].GetHolder()].cutPower()
+		c.restoreBesideRunningPeers(backups, func() {})
+		others := c.listHosts(func(h *host) bool { return h.isRunning() && !c.isWitness(h, 0) })
+		others[0].process.Run(func() {
+			command := &protocol.PrepareHandoff{Receiver: others[1].record.ID, Copies: []protocol.CopyRef{stored[0].Label.GetRef()}}
+			routing.Call(others[0].node.Router, 0, command, operationTimeout, func(*protocol.Prepared, error) {})
+		})
+		c.RunFor(10 * time.Second)
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+func TestRunningHolderStopsARestoredGroupThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	runScript(t, restoreShape, func(c *cluster) {
 		backups, stored := c.storeAfterBackup()
 		c.restoreBesideRunningPeers(backups, func() {
@@ -338,11 +398,55 @@ func TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted(t *testing.
 				c.RunFor(5 * time.Second)
 			}
 		})
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.requirePlan().requireFinish()
+		c.assertContentsAreRecorded(stored)
+	})
+}
+
+func TestKnownIssueLateHolderStopsNoRestoredGroup(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		holder := c.hostsByID[stored[0].GetHolder()]
+		holder.cutPower()
+		c.restoreBesideRunningPeers(backups, func() {})
+		c.RunFor(11 * time.Minute)
+		holder.startPeer()
+		c.RunFor(time.Minute)
 		if c.assertCopiesExist(stored); c.readFirstObject().result == resultNotFound {
-			violation = errors.New("an acknowledged store is not found, although its holder has kept running")
+			violation = errors.New("an acknowledged store is not found, although its holder has returned")
 		}
+		c.destroyWitnesses()
+		c.requirePlan().requireFinish()
+		c.assertContentsAreRecorded(stored)
 	})
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestRunningHolderKeepsAStoreWhoseCommitTheRestoredWitnessesLack(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		var backups []hostBackup
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			if request, isRequest := message.(*protocol.GroupRequest); isRequest && backups == nil {
+				if _, isCommit := request.Body.Message.(*protocol.Commit); isCommit {
+					backups = c.backUpWitnesses()
+				}
+			}
+			return false
+		})
+		c.assertResult(c.storeFirstObject(), resultOK)
+		stored := c.listOracleRecords()
+		c.restoreBesideRunningPeers(backups, func() {})
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.requirePlan().requireFinish()
+		c.RunFor(time.Minute)
+		c.assertCopiesExist(stored)
+	})
 }
 
 // recoverAfterLaterStore recovers a restored group that has lost the store of the first object, and prepared a store with a higher version.

@@ -70,6 +70,10 @@ var mutations = []mutation{
 		original: "range reply.ForeignIndexes {", replacement: "range reply.ForeignIndexes[:0] {",
 	},
 	{
+		name: "history of a label is ignored", file: "core/witness/foreign_copies.go", tests: "StartsAfterACompaction",
+		original: "if state.LacksCommand(origin.Command) {", replacement: "if false {",
+	},
+	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
 		original: "|| l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "|| true",
 	},
@@ -203,8 +207,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",
-		original:    "incoming.stream.WriteKeys(func(err error) {",
-		replacement: "incoming.stream.WriteKeys(func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
+		original:    "incoming.stream.WriteKeys(b.origin.History, func(err error) {",
+		replacement: "incoming.stream.WriteKeys(b.origin.History, func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
 	},
 	{
 		name: "receiver wipes on commit timeout", file: "core/holder/receive.go", tests: "CommitTimesOut",

@@ -213,7 +213,7 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 		if len(selected) == 0 || !h.maySend() {
 			continue
 		}
-		report := &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected), Digests: h.getDigests(g, selected)}
+		report := &protocol.ReportDamage{Damage: damage, Copies: getRefs(selected), Digests: h.getDigests(g, selected), Origins: getOrigins(selected)}
 		h.requestCopyStatuses(g, report, selected, func(statuses []protocol.CopyStatus) {
 			if statuses == nil {
 				return
@@ -349,6 +349,7 @@ func (h *Holder) addFoundCopies(found []StoredBatch) {
 			if b == nil {
 				b = h.addBatch(stored.Group, stored.Transfer, nil, 0)
 			}
+			b.advanceOrigin(protocol.HistoryPoint{Position: protocol.Position(stored.Transfer), History: stored.History})
 			held := h.inventory.findCopy(stored.Group, label.GetRef())
 			if held == nil || !held.isAbsent || held.isObsolete() {
 				held = &heldCopy{batch: b}

@@ -22,15 +22,16 @@ const (
 
 // groupCheck is the state of that check for one incoming transfer.
 type groupCheck struct {
-	storeLabels []protocol.Label // Only the first check of a store sends them.
+	storeLabels []protocol.Label   // Only the first check of a store sends them.
+	history     protocol.HistoryID // Of the transfer, from the first reply that has one.
 	isRunning   bool
 	err         error
 	onResult    func(error) // Set if the bytes arrive during a check.
 }
 
-// askGroupLeader passes nil to done if the leader of a group answers within timeout, and does not refuse the transfer in query.
-func (h *Holder) askGroupLeader(id protocol.GroupID, query *protocol.GetPlacementHints, timeout time.Duration, done func(error)) {
-	routing.Call(h.router, id, query, h.router.ScaleTimeout(id, timeout), func(_ *protocol.PlacementHints, err error) { done(err) })
+// askGroupLeader passes nil to done if the leader of a group answers within timeout.
+func (h *Holder) askGroupLeader(id protocol.GroupID, timeout time.Duration, done func(error)) {
+	routing.Call(h.router, id, &protocol.GetPlacementHints{}, h.router.ScaleTimeout(id, timeout), func(_ *protocol.PlacementHints, err error) { done(err) })
 }
 
 // runGroupChecks runs beside the stream, which it ends on failure. It also opens the connection for the Commit.
@@ -39,7 +40,10 @@ func (h *Holder) runGroupChecks(incoming *incomingTransfer, timeout time.Duratio
 	check.isRunning = true
 	query := &protocol.GetPlacementHints{ReceivedTransfer: incoming.transfer, StoreSender: incoming.sender, StoreLabels: check.storeLabels}
 	check.storeLabels = nil
-	h.askGroupLeader(incoming.group, query, timeout, func(err error) {
+	routing.Call(h.router, incoming.group, query, h.router.ScaleTimeout(incoming.group, timeout), func(hints *protocol.PlacementHints, err error) {
+		if err == nil && check.history == 0 {
+			check.history = hints.TransferHistory
+		}
 		switch check.isRunning, check.err = false, err; {
 		case check.onResult != nil:
 			check.onResult(err)

@@ -93,19 +93,16 @@ func (h *Holder) sendCheck(g *group, done func()) {
 }
 
 func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
-	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies)}
+	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies), Origins: getOrigins(copies)}
 	for index, held := range copies {
 		if held.wasCurrent && (held.isUnknown || held.state != stateSending) {
 			query.CommittedIndexes = append(query.CommittedIndexes, index)
-		}
-		if held.isForeign {
-			query.ForeignIndexes = append(query.ForeignIndexes, index)
 		}
 	}
 	return query
 }
 
-// markForeignCopies clears no mark, because a late reply may precede it. The leader ignores those of earlier generations.
+// markForeignCopies logs each foreign copy once.
 func (h *Holder) markForeignCopies(g *group, copies []*heldCopy, indexes []int) {
 	markedCount := 0
 	for _, index := range indexes {
@@ -142,6 +139,11 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 		lacksDigests := !hasDigests && h.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
 		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
 			h.markForeignCopies(g, copies, reply.ForeignIndexes)
+			for index, status := range reply.CopyStatuses {
+				if status == protocol.CopyStatusCurrent && !copies[index].isForeign {
+					copies[index].batch.advanceOrigin(reply.LastCommand)
+				}
+			}
 			done(getEffectiveStatuses(copies, reply))
 			return
 		}

@@ -40,6 +40,8 @@ type Ledger struct {
 	wipes     []protocol.UnconfirmedWipe // Oldest first.
 	recovery  recoveryState
 
+	logHistory logHistory
+
 	byteCount        int64 // Sum of the current copies' sizes.
 	namedCount       int
 	unrecoveredCount int64
@@ -67,6 +69,7 @@ type DroppedWipe struct {
 // New returns an empty ledger whose applied position is that of route.
 func New(route protocol.Route) *Ledger {
 	l := &Ledger{applied: route.Position, route: route, lastStore: route.Position}
+	l.ResetLogHistory()
 	l.index = btree.NewBTreeGOptions(l.isEntryLess, btree.Options{NoLocks: true})
 	return l
 }
@@ -75,6 +78,7 @@ func New(route protocol.Route) *Ledger {
 func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
 	l.Skip(index)
 	l.histories.recent, l.entryTime = nil, entry.Time
+	l.logHistory.recordCommand(l.applied, entry)
 	if !l.KeepsVersions() {
 		if reply := l.replayLegacyEntry(entry); reply != nil {
 			return reply
@@ -145,6 +149,7 @@ func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
 		confirmed[ref] = true
 	}
 	l.wipes = slices.DeleteFunc(l.wipes, func(wipe protocol.UnconfirmedWipe) bool { return confirmed[wipe.Copy] })
+	l.addForeignTransfers(command.ForeignTransfers)
 	return &protocol.Done{}
 }
 

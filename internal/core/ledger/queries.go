@@ -96,13 +96,6 @@ func (l *Ledger) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyR
 	return protocol.CopyRef{}, 0
 }
 
-// RecordsEarlierTransfer reports whether ref is from this generation, and the record has its version with a lower transfer.
-// The handoffs of one version commit in the order of their IDs, so this log has then not committed ref.
-func (l *Ledger) RecordsEarlierTransfer(ref protocol.CopyRef) bool {
-	recorded, _ := l.FindRecordedCopy(ref.Object)
-	return recorded.Version == ref.Version && recorded.Transfer < ref.Transfer && !l.isInherited(protocol.Position(ref.Transfer))
-}
-
 // CheckCopies returns the status of each copy.
 func (l *Ledger) CheckCopies(copies []protocol.CopyRef) *protocol.CopyStatuses {
 	reply := &protocol.CopyStatuses{CopyStatuses: make([]protocol.CopyStatus, len(copies))}

@@ -108,6 +108,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 	l.applied, l.route, l.lastOutcome, l.lastStore = route.Position, route, 0, route.Position
 	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
+	l.ResetLogHistory()
 }
 
 // weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,

@@ -108,6 +108,9 @@ func (d *SnapshotDecoder) FinishLedger() (*Ledger, error) {
 	l.histories.recent = nil
 	l.applied, l.route, l.wipes = snapshot.Applied, snapshot.Route, snapshot.Wipes
 	l.lastStore = l.applied
+	if l.ResetLogHistory(); len(snapshot.HistorySpanEnds) > 0 {
+		l.logHistory = logHistory{snapshot.HistorySpanEnds, snapshot.ForeignTransfers}
+	}
 	l.handoffCount, l.handoffByteCount = snapshot.HandoffCount, snapshot.HandoffByteCount
 	for _, pending := range snapshot.Transfers {
 		if err := l.restoreTransfer(pending); err != nil {

@@ -96,6 +96,7 @@ func (l *Ledger) encodeWithoutRecords() []byte {
 		UndecidedCopies: listSortedRefs(l.recovery.undecided), DoubtedVersions: listSortedRefs(l.recovery.doubts),
 		HasExtendedEvidence: l.recovery.isExtended, ReplacedGeneration: l.recovery.replaced, Logs: l.recovery.logs,
 		Forks: l.recovery.forks, UncomparedBelow: l.recovery.uncomparedBelow,
+		HistorySpanEnds: l.logHistory.spanEnds, ForeignTransfers: l.logHistory.foreignTransfers,
 	}
 	snapshot.Tombstones = slices.Collect(maps.Values(l.recovery.tombstones))
 	slices.SortFunc(snapshot.Tombstones, func(left, right protocol.Tombstone) int { return bytes.Compare(left.Object[:], right.Object[:]) })

@@ -88,7 +88,9 @@ func TestTruncatedOrNewerSnapshotIsRefused(t *testing.T) {
 
 // Each fixture is the snapshot of newRotatedArchive(20, 8) by the first release with its version.
 func TestSnapshotOfEachVersionOpens(t *testing.T) {
-	f, expected := newFixture(t), newRotatedArchive(20, 8).EncodeSnapshot()
+	archive := newRotatedArchive(20, 8)
+	archive.ResetLogHistory() // Those releases have none.
+	f, expected := newFixture(t), archive.EncodeSnapshot()
 	for _, path := range []string{"testdata/v1/snapshot", "testdata/v2/snapshot"} {
 		encoded, err := os.ReadFile(path)
 		if err != nil {

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -13,22 +12,16 @@ const rollbackEvidencePeriod = 15 * time.Minute
 // A receiver stores a copy only after the entry that prepares its transfer has committed. A copy that
 // the committed log has not prepared is therefore foreign: it proves that every voter with that entry has lost it.
 
-// ListForeignCopies returns the indexes of the foreign ones among the copies that isSelected accepts. A copy whose entry is compacted
-// is foreign only if the sorted knownIndexes have it. The result is proof only if the ledger reflects every entry that was committed before the copies were named.
-func (l *Leader) ListForeignCopies(copies []protocol.CopyRef, knownIndexes []int, isSelected func(index int) bool) (indexes []int) {
+// ListUnpreparedCopies returns the indexes of the copies that isSelected accepts, and that the retained entries show to be foreign.
+// The result is proof only if the ledger reflects every entry that was committed before the copies were named.
+func (l *Leader) ListUnpreparedCopies(copies []protocol.CopyRef, isSelected func(index int) bool) (indexes []int) {
 	applied := l.GetLedger().GetApplied()
 	firstIndex, err := l.replica.entries.FirstIndex()
 	assertNoError(err)
 	isPrepared := map[protocol.Position]map[protocol.ObjectID]bool{}
 	for index, ref := range copies {
 		position := protocol.Position(ref.Transfer)
-		if position.GetGeneration() != applied.GetGeneration() || !isSelected(index) {
-			continue
-		}
-		if position.GetIndex() < firstIndex {
-			if _, isKnown := slices.BinarySearch(knownIndexes, index); isKnown {
-				indexes = append(indexes, index)
-			}
+		if position.GetGeneration() != applied.GetGeneration() || position.GetIndex() < firstIndex || !isSelected(index) {
 			continue
 		}
 		if isPrepared[position] == nil && position <= applied {
@@ -62,6 +55,24 @@ func (l *Leader) listPreparedObjects(entryIndex uint64) map[protocol.ObjectID]bo
 		}
 	}
 	return objects
+}
+
+// beginRollbackEvidencePeriod runs when a replica resumes. A period that its previous process has not finished begins again.
+func (r *Replica) beginRollbackEvidencePeriod(tally pollTally) {
+	hasGroupRun := r.sequence > 0 || tally.freshest.index > BootstrapIndex
+	if !r.isTrusted && (hasGroupRun && !tally.hasLeader || tally.acceptsRollbackEvidence) {
+		r.acceptsRollbackEvidence = true // The next write stores it, and precedes any acknowledgement.
+	}
+	if r.acceptsRollbackEvidence {
+		r.rollbackEvidenceDeadline = r.host.reactor.GetNow() + rollbackEvidencePeriod
+	}
+}
+
+func (r *Replica) expireRollbackEvidencePeriod() {
+	if r.acceptsRollbackEvidence && r.IsActive() && r.host.reactor.GetNow() >= r.rollbackEvidenceDeadline {
+		r.acceptsRollbackEvidence = false
+		r.submitWrite(r.newWrite(nil), nil)
+	}
 }
 
 // DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.

@@ -15,7 +15,7 @@ import (
 func (s *replicaState) newWrite(entries []*raftpb.Entry) protocol.ReplicaWrite {
 	write := protocol.ReplicaWrite{
 		Group: s.group, Replica: s.id, Sequence: s.sequence, IsRetired: s.isDisqualified,
-		Term: s.term, Vote: s.vote, Commit: s.commit, Watermarks: slices.Clone(s.watermarks),
+		Term: s.term, Vote: s.vote, Commit: s.commit, Watermarks: slices.Clone(s.watermarks), AcceptsRollbackEvidence: s.acceptsRollbackEvidence,
 	}
 	for _, entry := range entries {
 		write.Entries = append(write.Entries, protocol.RaftEntry{
@@ -104,6 +104,7 @@ func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
 	}
 	s.term, s.vote, s.commit = write.Term, write.Vote, max(write.Commit, s.getAppliedIndex())
 	s.sequence, s.isDisqualified, s.watermarks = write.Sequence, write.IsRetired, write.Watermarks
+	s.acceptsRollbackEvidence = write.AcceptsRollbackEvidence
 	if last := s.getTail().index; s.commit > last {
 		return fmt.Errorf("commit index %d exceeds last index %d", s.commit, last)
 	}

@@ -64,7 +64,7 @@ type Replica struct {
 
 	isTrusted      bool
 	hasFailedCheck bool // As in protocol.ReplicaState.
-	// rollbackEvidenceDeadline is zero unless the replica resumed untrusted and found no leader, as it would if all voters had been restored.
+	// rollbackEvidenceDeadline ends acceptsRollbackEvidence. It is zero if the replica resumed without that.
 	rollbackEvidenceDeadline reactor.Instant
 	// Until it is trusted, a replica keeps what its polls have found. While its log is behind floor, it may have been rolled back.
 	floor             logTail
@@ -140,6 +140,7 @@ func (r *Replica) tickReplica() {
 	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
+	r.expireRollbackEvidencePeriod()
 	r.silentTickCount++
 	// An outdated leader sends no heartbeat and changes no configuration. It polls instead, as its followers soon do.
 	if r.IsActive() && !r.isOutdatedLeader() {

@@ -50,6 +50,8 @@ type pollTally struct {
 	currentCount int               // Of the voters that have applied the route.
 	freshest     logTail
 	hasLeader    bool
+	// acceptsRollbackEvidence is set if any answer has that field.
+	acceptsRollbackEvidence bool
 }
 
 func (r *Replica) beginRestartCheck() { r.schedulePoll(0) }
@@ -172,6 +174,7 @@ func (r *Replica) tallyAnswers(route protocol.Route, answers pollAnswers) (tally
 				tally.freshest = tail
 			}
 			tally.hasLeader = tally.hasLeader || answer.Leader != 0
+			tally.acceptsRollbackEvidence = tally.acceptsRollbackEvidence || answer.AcceptsRollbackEvidence
 		}
 	}
 	tally.hasMajority = route.CountVoters()-len(tally.silentPeers) > route.CountVoters()/2
@@ -200,9 +203,7 @@ func (r *Replica) evaluatePoll(round *poll) {
 	}
 	switch {
 	case r.isCheckingRestart() && isSufficient:
-		if !r.isTrusted && r.sequence > 0 && !tally.hasLeader {
-			r.rollbackEvidenceDeadline = r.host.reactor.GetNow() + rollbackEvidencePeriod
-		}
+		r.beginRollbackEvidencePeriod(tally)
 		r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))
 		r.startRaft()
 		r.announceBoot()
@@ -302,6 +303,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 		IsRetired: replica.isDisqualified || replica.isForked(), Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
 		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
+		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence,
 	}
 }
 

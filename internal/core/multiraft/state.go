@@ -26,6 +26,8 @@ type replicaState struct {
 	sequence       uint64 // Number of writes submitted to the log.
 	isDisqualified bool
 	watermarks     watermarkSet // Of the other members.
+
+	acceptsRollbackEvidence bool // As in protocol.ReplicaState.
 }
 
 func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaState {

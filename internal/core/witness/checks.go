@@ -53,7 +53,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		c.answerConfirmedCheck(check)
 		return
 	}
-	if statuses := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
+	if statuses, _ := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
 		check.reply(statuses)
 		return
 	}
@@ -66,11 +66,10 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 	})
 }
 
-// answerConfirmedCheck stops the group only for a copy that its holder has seen recorded, because an earlier release stores any label that a client sends.
 func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
-	statuses := c.getCopyStatuses(check)
-	if check.reply(statuses); slices.ContainsFunc(statuses.ForeignIndexes, check.isCommitted) && !c.table.IsRevoked(check.holder) {
-		c.reactor.Defer(func() { c.leader.DisqualifyGroup(check.holder) })
+	statuses, foreign := c.getCopyStatuses(check)
+	if check.reply(statuses); len(foreign.indexes) > 0 {
+		c.reactor.Defer(func() { c.handleForeignCopies(check.holder, foreign) })
 	}
 }
 
@@ -79,7 +78,8 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
 	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
 		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
-			c.answerConfirmedCheck(waitingCheck{holder: caller.ID, request: &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests}, reply: reply})
+			query := &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests, Origins: report.Origins}
+			c.answerConfirmedCheck(waitingCheck{holder: caller.ID, request: query, reply: reply})
 		} else {
 			reply(result)
 		}
@@ -88,7 +88,7 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
 // and for a copy that may be from another history.
-func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses {
+func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuses, foreignCopies) {
 	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
@@ -98,24 +98,17 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) *protocol.CopyStatuses
 		}
 	}
 	c.retainLastCopies(copies, reply.CopyStatuses)
-	reply.ForeignIndexes = c.leader.ListForeignCopies(copies, check.request.ForeignIndexes, func(index int) bool {
-		status := reply.CopyStatuses[index]
-		return copies[index].Object.GetGroup(groupCount) == c.group && (status == protocol.CopyStatusObsolete || status == protocol.CopyStatusUnknown)
-	})
-	for index, ref := range copies {
-		if reply.CopyStatuses[index] == protocol.CopyStatusObsolete && check.isCommitted(index) &&
-			c.leader.GetLedger().RecordsEarlierTransfer(ref) && !slices.Contains(reply.ForeignIndexes, index) {
-			reply.ForeignIndexes = append(reply.ForeignIndexes, index)
-		}
-	}
+	foreign := c.findForeignCopies(check, copies, reply.CopyStatuses)
+	reply.ForeignIndexes, reply.LastCommand = foreign.indexes, c.leader.GetLedger().GetLastCommand()
 	for _, index := range reply.ForeignIndexes {
 		// A later transfer of the same version follows the rollback, so its copy exists. A rescue of the foreign copy leads to one.
 		ref := copies[index]
-		if recorded, _ := c.leader.GetLedger().FindRecordedCopy(ref.Object); recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer {
+		if recorded, _ := c.leader.GetLedger().FindRecordedCopy(ref.Object); reply.CopyStatuses[index] == protocol.CopyStatusObsolete &&
+			(recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}
-	return reply
+	return reply, foreign
 }
 
 // isContentUnknown reports whether the group needs the digest of the copy at index, and has it neither from the check nor from a listing.

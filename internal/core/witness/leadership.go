@@ -134,7 +134,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		reply(err)
 		return
 	}
-	limit := maxProposalCount
+	limit, handleResult := maxProposalCount, reply
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
 		if limit = l.getPrepareLimit(); !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
@@ -142,6 +142,10 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
 		command = l.leader.GetLedger().ResolveRescueAliases(request)
+		handleResult = func(result protocol.Message) {
+			l.checker.checkRefusedHandoff(caller.ID, request, result)
+			reply(result)
+		}
 	case *protocol.ReportDamage:
 		l.checker.reportDamage(caller, request, reply)
 		return
@@ -154,10 +158,11 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			return
 		}
 	case *protocol.Commit:
-		if l.reader.deferCommit(caller, request, reply) {
+		handleResult = func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
+		if l.reader.deferCommit(caller, request, handleResult) {
 			return
 		}
 		command = l.leader.GetLedger().ShortenCommit(request)
 	}
-	l.leader.ProposeCommand(caller, command, limit, reply)
+	l.leader.ProposeCommand(caller, command, limit, handleResult)
 }

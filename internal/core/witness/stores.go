@@ -187,7 +187,9 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 // checkStream replies with the placement hints, unless query describes a stream that the group has not prepared or has ended.
 func (l *leadership) checkStream(receiver protocol.PeerID, query *protocol.GetPlacementHints, reply replyFunc) {
 	evaluate := func() protocol.Message {
-		return selectReply(l.placer.getHints(), cmp.Or(l.supervisor.recordTransferReport(query.ReceivedTransfer), l.leader.GetLedger().CheckStream(receiver, query)))
+		hints := l.placer.getHints()
+		hints.TransferHistory = l.leader.GetLedger().GetHistoryID(protocol.Position(query.ReceivedTransfer))
+		return selectReply(hints, cmp.Or(l.supervisor.recordTransferReport(query.ReceivedTransfer), l.leader.GetLedger().CheckStream(receiver, query)))
 	}
 	if protocol.Position(query.ReceivedTransfer) > l.leader.GetLedger().GetApplied() {
 		l.reader.answerConfirmed(reply, evaluate) // A new or deposed leader may lack a prepared transfer.

@@ -22,6 +22,7 @@ import (
 //	group u32, stored at i64, offset u64, CRC-32C of the preceding bytes u32, key [32]
 //
 // The checksum excludes the key, so a copy with a damaged key is still listed.
+// If the high bits of "stored at" are 10, which no clock yields, the next 20 are a protocol.HistoryID and only the low 42 are the time.
 //
 // A copy's bytes start at its offset in the object file: AES-256-GCM chunks of chunkSize bytes
 // (the last may be shorter), each followed by its tag. The nonce is the chunk's index,
@@ -37,6 +38,11 @@ const (
 	keyOffset      = 96
 	keySize        = 32
 	markerOffset   = slotSize - 1
+
+	historyPrefix      = 0b10
+	historyPrefixShift = 62
+	storedAtBitCount   = 42
+	maxStoredAt        = 1<<storedAtBitCount - 1
 
 	chunkSize       = 64 << 10
 	tagSize         = 16
@@ -102,7 +108,22 @@ func getEncryptedSize(size int64) int64 { return size + (size+chunkSize-1)/chunk
 type slot struct {
 	batch    batchID
 	storedAt protocol.Timestamp
+	history  protocol.HistoryID
 	storedCopy
+}
+
+func encodeStoredAt(storedAt protocol.Timestamp, history protocol.HistoryID) uint64 {
+	if history == 0 {
+		return uint64(storedAt)
+	}
+	return historyPrefix<<historyPrefixShift | uint64(history&protocol.MaxHistoryID)<<storedAtBitCount | uint64(min(max(storedAt, 0), maxStoredAt))
+}
+
+func decodeStoredAt(encoded uint64) (protocol.Timestamp, protocol.HistoryID) {
+	if encoded>>historyPrefixShift != historyPrefix {
+		return protocol.Timestamp(encoded), 0
+	}
+	return protocol.Timestamp(encoded & maxStoredAt), protocol.HistoryID(encoded>>storedAtBitCount) & protocol.MaxHistoryID
 }
 
 // encodeSlot overwrites the first slotSize bytes of destination.
@@ -114,7 +135,7 @@ func (s *slot) encodeSlot(destination []byte) {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.size))
 	buffer = append(buffer, s.digest[:]...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(s.batch.group))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.storedAt))
+	buffer = binary.LittleEndian.AppendUint64(buffer, encodeStoredAt(s.storedAt, s.history))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(s.offset))
 	buffer = binary.LittleEndian.AppendUint32(buffer, crc.ComputeChecksum(buffer))
 	copy(destination[len(buffer):slotSize], s.key[:])
@@ -133,12 +154,13 @@ func decodeSlotFields(encoded *[slotSize]byte, slotOffset int64) (decoded slot, 
 	if size > protocol.MaxObjectSize || offset > maxFileSize/2 {
 		return slot{}, false
 	}
+	storedAt, history := decodeStoredAt(binary.LittleEndian.Uint64(encoded[76:]))
 	return slot{
 		batch: batchID{
 			group:    protocol.GroupID(binary.LittleEndian.Uint32(encoded[72:])),
 			transfer: protocol.TransferID(binary.LittleEndian.Uint64(encoded[16:])),
 		},
-		storedAt: protocol.Timestamp(binary.LittleEndian.Uint64(encoded[76:])),
+		storedAt: storedAt, history: history,
 		storedCopy: storedCopy{
 			object:     protocol.ObjectID(encoded[:16]),
 			version:    protocol.Version(binary.LittleEndian.Uint64(encoded[24:])),

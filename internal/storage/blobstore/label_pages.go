@@ -90,7 +90,7 @@ func (s *Store) encodeRemainingSlots(pages, erased extentSet) (encoded []labelPa
 			}
 			positions = positions[:0]
 			s.addSlots(&positions, stored)
-			remaining := slot{batch.id, batch.storedAt, *stored}
+			remaining := slot{batch.id, batch.storedAt, batch.history, *stored}
 			for position := range positions.iterateParts(slotSize) {
 				if pages.getOverlapLength(position) > 0 {
 					remaining.encodeSlot(getContents(position))

@@ -131,13 +131,13 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 	for i := range slots {
 		id := slots[i].batch
 		if s.batches[id] == nil {
-			s.batches[id] = &storedBatch{id: id, storedAt: slots[i].storedAt}
+			s.batches[id] = &storedBatch{id: id, storedAt: slots[i].storedAt, history: slots[i].history}
 		}
 		if s.addDuplicate(s.batches[id], &slots[i]) {
 			continue
 		}
 		if last := len(batches) - 1; last < 0 || id != (batchID{batches[last].Group, batches[last].Transfer}) {
-			batches = append(batches, Batch{Group: id.group, Transfer: id.transfer, StoredAt: slots[i].storedAt})
+			batches = append(batches, Batch{Group: id.group, Transfer: id.transfer, StoredAt: slots[i].storedAt, History: slots[i].history})
 		}
 		stored, listed := s.batches[id], &batches[len(batches)-1]
 		stored.copies = append(stored.copies, slots[i].storedCopy)

@@ -40,6 +40,7 @@ type Batch struct {
 	Transfer protocol.TransferID
 	StoredAt protocol.Timestamp
 	Labels   []protocol.Label
+	History  protocol.HistoryID
 }
 
 // Usage summarizes a store.
@@ -63,6 +64,7 @@ type batchID struct {
 type storedBatch struct {
 	id       batchID
 	storedAt protocol.Timestamp
+	history  protocol.HistoryID
 	copies   []storedCopy // In the order of their bytes.
 }
 

@@ -20,9 +20,9 @@ func TestCopiesSurviveReopening(t *testing.T) {
 	directory := t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
 	expected := []Batch{
-		{testGroup, 1, testStoredAt, storeObjects(t, store, 1, 0, 1, chunkSize-1, 0, chunkSize, chunkSize+1, 3*bufferSize, 0)},
-		{testGroup, 2, testStoredAt, storeObjects(t, store, 2, slices.Repeat([]int64{4096}, protocol.MaxBatchCount)...)},
-		{testGroup, 3, testStoredAt, storeObjects(t, store, 3, 0)},
+		{testGroup, 1, testStoredAt, storeObjects(t, store, 1, 0, 1, chunkSize-1, 0, chunkSize, chunkSize+1, 3*bufferSize, 0), 0},
+		{testGroup, 2, testStoredAt, storeObjects(t, store, 2, slices.Repeat([]int64{4096}, protocol.MaxBatchCount)...), 0},
+		{testGroup, 3, testStoredAt, storeObjects(t, store, 3, 0), 0},
 	}
 	requireReadable(t, store, collectLabels(expected)...)
 	testassert.RequireNoError(t, store.Close())
@@ -251,8 +251,8 @@ func TestVersion1FixtureOpens(t *testing.T) {
 	testassert.RequireNoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
 	store, batches := openTestStore(t, directory, Options{})
 	requireEqual(t, "batches", batches, []Batch{
-		{testGroup, 11, testStoredAt, slices.Delete(createLabels(11, 0, 100, 200, 65537), 2, 3)},
-		{testGroup, 12, testStoredAt, createLabels(12, 50)},
+		{testGroup, 11, testStoredAt, slices.Delete(createLabels(11, 0, 100, 200, 65537), 2, 3), 0},
+		{testGroup, 12, testStoredAt, createLabels(12, 50), 0},
 	})
 	requireReadable(t, store, collectLabels(batches)...)
 }

@@ -226,6 +226,9 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	return labels, nil
 }
 
+// SetHistory sets the Batch.History that WriteKeys stores.
+func (w *BatchWriter) SetHistory(history protocol.HistoryID) { w.batch.history = history }
+
 // WriteKeys makes the copies that SyncBytes returned readable and durable, and reads their labels back. From then on only Wipe removes them.
 // After a crash or an error any subset of them may be readable, so the caller must not commit the transfer and must wipe all.
 func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
@@ -242,7 +245,7 @@ func (w *BatchWriter) writeSlots(storedAt protocol.Timestamp) error {
 	slots := make([]slot, len(w.verified))
 	defer clear(slots)
 	for i := range w.verified {
-		slots[i] = slot{w.batch.id, storedAt, w.verified[i]}
+		slots[i] = slot{w.batch.id, storedAt, w.batch.history, w.verified[i]}
 	}
 	encoded := encodeSlots(w.reserved.slots, slots)
 	defer clearPages(encoded)

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// Witnesses that are all restored reuse the positions that they have lost. Each leader numbers its proposals from a
+// random start, so the high bits of LogEntry.Proposal distinguish the two commands at such a position.
+// No reply of Apply depends on the state in this file, so a witness of an earlier release may drop it.
+
+const (
+	maxHistorySpanCount     = 1024
+	maxForeignTransferCount = 4096
+)
+
+// logHistory is the part of a ledger that identifies its log after a compaction. Its fields are as in protocol.LedgerSnapshot.
+type logHistory struct {
+	spanEnds         []protocol.HistoryPoint
+	foreignTransfers []protocol.HeldTransfer
+}
+
+// ResetLogHistory leaves the ledger as a snapshot of an earlier release would: it can identify none of its applied entries.
+func (l *Ledger) ResetLogHistory() {
+	l.logHistory = logHistory{spanEnds: []protocol.HistoryPoint{{Position: l.applied}}}
+}
+
+func (h *logHistory) recordCommand(position protocol.Position, entry *protocol.LogEntry) {
+	point := protocol.HistoryPoint{Position: position, History: 1 + protocol.HistoryID(entry.Proposal>>32)%protocol.MaxHistoryID}
+	if last := &h.spanEnds[len(h.spanEnds)-1]; last.History == point.History {
+		*last = point
+		return
+	}
+	if h.spanEnds = append(h.spanEnds, point); len(h.spanEnds) > 1+maxHistorySpanCount {
+		h.spanEnds = h.spanEnds[1:]
+		h.spanEnds[0].History = 0
+	}
+}
+
+// GetLastCommand returns the point of the last applied command. Its History is zero if it is unknown.
+func (l *Ledger) GetLastCommand() protocol.HistoryPoint {
+	return l.logHistory.spanEnds[len(l.logHistory.spanEnds)-1]
+}
+
+// GetHistoryID returns the HistoryID of the command at position, or zero if it is unknown.
+func (l *Ledger) GetHistoryID(position protocol.Position) protocol.HistoryID {
+	ends := l.logHistory.spanEnds
+	index, _ := slices.BinarySearchFunc(ends, position, func(end protocol.HistoryPoint, position protocol.Position) int {
+		return cmp.Compare(end.Position, position)
+	})
+	if index == len(ends) {
+		return 0
+	}
+	return ends[index].History
+}
+
+// LacksCommand reports whether point is a command of this generation that the ledger is known not to have applied.
+func (l *Ledger) LacksCommand(point protocol.HistoryPoint) bool {
+	if point.History == 0 || point.Position.GetGeneration() != l.applied.GetGeneration() {
+		return false
+	}
+	actual := l.GetHistoryID(point.Position)
+	return point.Position > l.GetLastCommand().Position || actual != 0 && actual != point.History
+}
+
+// IsForeignTransfer reports whether a ConfirmWipes of this generation has named transfer.
+func (l *Ledger) IsForeignTransfer(transfer protocol.HeldTransfer) bool {
+	_, isListed := slices.BinarySearchFunc(l.logHistory.foreignTransfers, transfer, compareHeldTransfers)
+	return isListed
+}
+
+// AcceptsForeignTransfer reports whether transfer is not yet listed as foreign, and the list has room for it.
+func (l *Ledger) AcceptsForeignTransfer(transfer protocol.HeldTransfer) bool {
+	return len(l.logHistory.foreignTransfers) < maxForeignTransferCount && !l.IsForeignTransfer(transfer)
+}
+
+func (l *Ledger) addForeignTransfers(transfers []protocol.HeldTransfer) {
+	for _, transfer := range transfers {
+		if l.AcceptsForeignTransfer(transfer) {
+			index, _ := slices.BinarySearchFunc(l.logHistory.foreignTransfers, transfer, compareHeldTransfers)
+			l.logHistory.foreignTransfers = slices.Insert(l.logHistory.foreignTransfers, index, transfer)
+		}
+	}
+}
+
+func compareHeldTransfers(left, right protocol.HeldTransfer) int {
+	return cmp.Or(cmp.Compare(left.Transfer, right.Transfer), cmp.Compare(left.Holder, right.Holder))
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func applyProposal(l *Ledger, proposal uint64) protocol.HistoryPoint {
+	l.Skip(l.GetApplied().GetIndex() + 1)
+	l.Apply(l.GetApplied().GetIndex()+1, &protocol.LogEntry{Proposal: proposal, Command: protocol.Operation{Message: &protocol.Abort{}}})
+	return l.GetLastCommand()
+}
+
+func TestLedgerLacksOnlyTheCommandsOfAnotherHistory(t *testing.T) {
+	const resetIndex, leadershipCount = 10, maxHistorySpanCount + 20
+	original, other := New(protocol.Route{Position: 1}), New(protocol.Route{Position: 1})
+	var applied, foreign []protocol.HistoryPoint
+	for index := range uint64(leadershipCount) {
+		applied, foreign = append(applied, applyProposal(original, index<<33)), append(foreign, applyProposal(other, index<<33|1<<32))
+		if index == resetIndex {
+			original.ResetLogHistory()
+		}
+		if index != 2*resetIndex && index != leadershipCount-1 {
+			continue
+		}
+		restored, err := DecodeSnapshot(original.EncodeSnapshot())
+		testassert.RequireNoError(t, err)
+		for index, point := range applied {
+			isKnown := index > resetIndex && index >= len(applied)-maxHistorySpanCount
+			if restored.LacksCommand(point) || restored.LacksCommand(foreign[index]) != isKnown {
+				t.Fatalf("after %d commands, the ledger lacks %+v, or its verdict on %+v is not %t", len(applied), point, foreign[index], isKnown)
+			}
+		}
+	}
+	if next := applyProposal(other, 0); !original.LacksCommand(next) {
+		t.Errorf("the ledger does not lack %+v, which follows its last command", next)
+	}
+}

@@ -1,0 +1,88 @@
+package witness
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// foreignCopies are the copies of one check that belong to another history of the group.
+type foreignCopies struct {
+	indexes []int
+	// provesRollback is false if each may be a label that an earlier release has accepted from a modified client.
+	provesRollback bool
+	// unrecordedTransfers are those that only a retained entry contradicts.
+	unrecordedTransfers []protocol.HeldTransfer
+}
+
+// findForeignCopies compares each copy's origin with the ledger. For an unrecognized copy it also reads the entry at its transfer's position,
+// because an earlier release gives a copy no origin, and a leader that resumes from a snapshot of its memory keeps its protocol.HistoryID.
+func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (foreign foreignCopies) {
+	state, groupCount := c.leader.GetLedger(), c.table.GetArchive().GroupCount
+	isOriginLost := map[protocol.TransferID]bool{}
+	for _, origin := range check.request.Origins[:min(len(check.request.Origins), len(copies))] {
+		if state.LacksCommand(origin.Command) {
+			isOriginLost[origin.Transfer] = true
+		}
+	}
+	needsEntry := make([]bool, len(copies))
+	for index, ref := range copies {
+		switch {
+		case ref.Object.GetGroup(groupCount) != c.group:
+		case isOriginLost[ref.Transfer]:
+			foreign.indexes, foreign.provesRollback = append(foreign.indexes, index), true
+		case statuses[index] != protocol.CopyStatusObsolete && statuses[index] != protocol.CopyStatusUnknown:
+		case state.IsForeignTransfer(protocol.HeldTransfer{Holder: check.holder, Transfer: ref.Transfer}):
+			foreign.indexes = append(foreign.indexes, index)
+		default:
+			needsEntry[index] = true
+		}
+	}
+	for _, index := range c.leader.ListUnpreparedCopies(copies, func(index int) bool { return needsEntry[index] }) {
+		foreign.indexes = append(foreign.indexes, index)
+		if transfer := (protocol.HeldTransfer{Holder: check.holder, Transfer: copies[index].Transfer}); state.AcceptsForeignTransfer(transfer) {
+			foreign.unrecordedTransfers = append(foreign.unrecordedTransfers, transfer)
+		}
+	}
+	foreign.provesRollback = foreign.provesRollback || slices.ContainsFunc(foreign.indexes, check.isCommitted)
+	return foreign
+}
+
+// handleForeignCopies requires that a majority has confirmed the ledger in which they were found.
+func (c *copyChecker) handleForeignCopies(holder protocol.PeerID, foreign foreignCopies) {
+	if foreign.provesRollback && !c.table.IsRevoked(holder) {
+		c.leader.DisqualifyGroup(holder)
+	}
+	if _, isPeer := c.table.GetPeer(holder); (isPeer || c.table.IsRevoked(holder)) && len(foreign.unrecordedTransfers) > 0 {
+		command := &protocol.ConfirmWipes{ForeignTransfers: slices.Compact(foreign.unrecordedTransfers)}
+		c.leader.ProposeCommand(protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
+	}
+}
+
+// checkRefusedHandoff examines the copies of an applied request that is no rescue. Its sender has seen them recorded,
+// which a holder of an earlier release tells in no other way.
+func (c *copyChecker) checkRefusedHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff, result protocol.Message) {
+	prepared, isApplied := result.(*protocol.Prepared)
+	if !isApplied || request.IsRescue || !slices.Contains(prepared.Codes, protocol.CodeNotHolder) {
+		return
+	}
+	query := &protocol.CheckCopies{Copies: request.Copies}
+	for index := range query.Copies {
+		query.CommittedIndexes = append(query.CommittedIndexes, index)
+	}
+	statuses := c.leader.GetLedger().CheckCopies(query.Copies).CopyStatuses
+	if foreign := c.findForeignCopies(waitingCheck{holder: sender, request: query}, query.Copies, statuses); len(foreign.indexes) > 0 {
+		c.reactor.Defer(func() { c.handleForeignCopies(sender, foreign) })
+	}
+}
+
+// addCommitPoint returns the reply to the Commit that was just applied.
+func (c *copyChecker) addCommitPoint(result protocol.Message) protocol.Message {
+	stored, isApplied := result.(*protocol.Outcome)
+	if !isApplied {
+		return result
+	}
+	outcome := *stored
+	outcome.Commit = c.leader.GetLedger().GetLastCommand()
+	return &outcome
+}

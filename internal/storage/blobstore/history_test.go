@@ -1,0 +1,33 @@
+package blobstore
+
+import (
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func TestHistorySurvivesPartialWipesAndReopening(t *testing.T) {
+	directory, labels := t.TempDir(), createLabels(1, 10, 20, 30)
+	store, _ := openTestStore(t, directory, Options{})
+	writer, err := writeBytes(store, labels)
+	testassert.RequireNoError(t, err)
+	writer.SetHistory(protocol.MaxHistoryID)
+	testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
+	for len(labels) > 1 {
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+		testassert.RequireNoError(t, store.Close())
+		var batches []Batch
+		store, batches = openTestStore(t, directory, Options{})
+		labels = labels[1:]
+		requireEqual(t, "batches", batches, []Batch{{testGroup, 1, testStoredAt, labels, protocol.MaxHistoryID}})
+	}
+}
+
+func TestTimeOfAnEarlierReleaseDecodesWithoutAHistory(t *testing.T) {
+	for _, expected := range []protocol.Timestamp{0, -1, -testStoredAt, testStoredAt, 1000 * testStoredAt} {
+		if actual, history := decodeStoredAt(uint64(expected)); actual != expected || history != 0 {
+			t.Errorf("the time %d decodes as %d with history %d", expected, actual, history)
+		}
+	}
+}
