@@ -17,7 +17,7 @@ const headerReadConcurrency = 8
 // adopts the copies of a returning holder without a sealing key. After the first failure the remaining records stay nameless.
 func (s *scan) readMissingNames(ctx context.Context, page *protocol.RecordPage) {
 	isNameless := func(record protocol.Record) bool { return len(record.Name) == 0 }
-	if page.Incomplete || !slices.ContainsFunc(page.Records, isNameless) {
+	if page.IsRecovering() || !slices.ContainsFunc(page.Records, isNameless) {
 		return
 	}
 	readers, ctx := errgroup.WithContext(ctx)

@@ -131,9 +131,13 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 		if err != nil {
 			return err
 		}
-		if page.Incomplete {
+		switch {
+		case page.IsRecovering():
 			incomplete = newRecoveringError(group)
-		} else if incomplete == nil {
+		case page.Incomplete:
+			incomplete = protocol.NewError(CodeUnrecovered, "group %d cannot list %d objects whose stores it may have lost, "+
+				"until their kept copies are stored again or discarded with 'custody recover-group %[1]d'", group, page.KeptObjectCount)
+		case incomplete == nil:
 			incomplete = checkNames(group, page.Records)
 		}
 		if !page.HasMore {

@@ -5,7 +5,6 @@
 - **Cause:** The survivors' silence about a version below their last store withholds it, because they may have deleted it. A ledger answered "not found" beside a withheld version.
 - **Fix:** A ledger refuses a read of an object without a record while it keeps a copy that may be from another history, and that no known delete withholds. A store or a discard ends that. No log entry changes its effect.
 - **Cost:** After such a recovery, a deleted document whose copy was not yet wiped is refused until that copy is discarded.
-- **A regression, open:** Another tester showed that a survivor which missed a replacement suffices, and that the refusal returns after a later store and delete, which leave no tombstone. No fix was built. The rule stays, because the wrong answer was worse. `TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete`.
-- **Still open:** Listings omit the document, writes take its name for unused, and `adopted_count` includes kept copies (`TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps`). No attempt was built. A kept version has no name, so it would make every listing incomplete, and a refusal of writes would change the replay of stored entries. A witness of an earlier release still answers "not found".
+- **Later:** [Listings and writes](bug-listing-omits-kept-lost-store.md) follow the same rule, and [a delete ends it](bug-deleted-name-stays-refused.md). `adopted_count` includes kept copies.
 - **Related:** A holder on `71a83a0` compares the version of a kept read with its label, so it refuses the alias of a second content (`TestKnownIssueSecondContentIsNotSavedFromAnEarlierRelease`). Its upgrade ends that.
 - **Test:** `TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard`.

@@ -128,7 +128,7 @@ It found that the second successor omitted the later run that records the name, 
 | The oracle of the recovery seeds | Stricter. An ended version may be kept only if it precedes a generation that did start from a log that ends before the route. | `hasOutdatedOrigin` excused all later versions too, and also a log that had merely not applied the route. |
 | `TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness` | It checks the run's report instead of the ledger. | The report is what its mutation changes for a user. The witness is also an unasked peer, which keeps the group closed until its ledger is merged. |
 | The oracle's `unverifiedOffers` | **After a failure.** It also has the unverified copies that a peer lists to a leader. | Seed 10259 of `TestCombinedRecoveryFaultSeeds` took the rescue of such a copy for a violation. The oracle allowed it after an administrator's `Adopt`, but a leader's own run sends no message. |
-| The same `unverifiedOffers` | **Looser than needed,** in the later judgement of another independent tester. Not yet tightened. | It should mark a copy only when its `Adopt` is applied. |
+| The same `unverifiedOffers` | **Looser than needed,** in the later judgement of another independent tester. Tightened with the history IDs. | It should mark a copy only when its `Adopt` is applied. |
 | `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup` | **Weaker,** in that tester's judgement: its holders now keep running. | [A restarted holder no longer stops the group.](bug-restored-leader-wipes-foreign-copy.md) `…StaysOnARestartedHolder` checks only that its copies stay and can be recovered. |
 | Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |
 | `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | Their cases of a plain restart are ordinary tests. They now run the cases that remain. | Those cases are fixed. An independent tester judged this row and the next as strict or stricter, except that the ordinary test accepted any failure; it now requires the 412. |
@@ -167,4 +167,6 @@ It found that the second successor omitted the later run that records the name, 
 | `TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses` | **After a failure.** Its label has no history ID, five entries precede the store, and the holder also restarts. | With a history ID, the group stops before any replacement. |
 | `TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction` | Replaced by that restart, and by `TestHolderThatStartsAfterACompactionKeepsOnlyItsForeignCopy`. | Fixed. |
 | `TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted` | Now `TestRunningHolderStopsARestoredGroupThatHasRestarted`. | Fixed. `TestKnownIssueLateHolderStopsNoRestoredGroup` has the remainder. |
+| `TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps`, `TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete` | Now `TestLostStoreThatARecoveryOnlyKeepsFailsListingsAndConditionalStores` and `TestNameWithAKeptCopyIsNotFoundAfterADelete`. | Fixed. |
+| The oracle's `unverifiedOffers` | Stricter. An offered copy permits a rescue only if an entry other than its `Commit` has made it the record. | An offer that was never applied excused a rescue. |
 | The replays of `multiraft/format_test.go`, `TestSnapshotOfEachVersionOpens` | **After a failure.** They reset the log history before they compare the encodings. | The fixtures' releases have no such field. Every other byte is compared as before. |

@@ -2168,8 +2168,8 @@ func (z CreateReplica) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
@@ -2182,6 +2182,7 @@ func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, (z.FirstRequest)[:])
+	o = msgp.AppendBool(o, z.WithholdsKeptVersions)
 	return
 }
 
@@ -2226,6 +2227,14 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithholdsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithholdsKeptVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2240,7 +2249,7 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delete) Msgsize() (s int) {
-	s = 1 + z.Token.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + z.Token.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
 	return
 }
 
@@ -12096,8 +12105,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = z.Records[za0001].MarshalMsg(o)
@@ -12113,6 +12122,7 @@ func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasMore)
 	o = msgp.AppendBytes(o, (z.Next)[:])
 	o = msgp.AppendBool(o, z.Incomplete)
+	o = msgp.AppendInt(o, z.KeptObjectCount)
 	return
 }
 
@@ -12195,6 +12205,14 @@ func (z *RecordPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeptObjectCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptObjectCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12217,7 +12235,7 @@ func (z *RecordPage) Msgsize() (s int) {
 	for za0002 := range z.Directories {
 		s += msgp.BytesPrefixSize + len([]byte(z.Directories[za0002]))
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize
 	return
 }
 

@@ -118,6 +118,8 @@ type Delete struct {
 	Object       ObjectID
 	Precondition Precondition
 	FirstRequest RequestID // The start of the sequence of request IDs of an idempotency key, or zero. Apply ignores it.
+	// WithholdsKeptVersions extends the delete to the kept copies of stores that the group may have lost. The leader sets it.
+	WithholdsKeptVersions bool
 }
 
 // ReportDamage marks current copies of the caller as unreadable. The reply is CopyStatuses.

@@ -99,9 +99,14 @@ type RecordPage struct {
 	Directories []SealedName // Distinct within the page.
 	HasMore     bool
 	Next        ObjectID // Start of the next page.
-	// Incomplete is set if the group is recovering. A record without a name matches every Prefix.
+	// Incomplete is set if the group may lack records. A record without a name matches every Prefix.
 	Incomplete bool
+	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects without a record whose kept copy may be that of a lost store.
+	KeptObjectCount int
 }
+
+// IsRecovering reports whether the page is incomplete because the recovery of its group is still running.
+func (p *RecordPage) IsRecovering() bool { return p.Incomplete && p.KeptObjectCount == 0 }
 
 // CheckCopies asks for the CopyStatuses on copies that the caller has.
 type CheckCopies struct {

@@ -50,7 +50,7 @@ type LedgerSnapshot struct {
 	UncomparedBelow Version // As UnprovenBelow, and also for the ledgers that are merged later.
 	// HistorySpanEnds has the last command of each recent leadership, oldest first. Its first element has no History, and ends the unknown entries.
 	HistorySpanEnds []HistoryPoint
-	// ForeignTransfers have copies without a HistoryID that the log contradicted before its compaction. Sorted by transfer and holder.
+	// ForeignTransfers have copies that the log has contradicted, so a recovery must expect another history. Sorted by transfer and holder.
 	ForeignTransfers []HeldTransfer
 }
 

@@ -107,7 +107,7 @@ func TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup(t *testing.T) {
 
 func TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder(t *testing.T) {
 	t.Parallel()
-	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, losesStores bool) {
+	runWithLostWrites(t, func(c *cluster, backups []hostBackup, entryCount int, _ bool) {
 		stored := c.listOracleRecords()
 		c.restoreAfterPowerFailure(backups, entryCount)
 		c.assertCopiesExist(stored)
@@ -462,31 +462,61 @@ func (c *cluster) recoverAfterLaterStore() {
 		}
 		c.cuts = nil
 		c.isolateHosts(c.hostsByID[stored[0].GetHolder()])
-		command := &protocol.PrepareStore{
-			Token: protocol.WriteToken{Request: protocol.RequestID{1}}, Items: []protocol.StoreItem{{Object: protocol.ObjectID{15: 0xff}, Name: []byte("name"), Size: 1}},
-		}
-		process, leader := c.clients[0].process, c.getLeader().record.ID
-		process.Run(func() {
-			process.Reactor.Notify(leader, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
-		})
-		c.RunFor(10 * time.Second)
+		c.prepareOtherStore()
 	})
 	c.requirePlan().requireFinish()
 	c.assertCopiesExist(stored)
 }
 
-func TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, restoreShape, func(c *cluster) {
-		c.recoverAfterLaterStore()
-		c.assertResult(c.storeFirstObject(), resultOK)
-		c.assertResult(c.deleteFirstObject(), resultOK)
-		if c.readFirstObject().result == resultRefused {
-			violation = errors.New("the read of a deleted name is refused, expected not found")
-		}
+func (c *cluster) prepareOtherStore() {
+	command := &protocol.PrepareStore{
+		Token: protocol.WriteToken{Request: protocol.RequestID{1}}, Items: []protocol.StoreItem{{Object: protocol.ObjectID{15: 0xff}, Name: []byte("name"), Size: 1}},
+	}
+	process, leader := c.clients[0].process, c.getLeader().record.ID
+	process.Run(func() {
+		process.Reactor.Notify(leader, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	c.RunFor(10 * time.Second)
+}
+
+func TestSurvivorOfARestoredGroupThatHasContinuedWipesNoForeignCopy(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		holder := c.hostsByID[stored[0].GetHolder()]
+		holder.cutPower()
+		c.restoreBesideRunningPeers(backups, func() {})
+		c.RunFor(11 * time.Minute)
+		for range 20 {
+			c.proposeEntry(c.getLeader())
+		}
+		c.prepareOtherStore()
+		holder.startPeer()
+		c.RunFor(time.Minute)
+		c.destroyWitnesses(c.getLeader())
+		c.requirePlan().requireFinish()
+		c.RunFor(time.Minute)
+		c.assertCopiesExist(stored)
+	})
+}
+
+func (c *cluster) isListingIncomplete() bool {
+	return c.getLeader().node.Witness.GetLedger(0).ListRecords(&protocol.ListRecords{}).Incomplete
+}
+
+func TestNameWithAKeptCopyIsNotFoundAfterADelete(t *testing.T) {
+	t.Parallel()
+	for _, storesFirst := range []bool{false, true} {
+		runScript(t, restoreShape, func(c *cluster) {
+			if c.recoverAfterLaterStore(); storesFirst {
+				c.assertResult(c.storeFirstObject(), resultOK)
+			}
+			c.assertResult(c.deleteFirstObject(), resultOK)
+			c.assertResult(c.readFirstObject(), resultNotFound)
+			c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after the delete")
+			c.assertTrue(len(c.getLeader().node.Witness.GetLedger(0).ListKeptRecords()) == 1, "the delete has discarded the kept copy")
+		})
+	}
 }
 
 func TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard(t *testing.T) {
@@ -508,16 +538,33 @@ func TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard(t *testing.T) {
 	})
 }
 
-func TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps(t *testing.T) {
+func TestLostStoreThatARecoveryOnlyKeepsFailsListingsAndConditionalStores(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScript(t, restoreShape, func(c *cluster) {
 		c.recoverAfterLaterStore()
-		if page := c.getLeader().node.Witness.GetLedger(0).ListRecords(&protocol.ListRecords{}); len(page.Records) == 0 && !page.Incomplete {
-			violation = errors.New("a complete listing omits an acknowledged store whose copy the recovery has found")
+		c.assertTrue(c.isListingIncomplete(), "a complete listing omits an acknowledged store whose copy the recovery has found")
+		for index, role := range []protocol.Role{protocol.RoleWriter, protocol.RoleDepositor} {
+			command := &protocol.PrepareStore{
+				Token: protocol.WriteToken{Request: protocol.RequestID{2, byte(index)}, Since: c.getLeader().node.Witness.GetLedger(0).GetApplied()},
+				Items: []protocol.StoreItem{{Object: c.objects[0], Name: []byte("kept")}, {Object: protocol.ObjectID{15: 0xfe}, Name: []byte("unused")}},
+			}
+			if role == protocol.RoleWriter {
+				command.Items[0].Precondition.Condition, command.Items[1].Precondition.Condition = protocol.ConditionVersion, protocol.ConditionVersion
+			}
+			var codes []protocol.Code
+			caller := c.startClient(role)
+			caller.process.Run(func() {
+				routing.Call(caller.router, 0, command, operationTimeout, func(prepared *protocol.Prepared, err error) {
+					c.assertNoError(err)
+					codes = prepared.Codes
+				})
+			})
+			c.waitForCondition(time.Minute, "the store is answered", func() bool { return codes != nil })
+			c.assertTrue(slices.Equal(codes, []protocol.Code{protocol.CodeUnrecovered, protocol.CodeOK}), "a %s gets %v, expected a refusal of only the first item", role, codes)
 		}
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after a new store")
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 // TestEqualVersionSeeds gives other peers further contents of each recorded version, as other histories would.

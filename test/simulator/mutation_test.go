@@ -74,6 +74,10 @@ var mutations = []mutation{
 		original: "if state.LacksCommand(origin.Command) {", replacement: "if false {",
 	},
 	{
+		name: "four rebooted voters resume without the fifth", file: "core/multiraft/restart.go", tests: "WaitForOneLateWitnessOfFive",
+		original: "case len(tally.silentPeers) > 0,", replacement: "case len(tally.silentPeers) > round.newest.CountVoters()/5,",
+	},
+	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
 		original: "|| l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "|| true",
 	},

@@ -39,6 +39,8 @@ type oracle struct {
 	storedValues map[value]bool
 	// unverifiedOffers holds the copies that a recovery has offered before they were in verifiedCopies.
 	unverifiedOffers map[copyKey]bool
+	// unverifiedAdoptions holds those of them that an entry other than their Commit has made the record.
+	unverifiedAdoptions map[copyKey]bool
 	// origins has the survivor's ledger from which each generation of group 0 started.
 	origins map[protocol.Generation]*ledger.Ledger
 	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
@@ -54,6 +56,8 @@ type oracle struct {
 
 // groupState is the newest state that any replica of a group has applied.
 type groupState struct {
+	pendingIDs []protocol.TransferID // Of the previous state while advanceGroup observes the records.
+
 	// ledger belongs to the replica that applied position first. It cannot advance without the oracle seeing it.
 	ledger           *ledger.Ledger
 	position         protocol.Position
@@ -93,7 +97,8 @@ func newOracle(c *cluster) *oracle {
 		cluster: c, objects: map[protocol.ObjectID]*objectState{}, durableCopies: map[copyKey]*host{},
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
-		verifiedCopies: map[copyKey]bool{}, unverifiedOffers: map[copyKey]bool{}, origins: map[protocol.Generation]*ledger.Ledger{},
+		verifiedCopies: map[copyKey]bool{}, unverifiedOffers: map[copyKey]bool{}, unverifiedAdoptions: map[copyKey]bool{},
+		origins: map[protocol.Generation]*ledger.Ledger{},
 	}
 	for _, route := range c.bootstrapRoutes {
 		o.groups = append(o.groups, &groupState{
@@ -155,7 +160,9 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
 	}
+	state.pendingIDs = state.pendingIDs[:0]
 	for pending := range applied.IterateTransfers() {
+		state.pendingIDs = append(state.pendingIDs, pending.ID)
 		o.checkPendingTransfer(pending)
 		state.recordPrepared(pending)
 	}
@@ -183,6 +190,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	}
 	if !object.exists || object.record.Label != record.Label || object.record.GetHolder() != record.GetHolder() {
 		o.checkCommit(object, record)
+		o.observeAdoption(record.Label)
 		if object.exists {
 			o.replacedAt[object.getCopyKey()] = o.cluster.GetNow()
 		}

@@ -13,7 +13,16 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	}
 	label := object.record.Label
 	isAdopted := protocol.Position(label.Transfer).GetGeneration() < o.getGroupState(label.Object).position.GetGeneration()
-	return isAdopted || o.unverifiedOffers[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
+	return isAdopted || o.unverifiedAdoptions[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
+}
+
+// observeAdoption takes a label that has just become the record. A Commit would have closed its transfer in the same entry.
+func (o *oracle) observeAdoption(label protocol.Label) {
+	state, key := o.getGroupState(label.Object), getCopyKey(label.GetRef())
+	isCommitted := slices.Contains(state.pendingIDs, label.Transfer) && !state.ledger.IsPending(label.Transfer)
+	if o.unverifiedOffers[key] && !isCommitted {
+		o.unverifiedAdoptions[key] = true
+	}
 }
 
 // listIntactCopies returns the intact copies of a label's version on all disks.

@@ -282,6 +282,25 @@ func TestKnownIssueWitnessThatIsLateForTheFirstUpgradeStopsItsGroup(t *testing.T
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+// The running peers have the same disks as in TestKnownIssueWitnessThatIsLateForTheFirstUpgradeStopsItsGroup, but the late witness has a further write.
+func TestRestoredWitnessesWaitForOneLateWitnessOfFive(t *testing.T) {
+	t.Parallel()
+	size := threeVoterShape
+	size.peerCount, size.witnessCount = 10, 5
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		c.RunFor(5 * time.Second)
+		backups := c.backUpWitnesses()
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.oracle.hasForked = true
+		c.cutPowerOfAllHosts()
+		c.startPeersExcept(append(c.restoreWitnesses(backups[1:]), backups[0].host)...)
+		c.RunFor(2 * time.Minute)
+		c.assertTrue(len(c.listHosts(isLeader)) == 0, "a witness leads without an acknowledged delete")
+	})
+}
+
 // Each peer is away for up to 10 minutes and has then rebooted, or a new one takes its place. The rate is ten times the required 5% an hour.
 func TestChurnWithRebootsNeedsNoAdministrator(t *testing.T) {
 	t.Parallel()

@@ -77,7 +77,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	case l.isUnrecovered(id, found):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d was rebuilt and has not found a copy of object %s", l.route.Group, id)
-	case found == nil && l.keepsForkedVersion(id):
+	case l.isExistenceUndecided(id):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d keeps a copy of object %s whose store it may have lost: see --save and --discard of 'custody recover-group'", l.route.Group, id)
 	case found == nil:
@@ -136,6 +136,10 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		return l.listKeptPage(query.Start)
 	}
 	page := &protocol.RecordPage{Incomplete: l.recovery.mayLackRecords()}
+	if !page.Incomplete {
+		page.KeptObjectCount = l.countUndecidedObjects()
+		page.Incomplete = page.KeptObjectCount > 0
+	}
 	directories := map[string]bool{}
 	size, scanCount := 0, 0
 	l.ascendObjects(query.Start, func(current *object) bool {

@@ -89,6 +89,9 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	if state.isExtended, state.replaced = true, replaced; l.applied != 0 {
 		state.addLog(protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.applied.GetIndex()})
 	}
+	if len(l.logHistory.foreignTransfers) > 0 {
+		state.uncomparedBelow = max(state.uncomparedBelow, protocol.Version(protocol.NewPosition(l.applied.GetGeneration()+1, 0)))
+	}
 	inFlight := slices.Clone(l.transfers)
 	l.abandonTransfers()
 	for _, command := range log.listDeletes() {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"custody/internal/protocol"
@@ -115,6 +116,42 @@ func (l *Ledger) keepsForkedVersion(id protocol.ObjectID) bool {
 		return kept.Verdict != protocol.VerdictObsolete && kept.Record.Damage != protocol.CodeUnrecovered &&
 			version < l.recovery.uncomparedBelow && version >= l.recovery.tombstones[id].Limits.WithheldBelow
 	})
+}
+
+// isExistenceUndecided reports whether an object has no record, although an acknowledged store of it may be among the kept copies.
+func (l *Ledger) isExistenceUndecided(id protocol.ObjectID) bool {
+	return l.keepsForkedVersion(id) && l.findObject(id) == nil
+}
+
+func (l *Ledger) countUndecidedObjects() (count int) {
+	for id := range l.recovery.kept {
+		if l.isExistenceUndecided(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// The leader decides in the next two functions what a kept copy means for a write, so that stored entries keep their effects.
+
+// RefuseUndecidedItems replaces each precondition on an object whose existence is undecided by one that fails in every release.
+func (l *Ledger) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.StoreItem {
+	if len(l.recovery.kept) == 0 {
+		return items
+	}
+	items = slices.Clone(items)
+	for index := range items {
+		if item := &items[index]; l.isExistenceUndecided(item.Object) {
+			item.Precondition.Version = math.MaxUint64 // protocol.ConditionNone ignores it, unless the caller is a depositor.
+		}
+	}
+	return items
+}
+
+// ExtendDelete returns the command that the leader proposes for request.
+func (l *Ledger) ExtendDelete(request protocol.Delete) *protocol.Delete {
+	request.WithholdsKeptVersions = l.keepsForkedVersion(request.Object)
+	return &request
 }
 
 func compareObjectIDs(left, right protocol.ObjectID) int { return bytes.Compare(left[:], right[:]) }

@@ -72,6 +72,8 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precon
 		return protocol.CodeUnrecovered
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
 		return protocol.CodeDenied
+	case version != precondition.Version && l.isExistenceUndecided(id):
+		return protocol.CodeUnrecovered
 	case version != precondition.Version:
 		return protocol.CodePreconditionFailed
 	default:
@@ -115,7 +117,8 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.findObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	if code == protocol.CodeOK && target == nil {
+	withholdsKeptVersions := command.WithholdsKeptVersions && l.keepsForkedVersion(command.Object)
+	if code == protocol.CodeOK && target == nil && (!withholdsKeptVersions || l.recovery.mayLackRecords()) {
 		// While a peer is unasked, the delete succeeds, and its tombstone supersedes any copy on that peer.
 		if !l.isUnrecovered(command.Object, nil) {
 			code = protocol.CodeNotFound
@@ -133,7 +136,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 			l.cancelOlderStores(target)
 			l.removeObject(target)
 		}
-		if l.recovery.confirmsAbsence { // The client may have created the object, and known of no earlier version.
+		if l.recovery.confirmsAbsence || withholdsKeptVersions { // The client may have created the object, and known of no earlier version.
 			l.withholdVersions(command.Object, l.getFirstVersion())
 		}
 	}

@@ -11,7 +11,7 @@ type foreignCopies struct {
 	indexes []int
 	// provesRollback is false if each may be a label that an earlier release has accepted from a modified client.
 	provesRollback bool
-	// unrecordedTransfers are those that only a retained entry contradicts.
+	// unrecordedTransfers are not yet in protocol.LedgerSnapshot.ForeignTransfers.
 	unrecordedTransfers []protocol.HeldTransfer
 }
 
@@ -38,8 +38,8 @@ func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.Co
 			needsEntry[index] = true
 		}
 	}
-	for _, index := range c.leader.ListUnpreparedCopies(copies, func(index int) bool { return needsEntry[index] }) {
-		foreign.indexes = append(foreign.indexes, index)
+	foreign.indexes = append(foreign.indexes, c.leader.ListUnpreparedCopies(copies, func(index int) bool { return needsEntry[index] })...)
+	for _, index := range foreign.indexes {
 		if transfer := (protocol.HeldTransfer{Holder: check.holder, Transfer: copies[index].Transfer}); state.AcceptsForeignTransfer(transfer) {
 			foreign.unrecordedTransfers = append(foreign.unrecordedTransfers, transfer)
 		}

@@ -157,6 +157,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			reply(outcome)
 			return
 		}
+		command = l.leader.GetLedger().ExtendDelete(*request)
 	case *protocol.Commit:
 		handleResult = func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
 		if l.reader.deferCommit(caller, request, handleResult) {

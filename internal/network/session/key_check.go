@@ -105,7 +105,7 @@ func (s *Session) verifySealingKey(ctx context.Context, keys *sealing.Keys) (has
 				return false, err
 			case slices.ContainsFunc(page.Directories, canOpenName), slices.ContainsFunc(page.Records, func(record protocol.Record) bool { return canOpenName(record.Name) }):
 				return true, nil
-			case !page.HasMore && page.Incomplete:
+			case !page.HasMore && page.IsRecovering():
 				return false, protocol.NewError(protocol.CodeUnrecovered, "group %d was rebuilt, and may lack names", group)
 			case !page.HasMore:
 				return false, nil

@@ -61,14 +61,14 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 		if err != nil {
 			return err
 		}
-		if page.Incomplete {
+		if page.IsRecovering() {
 			r.incompleteGroups.addElement(group)
 		}
 		documentCount := 0
 		for index := range page.Records {
 			record := &page.Records[index]
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
-			r.addRecord(window, group, record, page.Incomplete, settings.isOverdue(status.Time.Sub(record.HeldSince)))
+			r.addRecord(window, group, record, page.IsRecovering(), settings.isOverdue(status.Time.Sub(record.HeldSince)))
 		}
 		r.addChecked(documentCount, 0)
 		if windowCount += len(page.Records); windowCount >= recordWindowCount || !page.HasMore {
