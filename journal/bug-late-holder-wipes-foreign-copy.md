@@ -8,7 +8,7 @@
   The ledger records each foreign transfer. That protects a copy without a history ID after a compaction, also on a holder of an earlier release. It also keeps a later recovery from wiping the copy on the silence of a restored survivor.
 - **Deleted:** The holder's repetition of a verdict, and the rule about a record with a lower transfer.
 - **Rejected:** A gap in the positions after each reboot: a position is a Raft index, and earlier witnesses would apply it differently. A file of IDs on the holder: it needs another fsync, and names the groups of an emptied disk. The high half of the label's size: `71a83a0` would take every label for damaged, whereas it only rotates a copy early if its time is wrong.
-- **What went wrong on the way:** The first ledger began its history at its first command, and so could not contradict a position that an election had taken. It now begins at its snapshot.
+- **What went wrong on the way:** The first ledger began its history at its first command, and so could not contradict a position that an election had taken. It now begins at its snapshot. The first test passed without the fix, because the new witnesses joined before the reused position; a mutation showed that.
 - **Cost:** By the encodings, about 20 bytes for each batch in a check, 15 in each reply to a check or commit, and at most 28 KB in a snapshot without foreign copies. No further write or round trip. Throughput was not compared. Two histories have the same ID with a probability of 2⁻²⁰, and the retained entry then decides as before. A copy that a modified client has left on a holder of an earlier release now stays until a recovery. Such a copy, or a modified peer's claim, makes the next recovery keep the copies of deleted versions.
 - **Still open:** [A late holder stops no group](bug-running-holder-stops-no-restored-group.md), and [a restarted receiver of a pending transfer](bug-restore-during-a-handoff-wipes-its-copy.md) wipes its copy. A snapshot by a witness of an earlier release has no history, so only later commands can be compared.
 - **Proof for a label without a history ID:** A holder stores a document and stops. In one execution the document is deleted, and later writes displace that wipe from the bounded list of unconfirmed ones. In the other, the witnesses are restored to before the store, and take the same later writes. After a compaction, neither ledger has a trace of the document, and the holder's disk is the same. The first execution must wipe, so the second does too.

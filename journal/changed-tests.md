@@ -164,7 +164,7 @@ It found that the second successor omitted the later run that records the name, 
 | Test | Change | Reason |
 |---|---|---|
 | `TestCopyThatRestoredWitnessesHaveNotPreparedStaysOnARestartedHolder` | **After a failure.** It expects the group to stop, and recovers it. `TestForeignCopyWithoutAHistoryStaysOnARestartedHolder` has the former steps and checks, on labels without a history ID. | A restarted holder now stops the group. |
-| `TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses` | **After a failure.** Its label has no history ID, five entries precede the store, and the holder also restarts. | With a history ID, the group stops before any replacement. |
+| `TestForeignCopyOutlastsTheReplacementOfRestoredWitnesses` | **After a failure.** Its label has no history ID, five entries precede the store and twenty the replacement, and the holder also restarts. | With a history ID, the group stops before any replacement. |
 | `TestKnownIssueRestartedHolderWipesAForeignCopyAfterACompaction` | Replaced by that restart, and by `TestHolderThatStartsAfterACompactionKeepsOnlyItsForeignCopy`. | Fixed. |
 | `TestKnownIssueRunningHolderStopsNoRestoredGroupThatHasRestarted` | Now `TestRunningHolderStopsARestoredGroupThatHasRestarted`. | Fixed. `TestKnownIssueLateHolderStopsNoRestoredGroup` has the remainder. |
 | `TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps`, `TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete` | Now `TestLostStoreThatARecoveryOnlyKeepsFailsListingsAndConditionalStores` and `TestNameWithAKeptCopyIsNotFoundAfterADelete`. | Fixed. |

@@ -153,8 +153,11 @@ func (c *cluster) assertOneCopyAfterRotation(stored []protocol.Record) {
 	}
 }
 
-// replaceRestoredWitnesses compacts the log, because a new witness starts from a snapshot.
+// replaceRestoredWitnesses reuses the lost positions and compacts them, because a new witness starts from a snapshot.
 func (c *cluster) replaceRestoredWitnesses(backups []hostBackup) {
+	for range 20 {
+		c.proposeEntry(c.getLeader())
+	}
 	for _, backup := range backups {
 		backup.host.setState(protocol.PeerDanger)
 		c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
@@ -192,9 +195,6 @@ func TestHolderThatStartsAfterACompactionKeepsOnlyItsForeignCopy(t *testing.T) {
 			c.startPeersExcept(append(c.restoreWitnesses(backups), holder)...)
 			c.RunFor(time.Minute)
 			c.replaceRestoredWitnesses(backups)
-			for range 20 {
-				c.proposeEntry(c.getLeader())
-			}
 			holder.startPeer()
 			c.RunFor(time.Minute)
 			copyCount := len(c.listIntactCopies(stored[0].Label))

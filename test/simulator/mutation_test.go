@@ -78,6 +78,10 @@ var mutations = []mutation{
 		original: "case len(tally.silentPeers) > 0,", replacement: "case len(tally.silentPeers) > round.newest.CountVoters()/5,",
 	},
 	{
+		name: "compaction ends a foreign verdict", file: "core/ledger/ledger.go", tests: "ForeignCopyOutlasts",
+		original: "l.addForeignTransfers(command.ForeignTransfers)", replacement: "",
+	},
+	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
 		original: "|| l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "|| true",
 	},
