@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"custody/internal/access/sealing"
@@ -189,7 +190,9 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 			r.closeBody()
 		} else if err != nil {
 			r.closeBody()
-			r.retryCause = protocol.NewError(CodeHolderUnreachable, "the stream from the holder ended at byte %d: %v", r.position, err)
+			if !errors.Is(r.ctx.Err(), context.Canceled) {
+				r.retryCause = protocol.NewError(CodeHolderUnreachable, "the stream from the holder ended at byte %d: %v", r.position, err)
+			}
 		}
 		if count > 0 {
 			return count, nil

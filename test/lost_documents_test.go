@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -416,5 +417,25 @@ func TestInterruptedStatBlamesNoHolder(t *testing.T) {
 		if cancel(); err == nil && record.Damage != client.CodeOK {
 			t.Fatalf("damage is %s with a timeout of %s, expected none or an error", record.Damage, timeout)
 		}
+	}
+}
+
+func TestImportRepairsADocumentWithItsAttributes(t *testing.T) {
+	t.Parallel()
+	cluster, source := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true}), t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"key": []byte("hello")})
+	expected := testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/key", "hello", client.PutOptions{
+		ContentType: "text/plain", CustomETag: "etag-1", Metadata: map[string]string{"origin": "box"}, Checksums: map[string]string{"crc32": "NhCmhg=="},
+	}))
+	holderFaults[2].inject(cluster, cluster.GetHolder("bucket/key"))
+	cluster.WaitUntil("the import succeeds", func(context.Context) error {
+		if code := cluster.RunCommand("import", source, "bucket").ExitCode; code != 0 {
+			return fmt.Errorf("exit code is %d, expected 0", code)
+		}
+		return nil
+	})
+	actual := testassert.RequireValue(cluster.Client.StatRecord(t.Context(), "bucket/key"))
+	if actual.ModifiedAt = expected.ModifiedAt; actual.Version == expected.Version || !reflect.DeepEqual(actual.Attributes, expected.Attributes) {
+		t.Errorf("the repaired document is %+v, expected a later version of %+v", actual.Info, expected)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/cli"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 	"custody/test/testdisk"
@@ -292,4 +293,42 @@ func TestHangupEndsAGetThatIsBlockedOnAPipe(t *testing.T) {
 	if command.WaitForOutput(); !killTimer.Stop() {
 		t.Error("the command still ran 30 s after SIGHUP")
 	}
+}
+
+func TestInterruptedGetBlamesNoHolder(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startSmallCluster(t, true), t.TempDir()
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 32<<20))
+	cluster.LimitUplink(cluster.GetHolder("b/0"), 1e6)
+	command := cluster.NewCommand("get", "--json", "b/0", filepath.Join(directory, "scan"))
+	startSlowCommand(t, command, filepath.Join(directory, "*"))
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+	if output := command.WaitForOutput().ExpectExitCode(1).Stdout; !strings.Contains(output, `"interrupted"`) || strings.Contains(output, "holder") {
+		t.Errorf("output is %s, expected only an interruption", output)
+	}
+}
+
+// stallingWriter delays its second write.
+type stallingWriter struct {
+	delay time.Duration
+	lines []string
+}
+
+func (w *stallingWriter) Write(data []byte) (int, error) {
+	if w.lines = append(w.lines, string(data)); len(w.lines) == 2 {
+		time.Sleep(w.delay)
+	}
+	return len(data), nil
+}
+
+// A blocked stderr leaves the link idle between two files, as a slow disk does.
+func TestImportTakesNoIdleLinkForDead(t *testing.T) {
+	t.Parallel()
+	cluster, source := startSmallCluster(t, false), t.TempDir()
+	writeFileTree(t, source, testcluster.GenerateDocuments("d", 12, 10))
+	cluster.RunCommand("import", source, "b").ExpectExitCode(0)
+	cluster.GetHolder("b/d/0").Kill()
+	stderr := &stallingWriter{delay: 6 * time.Second}
+	cli.Run(t.Context(), []string{"import", source, "b", "--timeout", "5s", "--profile", cluster.GetClientProfilePath()}, nil, t.Output(), stderr)
+	expectOutputText(t, strings.Join(stderr.lines, ""), "because their holders do not answer")
 }

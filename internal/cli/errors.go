@@ -120,6 +120,9 @@ type errorReport struct {
 // to stdout, unless the command has already written its result there.
 func (a *application) reportError(command *cobra.Command, err error) exitCode {
 	code, class := classifyError(err, command.CommandPath())
+	if class.exit == exitRefused && errors.Is(err, context.Canceled) && command.Root().Context().Err() != nil { // A signal has caused the refusal.
+		code, class = errorInterrupted, failureClass{exit: exitFailure}
+	}
 	if !a.isJSON {
 		a.printNotice("custody: %v", err)
 		if class.nextStep != "" {

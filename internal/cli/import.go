@@ -26,7 +26,7 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 			if err := options.Validate(); err != nil {
 				return err
 			}
-			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored"), unfinishedExit: exitOutcomeUnknown}
+			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored"), unfinishedExit: exitOutcomeUnknown, checksHoldersFirst: true}
 			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
 				err := filetree.Import(ctx, archive, options, tracker)
 				if err == nil {

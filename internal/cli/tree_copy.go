@@ -68,6 +68,8 @@ type treeJob struct {
 	emptyErr     error // The result if the source has nothing. Nil makes that a warning.
 	// unfinishedExit, if not zero, is the exit code of a job that gives up while files are under way.
 	unfinishedExit exitCode
+	// checksHoldersFirst is set if an unreachable holder is reported after local work, during which the link is idle.
+	checksHoldersFirst bool
 
 	tracker                 *filetree.Tracker
 	bar                     *progressBar
@@ -84,6 +86,9 @@ func (j *treeJob) runJob(ctx context.Context, processTree func(context.Context, 
 		defer cancel(nil)
 		j.tracker = filetree.NewTracker(func(path string, err error) {
 			j.printFailure(path, err)
+			if j.checksHoldersFirst && client.GetCode(err) == client.CodeHolderUnreachable {
+				return
+			}
 			if linkErr := archive.CheckLink(err); linkErr != nil {
 				cancel(linkErr) // Each remaining file would wait for its own timeout.
 			}

@@ -200,6 +200,12 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	default:
 		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
+		if isEqual { // A repair retains the attributes, which have outlasted the copy.
+			options.ContentType, options.CustomETag, options.Checksums = record.ContentType, record.CustomETag, record.Checksums
+			if len(record.Metadata) > 0 {
+				options.Metadata = record.Metadata
+			}
+		}
 		source := fsutil.NewSnapshotReader(file, status)
 		options.Finalize = func(*client.Attributes) error { return source.CheckSnapshot() }
 		j.writer.Put(name, source, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })

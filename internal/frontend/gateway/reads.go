@@ -141,6 +141,9 @@ func (b *backend) openObject(
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
 	name := joinName(bucket, key)
+	if err := b.failedListings.checkHead(getCall(ctx).caller, name); err != nil {
+		return nil, getCall(ctx).convertError(err)
+	}
 	requestReader := func() (*client.Reader, error) {
 		b.openingReads.addDownload(name)
 		defer b.openingReads.removeDownload(name)

@@ -1,0 +1,61 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const listingPath = "/bucket?list-type=2&max-keys=1"
+	gateway.storeObject(t, "/bucket/last", "hello")
+	for lookupMethod, lookupPath := range map[string]string{http.MethodHead: "/bucket/key", http.MethodGet: listingPath} {
+		gateway.storeObject(t, "/bucket/key", "hello")
+		_, token := gateway.listPage(t, listingPath, rcloneUserAgent)
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+		gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
+		for _, method := range []string{http.MethodDelete, http.MethodGet} {
+			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+		}
+		gateway.repeatRequest(lookupMethod, lookupPath, "", rcloneUserAgent).expectResult(t, http.StatusOK, "")
+		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent).expectBody(t, "hello")
+		gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
+	}
+}
+
+func TestKnownIssueRcloneDiscardsANewerFileAfterAFailedHead(t *testing.T) {
+	t.Parallel()
+	rclone, source := findTool(t, "rclone"), t.TempDir()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello", "X-Amz-Meta-Mtime: 1000000000")
+	writeFileTree(t, source, testcluster.Documents{"key": []byte("edited")})
+	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "key"), time.Time{}, time.Now().Add(-time.Hour)))
+	forwarder := httputil.NewSingleHostReverseProxy(testassert.RequireValue(url.Parse(gateway.Endpoint)))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			writer.WriteHeader(http.StatusBadRequest) // rclone would repeat a 503 for minutes.
+			return
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	proxy := *gateway
+	proxy.Endpoint = server.URL
+	proxy.runTool(nil, rclone, "move", "--update", source, "custody:bucket", "--config", proxy.writeConfig("rclone"))
+	var violation error
+	if contents := gateway.repeatRequest(http.MethodGet, "/bucket/key", "").body; contents != "edited" {
+		violation = fmt.Errorf("contents after the move are %q, expected those of the newer file", contents)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
