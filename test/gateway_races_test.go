@@ -536,16 +536,14 @@ func TestKnownIssueLookupAdmitsS3fsToAnotherVersion(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestKnownIssueResticInitAddsAKeyAfterAFailedLookup(t *testing.T) {
+func TestResticInitAddsNoKeyAfterAFailedLookup(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	const resticAgent = "User-Agent: MinIO (linux; amd64) minio-go/v7.0.46"
 	keyPath := "/bucket/keys/" + strings.Repeat("0", 64)
 	gateway.storeObject(t, "/bucket/config", "hello")
 	gateway.repeatRequest(http.MethodHead, "/bucket/config", "", resticAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
-	var violation error
-	if status := gateway.repeatRequest(http.MethodPut, keyPath, "key", resticAgent).status; status == http.StatusOK {
-		violation = fmt.Errorf("status for a new key file is %d, expected 409", status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	gateway.repeatRequest(http.MethodPut, keyPath, "key", resticAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.repeatRequest(http.MethodHead, "/bucket/config", "", resticAgent).expectResult(t, http.StatusOK, "")
+	gateway.storeObject(t, keyPath, "key", resticAgent)
 }

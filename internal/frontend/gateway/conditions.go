@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -27,10 +28,16 @@ func takeWriteConditions(header http.Header) writeConditions {
 	return conditions
 }
 
+// resticKeyPattern captures the repository of a key file. "restic init" stores one before config, and it can hide the existing key.
+var resticKeyPattern = regexp.MustCompile("(?s)^(.*/)keys/[0-9a-f]{64}$")
+
 // resolveConditions returns the precondition of the call's write. It translates an ETag into the version that has it now.
 func (b *backend) resolveConditions(ctx context.Context, name string, metadata map[string]string) (client.Precondition, error) {
 	current := getCall(ctx)
 	conditions := current.conditions
+	if match := resticKeyPattern.FindStringSubmatch(name); match != nil && b.failedListings.isBlind(current.caller, match[1]+"config") {
+		return client.Precondition{}, gofakes3.ErrorMessage(errOperationAborted, "this client's last lookup of the repository's config failed: repeat the command")
+	}
 	switch {
 	case conditions.ifMatch != "":
 	case conditions.ifNoneMatch != "":
