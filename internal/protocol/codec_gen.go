@@ -6972,14 +6972,15 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendBytes(o, (z.Start)[:])
 	o = msgp.AppendBool(o, z.OmitDetails)
 	o = msgp.AppendBool(o, z.ListsKept)
+	o = msgp.AppendDuration(o, z.MaxHoldDuration)
 	return
 }
 
@@ -7048,6 +7049,14 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxHoldDuration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxHoldDuration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7062,7 +7071,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -12105,8 +12114,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = z.Records[za0001].MarshalMsg(o)
@@ -12123,6 +12132,10 @@ func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.Next)[:])
 	o = msgp.AppendBool(o, z.Incomplete)
 	o = msgp.AppendInt(o, z.KeptObjectCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OverdueIndexes)))
+	for za0004 := range z.OverdueIndexes {
+		o = msgp.AppendInt(o, z.OverdueIndexes[za0004])
+	}
 	return
 }
 
@@ -12213,6 +12226,27 @@ func (z *RecordPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OverdueIndexes")
+			return
+		}
+		if cap(z.OverdueIndexes) >= int(zb0005) {
+			z.OverdueIndexes = (z.OverdueIndexes)[:zb0005]
+		} else {
+			z.OverdueIndexes = make([]int, zb0005)
+		}
+		for za0004 := range z.OverdueIndexes {
+			z.OverdueIndexes[za0004], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverdueIndexes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12235,7 +12269,7 @@ func (z *RecordPage) Msgsize() (s int) {
 	for za0002 := range z.Directories {
 		s += msgp.BytesPrefixSize + len([]byte(z.Directories[za0002]))
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OverdueIndexes) * (msgp.IntSize))
 	return
 }
 

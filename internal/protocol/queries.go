@@ -86,6 +86,8 @@ type ListRecords struct {
 	OmitDetails bool
 	// ListsKept selects the versions that a recovery has kept instead of the recorded ones. Only Start applies to them.
 	ListsKept bool
+	// MaxHoldDuration, if positive, asks for RecordPage.OverdueIndexes.
+	MaxHoldDuration time.Duration
 }
 
 // NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
@@ -103,6 +105,8 @@ type RecordPage struct {
 	Incomplete bool
 	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects without a record whose kept copy may be that of a lost store.
 	KeptObjectCount int
+	// OverdueIndexes are those of the Records that the replica has known with one holder for longer than MaxHoldDuration. Sorted.
+	OverdueIndexes []int
 }
 
 // IsRecovering reports whether the page is incomplete because the recovery of its group is still running.

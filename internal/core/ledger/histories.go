@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -31,6 +32,7 @@ type sharedHistory struct {
 	byteCount    int64
 	objectCount  int32
 	damagedCount int32
+	knownSince   time.Duration // When this replica learned of the hold, on holdClock. It is not replicated state.
 }
 
 type historyIndex uint32
@@ -40,6 +42,7 @@ type historyTable struct {
 	slab[historyIndex, sharedHistory]
 	recent map[history]historyIndex // Allocated by the current entry or snapshot.
 	latest historyIndex
+	clock  holdClock
 }
 
 // internHistory returns the index of a history equal to value. The caller must add an object to its totals.
@@ -53,6 +56,7 @@ func (t *historyTable) internHistory(value *history) historyIndex {
 		}
 		t.latest = t.allocateValue()
 		t.getValue(t.latest).history, t.recent[*value] = *value, t.latest
+		t.getValue(t.latest).knownSince = t.clock.elapsed
 	}
 	return t.latest
 }

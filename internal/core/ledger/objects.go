@@ -139,6 +139,9 @@ func (l *Ledger) beginEpoch(target *object, label protocol.Label, holder protoco
 	target.history, target.Label, target.Damage = l.histories.internHistory(&next), label, protocol.CodeOK
 	target.Epoch = l.getNextEpoch(target.Epoch, protocol.Position(previousLabel.Transfer))
 	l.addToTotals(target, 1)
+	if replaced, current := l.histories.getValue(previous), l.getHistory(target); replaced.getHolder() == holder {
+		current.knownSince = min(current.knownSince, replaced.knownSince)
+	}
 	l.histories.freeIfUnused(previous)
 	if l.commitObserver != nil {
 		l.commitObserver(protocol.Event{Object: label.Object, Epoch: target.Epoch, EpochRecord: next.epochs[0]})

@@ -171,6 +171,9 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if l.recovery.isClosed {
 			record.Damage = protocol.CodeUnrecovered
 		}
+		if query.MaxHoldDuration > 0 && l.getMeasuredHoldDuration(l.getHistory(current)) > query.MaxHoldDuration {
+			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
+		}
 		if query.OmitDetails {
 			record.Name, record.Attributes = nil, nil
 		}

@@ -24,10 +24,11 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	}
 	var total protocol.HolderLoad
 	for shared := range l.histories.iterateHistories() {
-		isOverdue := now.Sub(shared.heldSince) > maxHoldDuration
+		heldSince := min(shared.heldSince, now-protocol.Timestamp(l.getMeasuredHoldDuration(shared).Milliseconds()))
+		isOverdue := now.Sub(heldSince) > maxHoldDuration
 		addHistoryLoad(&total, shared, isOverdue)
-		if status.OldestHeldSince == 0 || shared.heldSince < status.OldestHeldSince {
-			status.OldestHeldSince = shared.heldSince
+		if status.OldestHeldSince == 0 || heldSince < status.OldestHeldSince {
+			status.OldestHeldSince = heldSince
 		}
 		if query.IncludeHolders {
 			addHistoryLoad(getLoad(shared.getHolder()), shared, isOverdue)

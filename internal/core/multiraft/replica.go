@@ -136,6 +136,7 @@ func (r *Replica) tickReplica() {
 		}
 		return
 	}
+	r.ledger.AdvanceClock(now)
 	// A recovery may use an outcome only if a survivor knows that it committed, also after a restart.
 	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
@@ -350,6 +351,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			continue
 		}
 		previous := r.getRoute()
+		r.ledger.AdvanceClock(r.host.reactor.GetNow())
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
 		r.uncompactedSize += len(entry.GetData())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
@@ -56,8 +57,9 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 		return err
 	}
 	settings := r.admin.GetSettings()
+	maxHoldDuration := settings.GetEpoch() + protocol.GracePeriod
 	window, windowCount := recordWindow{}, 0
-	for page, err := range r.admin.listRecords(ctx, group, protocol.ListRecords{OmitDetails: true}) {
+	for page, err := range r.admin.listRecords(ctx, group, protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
 		if err != nil {
 			return err
 		}
@@ -68,7 +70,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 		for index := range page.Records {
 			record := &page.Records[index]
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
-			r.addRecord(window, group, record, page.IsRecovering(), settings.isOverdue(status.Time.Sub(record.HeldSince)))
+			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, maxHoldDuration))
 		}
 		r.addChecked(documentCount, 0)
 		if windowCount += len(page.Records); windowCount >= recordWindowCount || !page.HasMore {
@@ -126,6 +128,12 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 			expected.isMarkedMissing[ref] = true
 		}
 	}
+}
+
+// isRecordOverdue requires a page that was listed with maxHoldDuration.
+func isRecordOverdue(page *protocol.RecordPage, index int, leaderTime protocol.Timestamp, maxHoldDuration time.Duration) bool {
+	_, isMeasuredOverdue := slices.BinarySearch(page.OverdueIndexes, index)
+	return isMeasuredOverdue || leaderTime.Sub(page.Records[index].HeldSince) > maxHoldDuration
 }
 
 // isOverwrittenOnHolder reports whether an overwrite has restarted the holder's measurement of the hold duration, but not the record's.

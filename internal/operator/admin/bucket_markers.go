@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"time"
 
 	"custody/client"
 	"custody/internal/access/sealing"
@@ -15,19 +14,20 @@ func (a *Admin) subtractBucketMarkers(ctx context.Context, sweep *groupSweep) {
 	if group.ObjectCount == 0 {
 		return
 	}
-	for page, err := range a.listRecords(ctx, group.ID, protocol.ListRecords{OmitDetails: true}) {
+	maxHoldDuration := a.GetSettings().GetEpoch() + protocol.GracePeriod
+	for page, err := range a.listRecords(ctx, group.ID, protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
 		for index := 0; err == nil && index < len(page.Records); index++ {
 			record := &page.Records[index]
 			if !sealing.IsBucketMarker(record.Label.Object) {
 				return
 			}
-			sweep.subtractRecord(record, group, a.GetSettings().GetEpoch()+protocol.GracePeriod)
+			sweep.subtractRecord(record, group, isRecordOverdue(page, index, group.leaderTime, maxHoldDuration))
 		}
 	}
 }
 
 // subtractRecord keeps each count at or above zero, because the record may have changed since the sweep.
-func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, maxHoldDuration time.Duration) {
+func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, isOverdue bool) {
 	decrementCounts := func(isCounted bool, counts ...*int64) {
 		for _, count := range counts {
 			*count = max(*count-int64(countIf(isCounted)), 0)
@@ -35,7 +35,6 @@ func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, maxHol
 	}
 	load, isDamaged := s.loads[record.GetHolder()], record.Damage != protocol.CodeOK
 	decrementCounts(true, &s.totals.ObjectCount, &load.objectCount)
-	isOverdue := group.leaderTime.Sub(record.HeldSince) > maxHoldDuration
 	decrementCounts(isOverdue, &s.totals.OverdueCount, &load.overdueCount)
 	decrementCounts(isOverdue && !isDamaged && !isOverwrittenOnHolder(record), &load.unchangedOverdueCount)
 	decrementCounts(isDamaged, &s.totals.DamagedCount, &load.damagedCount)
