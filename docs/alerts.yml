@@ -43,7 +43,7 @@ groups:
           summary: "Over a third of the documents are on holders that do not answer. Run 'custody peers'."
 
       - alert: CustodyMaintenanceDue
-        expr: custody_archive_finding{code=~"groups_recovering|rotation_paused|epoch_too_short|storage_nearly_full|peers_expiring|profile_expiring"}
+        expr: custody_archive_finding{code=~"groups_recovering|copies_kept|rotation_paused|epoch_too_short|storage_nearly_full|peers_expiring|profile_expiring"}
         for: 1h
         labels: {severity: warning}
         annotations:

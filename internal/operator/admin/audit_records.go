@@ -83,24 +83,24 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 	if !status.KeepsVersions {
 		return nil
 	}
-	kept, err := r.admin.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, func(holder protocol.PeerID) bool { return !r.admin.isRetiredPeer(holder) })
+	kept, err := r.admin.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, func(protocol.PeerID) bool { return true })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.keptCopies = append(r.keptCopies, kept...)
 	return err
 }
 
-// addKeptFindings reports the kept copies that the check of the disks has missed because they moved. It must follow all other checks.
+// addKeptFindings reports the kept copies that the check of the disks has missed: they moved, are damaged or have a retired holder.
+// It must follow all other checks.
 func (r *audit) addKeptFindings() {
 	reportedCounts := map[protocol.ObjectID]int{}
 	for _, ref := range r.undecidedCopies {
 		reportedCounts[ref.Object]++
 	}
 	for _, kept := range r.keptCopies {
-		if id := kept.ref.Object; kept.Damage == protocol.CodeOK {
-			if reportedCounts[id]--; reportedCounts[id] < 0 {
-				r.addFindings(FindingUndecided, id.GetGroup(r.admin.GetArchive().GroupCount), kept.Holder, kept.ref)
-			}
+		id := kept.ref.Object
+		if reportedCounts[id]--; reportedCounts[id] < 0 {
+			r.addFindings(FindingUndecided, id.GetGroup(r.admin.GetArchive().GroupCount), kept.Holder, kept.ref)
 		}
 	}
 }

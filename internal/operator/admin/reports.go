@@ -15,6 +15,7 @@ type Survey struct {
 	Transfers []Transfer
 
 	witnessCount  int
+	keptCopyCount int64
 	profileExpiry time.Time
 	isRevoked     func(protocol.PeerID) bool // For IDs that are not in Peers.
 }

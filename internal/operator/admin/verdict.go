@@ -33,6 +33,7 @@ var verdictRules = append([]verdictRule{
 	findSlowHolders,
 	findFaultyPeers,
 	findDegradedGroups,
+	findKeptCopies,
 }, warningRules...)
 
 // warningRules also fill Status.Warnings.
@@ -164,6 +165,12 @@ func findRecoveringGroups(s *Survey) health.Finding {
 	return reportCount(s.Status.RecoveringGroupCount, "group", health.LevelWarning, "groups_recovering",
 		"the recovery of %s is unfinished; document counts are partial",
 		"run 'custody recover-group --all', which names what it waits for")
+}
+
+func findKeptCopies(s *Survey) health.Finding {
+	return reportCount(s.keptCopyCount, "version", health.LevelWarning, "copies_kept",
+		"a recovery has kept %s that may have been acknowledged, and that no read returns",
+		"'custody audit' lists each as undecided, with its group. Run 'custody recover-group GROUP' with --save, and then with --discard")
 }
 
 func findEvacuations(s *Survey) health.Finding {
