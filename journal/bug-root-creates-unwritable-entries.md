@@ -4,5 +4,5 @@
 - **Symptom:** After `sudo custody danger`, `doctor --clear-damage` or `renew` on an emptied disk, `copies`, `witness` and `lock` belonged to root, so the peer could not start.
 - **Cause:** The [earlier fix](bug-root-leaves-unreadable-damage-record.md) covered only two files.
 - **Fix:** When root locks or unlocks a data directory, its entries get the owner of the directory, if that user also owns `identity.toml`. No link is followed, and a file with a second name keeps its owner.
-- **Cost:** None. A peer that runs as root and is killed can leave a new file. The user's next start is then refused with the name of a copy file or log that it cannot open.
+- **Cost:** None. Root [cannot run the peer itself](bug-root-runs-the-peer-of-another-user.md).
 - **Test:** `TestLockOfRootLeavesEveryEntryToTheOwnerOfTheDirectory`.

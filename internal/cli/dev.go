@@ -96,6 +96,9 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 		return err
 	}
 	layout := admin.Layout(archiveDirectory)
+	if err := checkHostUser(layout); err != nil {
+		return err
+	}
 	indexes, err := options.provideArchive(ctx, layout)
 	if err == nil {
 		indexes, err = app.omitDepartedPeers(layout, indexes)

@@ -69,6 +69,9 @@ only its own file. A bundle of an earlier release holds the key of every bootstr
 
 func runHost(ctx context.Context, app *application, options *hostOptions, peerArguments []string) error {
 	layout := admin.Layout(options.archiveDirectory)
+	if err := checkHostUser(layout); err != nil {
+		return err
+	}
 	indexes, err := options.provideDataDirectories(ctx, layout)
 	if err != nil {
 		return err
@@ -93,6 +96,17 @@ func runHost(ctx context.Context, app *application, options *hostOptions, peerAr
 		<-ctx.Done()
 		return nil
 	})
+}
+
+// checkHostUser is checkPeerUser for each peer of layout, because they share its other directories.
+func checkHostUser(layout admin.Layout) error {
+	indexes, _ := layout.ListPeerIndexes() // A new layout has no peers.
+	for _, index := range indexes {
+		if err := checkPeerUser(layout.GetPeerDirectory(index)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // provideDataDirectories returns the indexes of the selected peers.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
 	"custody/internal/operator/localarchive"
 	"custody/internal/peer"
@@ -59,6 +61,9 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	if err != nil {
 		return err
 	}
+	if err := checkPeerUser(directory.Path); err != nil {
+		return err
+	}
 	settings, err := directory.ReadConfig()
 	if err != nil {
 		return err
@@ -94,6 +99,17 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 		return newExitError(exitFailure, errorInterrupted, "the peer has stopped after SIGHUP: start it again")
 	}
 	return err
+}
+
+// checkPeerUser keeps root from running the peer of another user. That user could not open the files that it creates, and
+// would later compare the disk with volatile watermarks that lack its writes.
+func checkPeerUser(dataDirectory string) error {
+	directory := datadir.Directory{Path: dataDirectory}
+	if userID, isFound := fsutil.FindUnprivilegedOwner(directory.GetIdentityPath()); isFound {
+		return fmt.Errorf("%s belongs to user %d, so root must not run its peer: repeat the command with sudo -u '#%[2]d'. "+
+			"If only root will run it from now on, change its owner with 'chown -R root'", dataDirectory, userID)
+	}
+	return nil
 }
 
 // watchSecondSignal returns a channel that the second SIGINT or SIGTERM closes. The third has its default effect.

@@ -68,6 +68,15 @@ func preserveOwner(replacement *os.File, path string) {
 	}
 }
 
+// FindUnprivilegedOwner returns the owner of path if the process runs as root and path belongs to another user.
+func FindUnprivilegedOwner(path string) (userID int, isFound bool) {
+	var status unix.Stat_t
+	if os.Geteuid() != 0 || unix.Stat(path, &status) != nil {
+		return 0, false
+	}
+	return int(status.Uid), status.Uid != 0
+}
+
 // InheritDirectoryOwner gives a file that root has created the owner of its directory, who could otherwise not read it.
 func InheritDirectoryOwner(path string) {
 	if os.Geteuid() != 0 {

@@ -59,6 +59,9 @@ func lockFile(file *os.File) error {
 // preserveOwner does nothing, because a new file inherits the access rights of its directory.
 func preserveOwner(*os.File, string) {}
 
+// FindUnprivilegedOwner finds none, because Windows has no root.
+func FindUnprivilegedOwner(string) (userID int, isFound bool) { return 0, false }
+
 // InheritDirectoryOwner does nothing, because a new file inherits the access rights of its directory.
 func InheritDirectoryOwner(string) {}
 

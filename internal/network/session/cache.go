@@ -47,6 +47,12 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 		if err != nil {
 			return c
 		}
+		// Under sudo, HOME can be that of another user, who could not use a directory that root creates there.
+		for _, path := range []string{base, filepath.Dir(base)} {
+			if _, isFound := fsutil.FindUnprivilegedOwner(path); isFound {
+				return c
+			}
+		}
 		cacheDirectory = filepath.Join(base, "custody")
 	}
 	stem := filepath.Join(cacheDirectory, fingerprint)

@@ -96,6 +96,7 @@ func (r Register) RecordCredentials(credentials ...Credential) error {
 	}
 	file, err := os.OpenFile(r.layout.getRegisterPath(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, secretFileMode)
 	if err == nil {
+		fsutil.InheritDirectoryOwner(file.Name())
 		_, err = file.Write(lines)
 		err = errors.Join(err, file.Sync(), file.Close(), fsutil.SyncDirectory(filepath.Dir(file.Name())))
 	}

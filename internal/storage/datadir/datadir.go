@@ -76,6 +76,9 @@ func Open(path string) (*Directory, error) {
 	return &Directory{Path: path, Invitation: invitation, Identity: subject}, nil
 }
 
+// GetIdentityPath returns the file with the peer's key. Its owner is the peer's user.
+func (d *Directory) GetIdentityPath() string { return d.getFilePath(identityFileName) }
+
 // GetCopiesPath returns the directory of the blobstore.
 func (d *Directory) GetCopiesPath() string { return d.getFilePath(copiesName) }
 
