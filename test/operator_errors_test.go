@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/access/identity"
+	"custody/internal/access/profile"
 	"custody/internal/operator/admin"
 	"custody/internal/storage/datadir"
 	"custody/test/testassert"
@@ -37,4 +38,28 @@ func TestJoinExplainsTheFilesOfAnInterruptedJoin(t *testing.T) {
 	testassert.RequireNoError(t, os.Mkdir(filepath.Join(path, "copies"), 0o700))
 	output := cluster.RunCommand("join", "--invite", inviteProfile(t, cluster, "peer").Path, "--data-dir", path, "--json").ExpectExitCode(1)
 	expectOutputText(t, output.Stdout, "was interrupted", `"next_step":`)
+}
+
+func TestVerdictFollowsTheRenewedCertificateOfASession(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	for _, lifetime := range []string{"24h", "9000h"} {
+		cluster.RunCommand("renew", cluster.GetAdminProfilePath(), "--lifetime", lifetime).ExpectExitCode(0)
+		renewed := testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath()))
+		testassert.RequireNoError(t, cluster.Admin.GetSession().RenewCertificate(renewed.Credentials.Certificate))
+		warnings := cluster.WaitForSurvey("a survey completes", func(*admin.Survey) bool { return true }).Status.Warnings
+		if (len(warnings) > 0) != (lifetime == "24h") {
+			t.Errorf("the warnings are %q with a lifetime of %s", warnings, lifetime)
+		}
+	}
+}
+
+func TestFailedRenewalRecordsNoLaterExpiry(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	expected := cluster.RunCommand("credentials").ExpectExitCode(0).Stdout
+	cluster.RunCommand("renew", cluster.GetPeers()[0].DataDirectory, "--lifetime", "90000h").ExpectExitCode(1)
+	if actual := cluster.RunCommand("credentials").ExpectExitCode(0).Stdout; actual != expected {
+		t.Errorf("the credentials are\n%s, expected\n%s", actual, expected)
+	}
 }

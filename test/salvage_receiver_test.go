@@ -126,3 +126,19 @@ func TestKnownIssueSalvageOverloadsItsOnlyReceiver(t *testing.T) {
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestSalvageEndsAfterTheEmptiedPeerHasStopped(t *testing.T) {
+	t.Parallel()
+	cluster, source, _, _ := startWithRevokedHolder(t)
+	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--timeout", "15s").ExpectExitCode(4).Stderr, "has not reported")
+	receiver := waitForSalvageReceiver(cluster, source, 0)
+	cluster.StartPeer(source)
+	waitForExitCode(t, cluster, 0, "danger", "--wait", "--data-dir", source.DataDirectory)
+	source.Kill()
+	if result := runReportCommand[admin.SalvageResult](t, cluster, 0, "salvage", source.ID.String(), "--timeout", "1m"); result.RecordedCount != 0 {
+		t.Errorf("the result is %+v, expected no remaining record", result)
+	}
+	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
+		t.Errorf("the revoked peer may still contact %s", actual)
+	}
+}

@@ -42,6 +42,9 @@ func runSalvage(ctx context.Context, app *application, archive *admin.Admin, sou
 	if err != nil {
 		return explainOrderError(err)
 	}
+	if result.LacksFinalReport {
+		app.printNotice("No record names the peer any more, but it has not reported an empty disk, so the count may be too low. Only 'custody danger --wait' on its machine shows that it is safe.")
+	}
 	if result.AdoptedCount > 0 {
 		app.printNotice("%d documents had no record. Run 'custody recover-group --all' to restore their names.", result.AdoptedCount)
 	}

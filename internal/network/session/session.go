@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/access/profile"
@@ -111,6 +112,9 @@ func (s *Session) Close() {
 
 // GetSelf returns the ID and role of the credentials.
 func (s *Session) GetSelf() protocol.Caller { return s.self }
+
+// GetCertificateExpiry returns the end of the validity of the certificate in use.
+func (s *Session) GetCertificateExpiry() time.Time { return s.identity.GetExpiry() }
 
 // RenewCertificate presents a renewal of the session's PEM certificate from now on. It does nothing for the current one.
 func (s *Session) RenewCertificate(certificate string) error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"time"
 
-	"custody/internal/access/identity"
 	"custody/internal/access/profile"
 	"custody/internal/access/sealing"
 	"custody/internal/core/directory"
@@ -109,11 +108,6 @@ func (a *Admin) checkGroupID(group protocol.GroupID) error {
 		return protocol.NewError(protocol.CodeInvalid, "group is %d, expected 0 to %d", group, groupCount-1)
 	}
 	return nil
-}
-
-func (a *Admin) getCertificateExpiry() time.Time {
-	description, _ := identity.DescribeCertificate(a.profile.Credentials.Certificate) // Open has parsed it.
-	return description.Expiry
 }
 
 func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Value) {

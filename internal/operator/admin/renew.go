@@ -51,7 +51,7 @@ func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.Pee
 	if err != nil {
 		return Credential{}, err
 	}
-	certificate, err := issuer.authority.Renew(string(current.Certificate), issuer.getRenewedExpiry(string(current.Certificate)))
+	certificate, err := issuer.renewCertificate(string(current.Certificate))
 	if err != nil {
 		return Credential{}, err
 	}
@@ -70,13 +70,8 @@ func (i *Issuer) getRenewedExpiry(certificate string) time.Time {
 	return i.getExpiry()
 }
 
-// renewCertificate also records the new expiry.
 func (i *Issuer) renewCertificate(certificate string) (string, error) {
-	renewed, err := i.authority.Renew(certificate, i.getRenewedExpiry(certificate))
-	if err != nil {
-		return "", err
-	}
-	return renewed, i.recordRenewals(DescribeCredential(renewed, ""))
+	return i.authority.Renew(certificate, i.getRenewedExpiry(certificate))
 }
 
 func (i *Issuer) recordRenewals(renewed ...Credential) error {
@@ -125,7 +120,10 @@ func (i *Issuer) renewProfile(path string) error {
 	if i.HasCurrentContacts {
 		renewed.Contacts = i.Contacts
 	}
-	return renewed.Save(path)
+	if err := renewed.Save(path); err != nil {
+		return err
+	}
+	return i.recordRenewals(DescribeCredential(renewed.Credentials.Certificate, ""))
 }
 
 func (i *Issuer) renewDataDirectory(path string) error {
@@ -141,5 +139,8 @@ func (i *Issuer) renewDataDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(locked.RenewCertificate(certificate), locked.Close())
+	if err := errors.Join(locked.RenewCertificate(certificate), locked.Close()); err != nil {
+		return err
+	}
+	return i.recordRenewals(DescribeCredential(certificate, ""))
 }

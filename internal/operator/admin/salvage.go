@@ -22,6 +22,8 @@ type SalvageResult struct {
 	KeptCount int `json:"kept_count"`
 	// RecordedCount records and kept versions still name the revoked peer, for example because it cannot read their labels.
 	RecordedCount int64 `json:"recorded_count"`
+	// LacksFinalReport means that only the groups have confirmed the end, so the peer may still have obsolete copies.
+	LacksFinalReport bool `json:"lacks_final_report"`
 }
 
 // SalvagePeer lets a revoked peer hand its current copies to receiver, or to any suitable peer if that is zero, and waits for it.
@@ -90,6 +92,13 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 	}
 	err := pollUntil(ctx, func() (isDone bool, _ error) {
 		if time.Since(progressTime) >= salvageStallTimeout {
+			// An emptied peer may have been switched off before its last report.
+			if sweep, err := a.sweepPeerUse(ctx); err == nil && !sweep.totals.IsPartial && sweep.loads[result.ID].getCopyCount() == 0 {
+				if result.LacksFinalReport = !a.mayNeedUnrecordedCopy(sweep); result.LacksFinalReport {
+					return true, nil
+				}
+				obstacle = "is named by no record, but must run to show that it has no copy of a lost document or of a rebuilt group"
+			}
 			if err := checkReceiver(); err != nil {
 				return false, err
 			}
@@ -106,7 +115,7 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 			lastSentCount = 0
 		}
 		result.SalvagedCount, result.KeptCount, lastSentCount = result.SalvagedCount+report.SentCount-lastSentCount, report.KeptCount, report.SentCount
-		obstacle = fmt.Sprintf("has handed off %d copies and still has %d", result.SalvagedCount, report.PendingCount+report.KeptCount)
+		obstacle = fmt.Sprintf("had handed off %d copies and still had %d at its last report, so check that it runs", result.SalvagedCount, report.PendingCount+report.KeptCount)
 		result.AdoptedCount += a.offerUnrecordedCopies(ctx, result.ID, report.Unrecorded, isAdopted)
 		for _, label := range report.Unrecorded {
 			if wasAdopted, wasOffered := isAdopted[label.GetRef()]; wasAdopted || !wasOffered {
@@ -121,6 +130,16 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		return protocol.NewError(protocol.CodeUnreachable, "peer %s %s: the salvage continues, and repeating the command is safe", result.ID, obstacle)
 	}
 	return err
+}
+
+// mayNeedUnrecordedCopy reports whether a copy that no record names may be the spare of a lost document, or have lost its record in a recovery.
+func (a *Admin) mayNeedUnrecordedCopy(sweep *groupSweep) bool {
+	for id, load := range sweep.loads {
+		if load.getCopyCount() > 0 && a.isRetiredPeer(id) {
+			return true
+		}
+	}
+	return sweep.totals.DamagedCount > 0 || slices.ContainsFunc(sweep.groups, func(group Group) bool { return group.Generation > 0 })
 }
 
 // offerUnrecordedCopies does for a revoked holder what a recovery does for the others. It adds each

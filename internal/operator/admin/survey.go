@@ -76,7 +76,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 		return nil, err
 	}
 	survey := &Survey{
-		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, witnessCount: a.GetArchive().WitnessCount, profileExpiry: a.getCertificateExpiry(),
+		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, witnessCount: a.GetArchive().WitnessCount, profileExpiry: a.session.GetCertificateExpiry(),
 		isRevoked: func(id protocol.PeerID) bool {
 			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
 		},
