@@ -98,6 +98,9 @@ func (r *audit) addKeptFindings() {
 		reportedCounts[ref.Object]++
 	}
 	for _, kept := range r.keptCopies {
+		if kept.Damage == protocol.CodeUnrecovered && !r.admin.isRetiredPeer(kept.Holder) {
+			continue // The recovery found no such copy, and the check of the disks covers its holder.
+		}
 		id := kept.ref.Object
 		if reportedCounts[id]--; reportedCounts[id] < 0 {
 			r.addFindings(FindingUndecided, id.GetGroup(r.admin.GetArchive().GroupCount), kept.Holder, kept.ref)

@@ -64,7 +64,6 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		default:
 			peer.StrandedCount = load.objectCount - load.lostCount
 		}
-		s.keptCopyCount += load.keptCount
 		s.Status.LostCount += peer.LostCount
 		s.Status.StrandedCount += peer.StrandedCount
 	}

@@ -15,7 +15,6 @@ type Survey struct {
 	Transfers []Transfer
 
 	witnessCount  int
-	keptCopyCount int64
 	profileExpiry time.Time
 	isRevoked     func(protocol.PeerID) bool // For IDs that are not in Peers.
 }
@@ -70,7 +69,8 @@ type Group struct {
 	Witnesses                  []protocol.PeerID   `json:"witnesses"` // The voters.
 	Learners                   []protocol.PeerID   `json:"learners,omitempty" table:"-"`
 
-	leaderTime protocol.Timestamp
+	leaderTime  protocol.Timestamp
+	hasKeptCopy bool
 }
 
 // Outage tells what would restore the majority of a group.

@@ -168,9 +168,13 @@ func findRecoveringGroups(s *Survey) health.Finding {
 }
 
 func findKeptCopies(s *Survey) health.Finding {
-	return reportCount(s.keptCopyCount, "version", health.LevelWarning, "copies_kept",
-		"a recovery has kept %s that may have been acknowledged, and that no read returns",
-		"'custody audit' lists each as undecided, with its group. Run 'custody recover-group GROUP' with --save, and then with --discard")
+	groups := slices.DeleteFunc(slices.Clone(s.Groups), func(group Group) bool { return !group.hasKeptCopy })
+	if len(groups) == 0 {
+		return health.Finding{}
+	}
+	return reportCount(len(groups), "group", health.LevelWarning, "copies_kept",
+		"the recovery of %s has kept versions that may have been acknowledged, and that no read returns",
+		fmt.Sprintf("run 'custody recover-group %d', save each version that you need with --save, and then pass --discard-all", groups[0].ID))
 }
 
 func findEvacuations(s *Survey) health.Finding {
