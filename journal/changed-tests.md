@@ -170,3 +170,4 @@ It found that the second successor omitted the later run that records the name, 
 | `TestKnownIssueListingOmitsALostStoreThatARecoveryOnlyKeeps`, `TestKnownIssueNameWithAKeptCopyIsRefusedAfterAStoreAndADelete` | Now `TestLostStoreThatARecoveryOnlyKeepsFailsListingsAndConditionalStores` and `TestNameWithAKeptCopyIsNotFoundAfterADelete`. | Fixed. |
 | The oracle's `unverifiedOffers` | Stricter. An offered copy permits a rescue only if an entry other than its `Commit` has made it the record. | An offer that was never applied excused a rescue. |
 | The replays of `multiraft/format_test.go`, `TestSnapshotOfEachVersionOpens` | **After a failure.** They reset the log history before they compare the encodings. | The fixtures' releases have no such field. Every other byte is compared as before. |
+`TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` has since had only its comment changed: its ledger has measured nothing, like that of a leader which has just restarted.

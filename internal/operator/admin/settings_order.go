@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"custody/internal/core/directory"
@@ -13,10 +14,12 @@ import (
 // Settings replace each other, so their orders need a sequence that no clock decides. The signer reads the orders of a majority of
 // one set of peers, and has its own saved by such a majority. It has then seen every order that was confirmed before it began.
 // Joiners can give both sides of a split such a majority, so it also needs one of the voters of settingsGroup, which change only by consensus.
+// Both save an order without effect that reserves the serial, before any peer gets the setting. The next signer thus exceeds even an interrupted one.
 // Without both it publishes a provisional order, which ranks just above the settings that it has seen.
 const (
 	maxSettingsPeerCount = 127
 	settingsGroup        = 0
+	allSettings          = protocol.SettingEpoch | protocol.SettingRotation
 	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
 	confirmedSerialStep = 1000
 	// provisionalOrderDelay bounds the time for which silent peers delay the effect of a setting.
@@ -40,7 +43,7 @@ func (a *Admin) listSettingsVoters() (ids []protocol.PeerID) {
 }
 
 func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) error {
-	publish := func(serial uint64) (protocol.SignedOrder, error) {
+	publish := func(order protocol.Order, serial uint64) (protocol.SignedOrder, error) {
 		order.Serial = serial
 		signed, err := a.signOrder(order)
 		if err == nil {
@@ -48,31 +51,52 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 		}
 		return signed, err
 	}
-	synchronize := func(ctx context.Context, peer protocol.PeerID) bool {
+	publishProvisionally := sync.OnceValue(func() error {
+		_, err := publish(order, a.getLastSettingsSerial()+1)
+		return err
+	})
+	awaitPromptMajority := func(call func(context.Context, protocol.PeerID) bool) error {
+		firstContext, cancel := context.WithTimeout(ctx, provisionalOrderDelay)
+		defer cancel()
+		if a.awaitSettingsMajority(firstContext, call) == nil {
+			return nil
+		}
+		if err := publishProvisionally(); err != nil {
+			return err
+		}
+		return a.awaitSettingsMajority(ctx, call)
+	}
+	var signed protocol.SignedOrder
+	createPush := func(signed protocol.SignedOrder) func(context.Context, protocol.PeerID) bool {
+		return func(ctx context.Context, peer protocol.PeerID) bool {
+			return a.awaitConfirmation(ctx, peer, signed) == nil
+		}
+	}
+	err := awaitPromptMajority(func(ctx context.Context, peer protocol.PeerID) bool {
 		return len(a.synchronizeWithPeers(ctx, []protocol.PeerID{peer})) > 0
-	}
-	firstContext, cancel := context.WithTimeout(ctx, provisionalOrderDelay)
-	defer cancel()
-	if a.awaitSettingsMajority(firstContext, synchronize) != nil {
-		if _, err := publish(a.getLastSettingsSerial() + 1); err != nil {
-			return err
-		}
-		if err := a.awaitSettingsMajority(ctx, synchronize); err != nil {
-			return err
-		}
-	}
-	signed, err := publish(max(a.getNextOrderSerial(), a.getLastSettingsSerial()+confirmedSerialStep))
+	})
 	if err != nil {
 		return err
 	}
-	return a.awaitSettingsMajority(ctx, func(ctx context.Context, peer protocol.PeerID) bool {
-		return a.awaitConfirmation(ctx, peer, signed) == nil
-	})
+	serial := max(a.getNextOrderSerial(), readTable(a, func(table *directory.Table) uint64 { return table.GetNextOrderSerial(0) })+confirmedSerialStep)
+	if signed, err = publish(protocol.Order{Kind: protocol.OrderSettings, KeptSettings: allSettings}, serial); err != nil {
+		return err
+	}
+	if err := awaitPromptMajority(createPush(signed)); err != nil {
+		return err
+	}
+	if signed, err = publish(order, serial); err != nil {
+		return err
+	}
+	return a.awaitSettingsMajority(ctx, createPush(signed))
 }
 
+// getLastSettingsSerial ignores the orders that only reserve a serial.
 func (a *Admin) getLastSettingsSerial() (serial uint64) {
 	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.ListOrders(protocol.OrderSettings) }) {
-		serial = max(serial, order.Serial)
+		if order.KeptSettings != allSettings {
+			serial = max(serial, order.Serial)
+		}
 	}
 	return serial
 }
