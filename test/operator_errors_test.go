@@ -63,3 +63,14 @@ func TestFailedRenewalRecordsNoLaterExpiry(t *testing.T) {
 		t.Errorf("the credentials are\n%s, expected\n%s", actual, expected)
 	}
 }
+
+func TestDamagedProfileStopsNoOtherRenewal(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	testassert.RequireNoError(t, os.WriteFile(cluster.GetClientProfilePath(), nil, 0o600))
+	output := cluster.RunCommand("renew", "--lifetime", (3 * identity.DefaultLifetime).String())
+	if actual := testassert.RequireValue(datadir.Open(cluster.GetPeers()[0].DataDirectory)).Identity.GetExpiry(); time.Until(actual) < 2*identity.DefaultLifetime {
+		t.Errorf("a peer expires at %s, expected a renewal", actual)
+	}
+	expectOutputText(t, output.ExpectExitCode(1).Stderr, "client.toml")
+}

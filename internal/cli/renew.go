@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,28 +42,35 @@ Both also work after a certificate has expired. IDs and keys never change. Only 
 }
 
 func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths []string) (err error) {
-	report := renewalReport{RenewedPaths: paths}
-	if len(paths) == 0 {
-		if report.RenewedPaths, err = app.listOperatorProfiles(); err != nil {
+	report, renewsPeers := renewalReport{RenewedPaths: []string{}}, len(paths) == 0
+	if renewsPeers {
+		if paths, err = app.listOperatorProfiles(); err != nil {
 			return err
 		}
 	}
-	for _, path := range report.RenewedPaths {
+	var pathErr error
+	for _, path := range paths {
 		if err := issuer.RenewPath(path); err != nil {
-			return err
+			pathErr = errors.Join(pathErr, err)
+		} else {
+			report.RenewedPaths = append(report.RenewedPaths, path)
 		}
 	}
-	if len(paths) == 0 {
-		if report.RenewedPeerCount, report.Failures, err = renewPeers(ctx, app, issuer); err != nil {
-			return err
-		}
+	if renewsPeers {
+		report.RenewedPeerCount, report.Failures, err = renewPeers(ctx, app, issuer)
+	}
+	if err != nil || len(report.RenewedPaths)+report.RenewedPeerCount == 0 {
+		return errors.Join(pathErr, err)
 	}
 	report.Expiry, report.FailedPeerCount = issuer.EarliestRenewedExpiry.UTC(), len(report.Failures)
-	if err := app.printObject(report); err != nil || report.FailedPeerCount == 0 {
+	if err := app.printObject(report); err != nil {
 		return err
 	}
 	for _, failure := range report.Failures {
 		app.printNotice("%s: %s", failure.Peer, failure.Cause)
+	}
+	if pathErr != nil || report.FailedPeerCount == 0 {
+		return pathErr
 	}
 	return newExitError(exitRefused, errorIncomplete, "%d peers keep their previous certificate: repeat the command when they are back", report.FailedPeerCount)
 }
