@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"custody/test/testassert"
+	"custody/test/testcluster"
 )
 
 func TestAuditAndStatusReportAKeptCopyOnARevokedHolder(t *testing.T) {
@@ -17,4 +18,20 @@ func TestAuditAndStatusReportAKeptCopyOnARevokedHolder(t *testing.T) {
 	expectOutputText(t, cluster.RunCommand("recover-group", "0").Stdout, kept.ID)
 	cluster.RunCommand("recover-group", "0", "--discard", kept.ID).ExpectExitCode(0)
 	cluster.RunCommand("audit").ExpectExitCode(0)
+}
+
+func TestDrainNamesTheKeptVersionThatAnEmptyPeerLacks(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	waitForAppliedWrites(t, cluster)
+	witnesses, holder := cluster.GetWitnesses(0), cluster.GetHolder("papers/0")
+	witnesses[0].Kill()
+	cluster.PutDocuments(testcluster.Documents{"papers/0": []byte("second version")})
+	cluster.WaitForSingleCopies(1)
+	destroyPeers(cluster, witnesses[1:]...)
+	cluster.StartPeer(witnesses[0])
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+	expectOutputText(t, cluster.RunCommand("revoke", "--drain", holder.ID.String(), "--timeout", "90s").ExpectExitCode(4).Stderr, "recover-group")
+	cluster.RunCommand("recover-group", "0", "--discard-all").ExpectExitCode(0)
+	cluster.RunCommand("revoke", "--drain", holder.ID.String()).ExpectExitCode(0)
 }

@@ -301,3 +301,18 @@ func TestKnownIssuePeersDialAnyAnnouncedAddress(t *testing.T) {
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestJoinerIsUnreachableUntilItKnowsItsDefaultDomain(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(cluster *testcluster.Cluster) {
+		peer := joinWithInvitation(t, cluster, inviteProfile(t, cluster, "peer"))
+		testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(cluster.AllocateHome(homenet.Spec{}))))
+		cluster.StartPeer(peer)
+		waitForListedPeer(cluster, peer, "the peer answers", func(row admin.Peer) bool {
+			if expected := peer.Host.Home.PublicAddress.String(); row.IsAccepting && row.Domain != expected {
+				t.Errorf("the peer accepts documents in the domain %s, expected %s", row.Domain, expected)
+			}
+			return row.IsAccepting
+		})
+	})
+}

@@ -53,7 +53,8 @@ func runSalvage(ctx context.Context, app *application, archive *admin.Admin, sou
 	}
 	if result.KeptCount == 0 {
 		return newExitError(exitFailure, errorCopiesKept,
-			"%d records still name peer %s, which did not find their copies: keep its disk, and see 'custody ls --holder %[2]s'", result.RecordedCount, result.ID)
+			"%d records still name peer %s, which did not find their copies: keep its disk, and see 'custody ls --holder %[2]s', "+
+				"or 'custody status' for versions that a recovery has kept", result.RecordedCount, result.ID)
 	}
 	return newExitError(exitFailure, errorCopiesKept,
 		"peer %s keeps %d copies that are damaged or that their groups cannot judge: 'custody danger --wait' on its machine lists them", result.ID, result.KeptCount)

@@ -79,7 +79,7 @@ func (p *Peer) monitorReachability(bound *net.TCPAddr) {
 	settings := p.config.Settings
 	p.reachability = reachability.NewMonitor(reachability.Config{
 		Identity: p.disk.Identity, Host: p.host, Table: p.table, Gossip: p.node.Gossip, Logger: p.logger, ListenPort: uint16(bound.Port),
-		HasFixedAddress: settings.Advertise != "", AllowsPortMapping: !settings.DisablePortMapping,
+		HasFixedAddress: settings.Advertise != "", AllowsPortMapping: !settings.DisablePortMapping, HasDefaultDomain: p.disk.Invitation.Domain == "",
 	})
 	if !bound.IP.IsLoopback() {
 		p.tasks.Go(func() { p.reachability.Run(p.lifetime) })

@@ -124,6 +124,13 @@ func (a *Admin) describePeerUse(ctx context.Context, peers revokedPeers, require
 	if err != nil {
 		return "", err
 	}
+	for _, id := range peers.ids {
+		// No wait ends this, and the copy may be on a disk that is not mounted.
+		if status, count := statuses[id], sweep.loads[id].keptCount; status != nil && status.IsEvacuated() && count > 0 && sweep.totals.RecoveringGroupCount == 0 {
+			return "", fmt.Errorf("%w, because %d kept versions name peer %s, whose disk is empty: 'custody status' names the 'custody recover-group' "+
+				"that lists and discards them", ErrPeerInUse, count, id)
+		}
+	}
 	if use := sweep.describePeerUse(peers); use != "" {
 		return use, nil
 	}

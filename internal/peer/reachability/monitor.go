@@ -56,6 +56,8 @@ type Config struct {
 	// HasFixedAddress means that the announced address is a setting. It is checked, but never replaced.
 	HasFixedAddress   bool
 	AllowsPortMapping bool
+	// HasDefaultDomain means that the failure domain is the host of the announced address.
+	HasDefaultDomain bool
 }
 
 // Monitor maintains the Address and the Reachability in a peer's own record.

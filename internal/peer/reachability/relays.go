@@ -42,7 +42,7 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 	var attachments [protocol.RelayCount]attachment
 	// After a restart others know the previous relays, so they come first.
 	if m.restoreAttachments(ctx, &attachments); !m.getSelf().Reachability.CanBeReached() {
-		waitForSignal(ctx, m.relayRequests, attachmentDelay)
+		m.awaitFirstCheck(ctx)
 	}
 	for ctx.Err() == nil {
 		delay := fullCheckInterval
@@ -54,6 +54,19 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 			}
 		}
 		waitForSignal(ctx, m.relayRequests, delay)
+	}
+}
+
+// awaitFirstCheck has no timeout if only that check can tell the peer's domain, because
+// a relay would let the peer receive documents although an alert covers that domain.
+func (m *Monitor) awaitFirstCheck(ctx context.Context) {
+	if !m.HasDefaultDomain || m.HasFixedAddress || IsPublicAddress(m.getSelf().Address) {
+		waitForSignal(ctx, m.relayRequests, attachmentDelay)
+		return
+	}
+	select {
+	case <-m.relayRequests:
+	case <-ctx.Done():
 	}
 }
 
