@@ -18,6 +18,19 @@
   | A, B and C | 73 to 74% |
 
   30 peers with 4 and 20 MB fill 70%, 12 with 5 and 12 MB 71%, and 18 with equal quotas 68 to 69%. A sixth of the peers could evacuate in each run.
-- **Still open:** Another tester filled 80% with 2 quotas of 30 MB and 24 of 4 MB, and a large peer in danger kept 22 documents. By reading, the cap of three times the mean outranks rule A there. No fix was built. `TestKnownIssueStoresOverfillBesideFewLargeQuotas`.
-- **Cost:** Two appended fields. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
-- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`.
+- **Third fix:** Another tester filled 80% with 2 quotas of 30 MB and 24 of 4 MB, and a large peer in danger kept 22 documents. The cap of three times the mean outranks rule A there, so the small peers fill up, and only the large ones' samples limit stores.
+  Those overweighted the large quotas, and had outdated loads of the full peers, which answered with an error. With 24 and 26 simulated peers, one seed each:
+
+  | Change | Filled |
+  |---|---|
+  | D: A sample of 64 peers. | 74 to 76% |
+  | E: A peer that refuses counts as full. | 76 to 78% |
+  | F: The sample is weighted by the number of peers. | 78 to 80% |
+  | G: Rule C applies only if the peer's own load has fallen too. | 79 to 80% |
+  | D and E | 71 to 72% |
+  | D, E, F and G | 71% |
+
+  D and E are kept. A refusal may have other causes, so a full peer now answers a rotation's first offer with its load and `IsFull`. Eight distributions of 12 to 60 peers then filled 69 to 71%.
+  Ranking the reserve above the cap was not built: it would put five times the mean on one peer. A departed large peer also stayed in each sample, which let stores fill 87%. Only eligible peers count now.
+- **Cost:** Three appended fields. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
+- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`.

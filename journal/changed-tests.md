@@ -171,3 +171,10 @@ It found that the second successor omitted the later run that records the name, 
 | The oracle's `unverifiedOffers` | Stricter. An offered copy permits a rescue only if an entry other than its `Commit` has made it the record. | An offer that was never applied excused a rescue. |
 | The replays of `multiraft/format_test.go`, `TestSnapshotOfEachVersionOpens` | **After a failure.** They reset the log history before they compare the encodings. | The fixtures' releases have no such field. Every other byte is compared as before. |
 `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` has since had only its comment changed: its ledger has measured nothing, like that of a leader which has just restarted.
+
+## Changed after runs under further seeds
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | If the former holder has become a witness, it requires the intact orphan on the peer that the kept record names. | It failed 80 of 200 seeds: the recovery recruited that holder, which then had to hand the copy off. All 200 pass now. |
+| `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. |

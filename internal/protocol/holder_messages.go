@@ -50,6 +50,8 @@ type LoadReport struct {
 	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
 	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
 	Storage     int64 // The bytes that it holds or has room for. It is zero from an earlier release.
+	// IsFull accompanies IsDeclined if the peer has no storage for the transfer, so it also refuses an offer without a ShareLimit.
+	IsFull bool
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.

@@ -239,9 +239,54 @@ func TestGroupReleasesAWitnessForALeavingHolder(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder(t *testing.T) {
+// evacuateBesideCutLinks returns an error if the holder cannot evacuate, with only witnesses eligible and without its links to unreachable.
+func (c *cluster) evacuateBesideCutLinks(unreachable ...*host) error {
+	holder := c.getHolder(c.objects[0])
+	c.listReceivers()[0].setState(protocol.PeerDanger)
+	c.cutLinksOf(holder, unreachable...)
+	holder.setState(protocol.PeerDanger)
+	err := c.waitForEmptyHolder(holder)
+	expectedCount := c.witnessCount
+	if err == nil {
+		expectedCount--
+	}
+	voterCount := c.oracle.groups[0].route.CountVoters()
+	c.assertTrue(voterCount == expectedCount, "the group has %d voters, expected %d", voterCount, expectedCount)
+	for _, h := range c.hosts {
+		h.setState(protocol.PeerActive)
+	}
+	return err
+}
+
+func TestGroupReleasesAWitnessThatTheHolderReaches(t *testing.T) {
+	t.Parallel()
+	for reachableIndex := range minimalShape.witnessCount - 1 {
+		runPausedScript(t, minimalShape, func(c *cluster) {
+			_, followers := c.getRoles()
+			c.assertNoError(c.evacuateBesideCutLinks(slices.Delete(followers, reachableIndex, reachableIndex+1)...))
+		})
+	}
+}
+
+func TestKnownIssueEvacuationWaitsIfTheHolderReachesOnlyTheLeader(t *testing.T) {
 	t.Parallel()
 	var violation error
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		_, followers := c.getRoles()
+		violation = c.evacuateBesideCutLinks(followers...)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestGroupReleasesAWitnessIfTheOnlyReceiverIsUnreachableFromTheHolder(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		c.assertNoError(c.evacuateBesideWitnesses(func(receiver *host) { c.cutLinksOf(c.getHolder(c.objects[0]), receiver) }))
+	})
+}
+
+func TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		c.listReceivers()[0].crashPeer(true)
@@ -254,12 +299,11 @@ func TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder(t *testing.T) {
 			return released != nil && (from == holder && to == released || from == released && to == holder)
 		})
 		holder.setState(protocol.PeerDanger)
-		violation = c.waitForEmptyHolder(holder)
+		c.assertNoError(c.waitForEmptyHolder(holder))
 		c.assertTrue(released != nil, "no witness was released")
 		c.endFaults()
 		holder.setState(protocol.PeerActive)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestKnownIssueEvacuationWaitsBesideThreeWitnesses(t *testing.T) {

@@ -261,11 +261,30 @@ func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	testassert.RequireNoError(t, violation)
 }
 
-func TestKnownIssueStoresOverfillBesideFewLargeQuotas(t *testing.T) {
+func TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas(t *testing.T) {
 	t.Parallel()
 	size := shape{peerCount: 24, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
 	var violation error
 	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(2, 30e6, 4e6) })
 	testassert.RequireNoError(t, result.Err)
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireNoError(t, violation)
+}
+
+func TestStorageOfADepartedPeerAdmitsNoStores(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 15, groupCount: 4, witnessCount: 3, objectCount: 300, clientCount: 1, epoch: 20 * time.Second}
+	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+		departed := c.hosts[len(c.hosts)-1]
+		for _, h := range c.hosts {
+			h.disk.quota = 2e6
+		}
+		departed.disk.quota = 1e9
+		c.storeLargeDocuments(c.objects[:60], 200_000)
+		c.RunFor(10 * c.epoch)
+		departed.setState(protocol.PeerLeaving)
+		c.waitForCondition(time.Minute, "the leaving peer is empty", departed.node.IsEmpty)
+		departed.crashPeer(true)
+		c.assertNoError(c.fillUnequalQuotas(4, 8e6, 2e6))
+	})
+	testassert.RequireNoError(t, result.Err)
 }

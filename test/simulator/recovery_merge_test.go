@@ -211,7 +211,13 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 
 		c.RunFor(4 * time.Minute) // Every holder has asked about its copies.
 		c.assertResult(c.readFirstObject(), resultRefused)
-		status, code := getCopyStatus(group.ledger, predecessor), formerHolder.disk.checkCopy(predecessor)
+		holder := formerHolder
+		if c.isWitness(formerHolder, 0) { // A new witness hands off its copies of the group.
+			kept := slices.DeleteFunc(group.ledger.ListKeptRecords(), func(record protocol.Record) bool { return record.Label.Version != predecessor.Version })
+			c.assertTrue(len(kept) == 1, "the group keeps %d records of version %d, expected 1", len(kept), predecessor.Version)
+			predecessor, holder = kept[0].Label.GetRef(), c.hostsByID[kept[0].GetHolder()]
+		}
+		status, code := getCopyStatus(group.ledger, predecessor), holder.disk.checkCopy(predecessor)
 		c.assertTrue(status == protocol.CopyStatusOrphaned && code == protocol.CodeOK, "copy %+v has status %v and is %s, expected an intact orphan", predecessor, status, code)
 	})
 }

@@ -22,6 +22,8 @@ const (
 	loadTolerance     = 0.15
 	headroomTolerance = 0.25
 	loadSampleCount   = 16
+	// sampledPeerCount is large enough that a few large quotas do not outweigh the others in a sample.
+	sampledPeerCount = 64
 	// MaxBalancedLatency is the reply time above which an evacuation takes the first peer with capacity.
 	MaxBalancedLatency = 300 * time.Millisecond
 )
@@ -118,8 +120,12 @@ type sampledPeer struct {
 func (l *LoadSample) addReport(answer Receiver, fairByteCount int64) {
 	l.reports[l.reportCount%loadSampleCount] = answer.Load
 	l.reportCount++
+	l.addPeer(answer, fairByteCount)
+}
+
+func (l *LoadSample) addPeer(answer Receiver, fairByteCount int64) {
 	others := slices.DeleteFunc(l.peers, func(known sampledPeer) bool { return known.ID == answer.ID })
-	l.peers = slices.Insert(others[:min(len(others), loadSampleCount-1)], 0, sampledPeer{answer, fairByteCount})
+	l.peers = slices.Insert(others[:min(len(others), sampledPeerCount-1)], 0, sampledPeer{answer, fairByteCount})
 }
 
 // GetUsedShare returns the share of their storage that the sampled peers use, or 0 if there is none.
@@ -132,12 +138,12 @@ func (l *LoadSample) GetUsedShare(ownStorage int64) float64 {
 	return byteCount / max(storage, 1)
 }
 
-// IsArchiveFull reports whether the sampled peers and own together use more than MaxStoredShare of their storage.
+// IsArchiveFull reports whether own and the sampled peers that are still eligible together use more than MaxStoredShare of their storage.
 // The sample may be older than a delete or a join, so it is scaled down as far as the mean load has since fallen to fairByteCount.
-func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, fairByteCount int64) bool {
+func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, fairByteCount int64, isEligible func(protocol.PeerID) bool) bool {
 	peerCount, byteCount, storage, fairTotal := 1.0, float64(own.ByteCount), float64(own.Storage), float64(fairByteCount)
 	for _, peer := range l.peers {
-		if report := peer.Load; report.Storage > 0 {
+		if report := peer.Load; report.Storage > 0 && isEligible(peer.ID) {
 			peerCount, byteCount, storage = peerCount+1, byteCount+float64(report.ByteCount), storage+float64(report.Storage)
 			fairTotal += float64(peer.fairByteCount)
 		}

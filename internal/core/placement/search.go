@@ -205,6 +205,10 @@ func (s *runningSearch) sendNextOffer() {
 				WithdrawOffer(s.reactor, candidate, offer.Group, offer.ByteCount)
 			}
 			return
+		case err == nil && report.IsFull:
+			if s.Sample != nil {
+				s.Sample.addPeer(Receiver{ID: candidate, Load: *report}, s.Scale.FairByteCount)
+			}
 		case err == nil:
 			s.recordAnswer(Receiver{ID: candidate, Load: *report})
 		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0:

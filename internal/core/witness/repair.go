@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"custody/internal/core/multiraft"
+	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -24,6 +25,10 @@ const (
 	earlyRemovalDelay = timing.ElectionTimeout
 	// balanceInterval is the mean time between two attempts of one group to even out replicas.
 	balanceInterval = 20 * time.Second
+	// receiverProbeInterval is the mean time between two checks of which peers an evacuating holder reaches.
+	receiverProbeInterval = 10 * time.Second
+	// receiverProbeTimeout exceeds the timeout of the holder's Ping.
+	receiverProbeTimeout = 10 * time.Second
 	// maxFailedRecruitmentCount is the number of failures after which an evacuating witness is released without a successor.
 	maxFailedRecruitmentCount = 3
 	// A leader whose recruitments have failed for this long, beside a present candidate that it cannot reach, lets the next voter try.
@@ -65,6 +70,15 @@ type repairer struct {
 	// stalledPeers are the most recent candidates that were chosen and did not become voters. A promotion clears it.
 	stalledPeers  []protocol.PeerID
 	outdatedPeers map[protocol.PeerID]bool // Their release cannot replicate the ledger.
+	receiverProbe receiverProbe
+}
+
+// receiverProbe is the latest check of which peer an evacuating holder reaches.
+type receiverProbe struct {
+	isRunning     bool
+	receiver      protocol.PeerID // Zero if it reaches no candidate.
+	routePosition protocol.Position
+	expiresAt     reactor.Instant
 }
 
 func newRepairer(shared leaderContext, host *multiraft.Host, countReplacement func()) *repairer {
@@ -158,24 +172,69 @@ func (r *repairer) repairGroup() {
 	}
 }
 
-// releaseReceiver reports whether it removed a healthy follower, because only witnesses are eligible and an evacuating holder needs a receiver.
+// releaseReceiver reports whether it removed a healthy follower, because an evacuating holder reaches no other eligible peer.
 func (r *repairer) releaseReceiver() bool {
 	members := r.leader.GetRoute().Members
 	isUnhealthy := func(member protocol.Member) bool {
 		return !r.table.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
 	}
-	if len(members) <= protocol.MinVoterCount || r.table.GetEligibleCount() > len(members) || slices.ContainsFunc(members, isUnhealthy) {
+	if len(members) <= protocol.MinVoterCount || r.table.GetEligibleCount() >= len(members)+minNonWitnessCount || slices.ContainsFunc(members, isUnhealthy) {
 		return false
 	}
-	holders := r.leader.GetLedger().GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
-	index := slices.IndexFunc(members, r.canLead)
-	if index < 0 || !slices.ContainsFunc(holders, func(load protocol.HolderLoad) bool {
-		return r.table.IsEvacuating(load.Holder) && !r.table.IsAbsent(load.Holder) && !r.table.IsRetired(load.Holder)
-	}) {
+	if r.reactor.GetNow() >= r.receiverProbe.expiresAt {
+		r.startReceiverProbe()
+		return false
+	}
+	index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Peer == r.receiverProbe.receiver })
+	if index < 0 || r.receiverProbe.routePosition != r.leader.GetRoute().Position {
 		return false
 	}
 	r.removeVoter(members[index])
 	return true
+}
+
+// startReceiverProbe asks one evacuating holder which peer it reaches: first the eligible non-witnesses, then the followers.
+func (r *repairer) startReceiverProbe() {
+	if r.receiverProbe.isRunning {
+		return
+	}
+	holders := slices.DeleteFunc(r.leader.GetLedger().GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders, func(load protocol.HolderLoad) bool {
+		return !r.table.IsEvacuating(load.Holder) || r.table.IsAbsent(load.Holder) || r.table.IsRetired(load.Holder)
+	})
+	if len(holders) == 0 {
+		return
+	}
+	route := r.leader.GetRoute()
+	candidates := placement.ChoosePeers(r.reactor, r.table, route, minNonWitnessCount, r.table.IsEligible, func(protocol.PeerRecord) int { return 0 })
+	for _, member := range route.Members {
+		if r.canLead(member) {
+			candidates = append(candidates, member.Peer)
+		}
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	r.receiverProbe.isRunning = true
+	r.findReachablePeer(holders[r.reactor.Random.IntN(len(holders))].Holder, candidates, func(receiver protocol.PeerID) {
+		r.receiverProbe = receiverProbe{receiver: receiver, routePosition: route.Position, expiresAt: r.reactor.GetNow() + r.reactor.AddJitter(receiverProbeInterval)}
+		r.repairGroup()
+	})
+}
+
+// findReachablePeer passes done the first of candidates that holder does not report as unreachable, or zero.
+// A holder that does not answer this leader may still reach the group through a follower.
+func (r *repairer) findReachablePeer(holder protocol.PeerID, candidates []protocol.PeerID, done func(protocol.PeerID)) {
+	if len(candidates) == 0 || !r.leader.IsCurrent() {
+		done(0)
+		return
+	}
+	reactor.Call(r.reactor, holder, &protocol.ProbePeer{Peer: candidates[0]}, r.reactor.ScalePeerTimeout(holder, receiverProbeTimeout), func(result *protocol.ProbeResult, err error) {
+		if err == nil && !result.IsAlive {
+			r.findReachablePeer(holder, candidates[1:], done)
+		} else {
+			done(candidates[0])
+		}
+	})
 }
 
 func (r *repairer) isEvacuatingVoter(member protocol.Member) bool {
