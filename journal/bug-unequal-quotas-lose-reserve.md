@@ -32,5 +32,8 @@
 
   D and E are kept. A refusal may have other causes, so a full peer now answers a rotation's first offer with its load and `IsFull`. Eight distributions of 12 to 60 peers then filled 69 to 71%.
   Ranking the reserve above the cap was not built: it would put five times the mean on one peer. A departed large peer also stayed in each sample, which let stores fill 87%. Only eligible peers count now.
-- **Cost:** Three appended fields. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
-- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`.
+- **Fourth fix:** Real processes still filled 76 to 78%. Their names hash to uneven groups, unlike the simulator's, and under rule C each small group looked like a delete. G gave 73%, and a peer with 28% of the storage still kept documents.
+  Rule C is gone. Before a peer refuses an offer only because of its sample, it asks the sampled peers again. The tester's three failing cases now fill 67%, and evacuate in under 2 s.
+  Asking only after the refusal failed the first stores after a delete.
+- **Cost:** Three appended fields. In a full archive, a peer that is offered stores sends up to 64 offers at once and then one a second, and delays its answer by up to 1 s. After many refused stores, it can therefore take a minute to notice a delete. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
+- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`.

@@ -32,7 +32,7 @@ type Offer struct {
 	ChecksGroup bool
 	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero, which an earlier release refuses.
 	IsWithdrawn bool
-	// FairByteCount is the mean load of a peer by the ledger of the group. Only a store has it.
+	// FairByteCount is the mean load of a peer by the ledger of the group. Only a store has it, and only earlier builds read it.
 	FairByteCount int64
 }
 

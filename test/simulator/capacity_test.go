@@ -288,3 +288,31 @@ func TestStorageOfADepartedPeerAdmitsNoStores(t *testing.T) {
 	})
 	testassert.RequireNoError(t, result.Err)
 }
+
+// A group with few objects reports a low mean load, although nothing was deleted.
+func TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit(t *testing.T) {
+	t.Parallel()
+	size := shape{peerCount: 24, groupCount: 32, witnessCount: 3, objectCount: 10_000, clientCount: 1, epoch: 20 * time.Second}
+	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+		c.Random.Shuffle(len(c.objects), func(left, right int) { c.objects[left], c.objects[right] = c.objects[right], c.objects[left] })
+		c.objects = c.objects[:420]
+		c.assertNoError(c.fillUnequalQuotas(2, 15e6, 2e6))
+	})
+	testassert.RequireNoError(t, result.Err)
+}
+
+func TestDeleteAdmitsStoresToAFullArchiveWithoutRotation(t *testing.T) {
+	t.Parallel()
+	const documentSize, deletedCount = 200_000, 32
+	runScript(t, shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 130, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		c.storeLargeDocuments(c.objects, documentSize)
+		for _, h := range c.hosts {
+			h.disk.quota = 15 * documentSize
+		}
+		c.RunFor(5 * c.epoch)
+		c.setRotationPaused(true)
+		c.RunFor(10 * time.Second)
+		c.runOperations(deletedCount, func(cl *client, index int, done func()) { cl.deleteObject(c.objects[index], false, done) })
+		c.storeLargeDocuments(c.objects[:deletedCount/4], documentSize)
+	})
+}

@@ -37,3 +37,34 @@ func TestReceiverKeepsItsCopyAfterItsCommitTimesOut(t *testing.T) {
 			"sender has %d copies and receiver %d, expected 0 and 1", len(sender.disk.copies), len(receiver.disk.copies))
 	})
 }
+
+func TestOutdatedCopyStatusStartsNoSecondHandoff(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		var commits, replies []func()
+		c.Intercept = func(_, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			if isGroupRequest[*protocol.Commit](nil, nil, envelope.Body.Message) {
+				commits = append(commits, deliver)
+				return true
+			}
+			if response, isResponse := envelope.Body.Message.(*protocol.GroupResponse); isResponse && to == holder.record.ID {
+				if _, hasStatuses := response.Body.Message.(*protocol.CopyStatuses); hasStatuses {
+					replies = append(replies, deliver)
+					return true
+				}
+			}
+			return false
+		}
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(10*time.Second, "the leader answers before the Commit", func() bool { return len(commits) > 0 && len(replies) > 0 })
+		commits[0]()
+		c.RunFor(1500 * time.Millisecond)
+		c.assertTrue(len(replies) > 1, "the leader has answered %d checks, expected a second one", len(replies))
+		replies[0]()
+		c.RunFor(time.Second)
+		failedCount := holder.node.Holder.GetStatus().FailedHandoffCount
+		c.assertTrue(failedCount == 0, "%d handoffs failed, expected 0", failedCount)
+		holder.setState(protocol.PeerActive)
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/base/tokenbucket"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -24,6 +26,9 @@ const (
 	loadSampleCount   = 16
 	// sampledPeerCount is large enough that a few large quotas do not outweigh the others in a sample.
 	sampledPeerCount = 64
+	// RefreshPeers asks sampledPeerCount peers at once, and then one in each sampleRefreshInterval.
+	sampleRefreshInterval = time.Second
+	maxRefreshDelay       = minOfferTimeout / 2
 	// MaxBalancedLatency is the reply time above which an evacuation takes the first peer with capacity.
 	MaxBalancedLatency = 300 * time.Millisecond
 )
@@ -109,23 +114,70 @@ type LoadSample struct {
 	reports     [loadSampleCount]protocol.LoadReport
 	reportCount int
 	// peers has only the latest answer of each peer, newest first. In a full archive, reports repeats the few that have room.
-	peers []sampledPeer
+	peers         []sampledPeer
+	refreshBudget tokenbucket.Bucket
 }
 
 type sampledPeer struct {
 	Receiver
-	fairByteCount int64 // At the time of its answer.
+	group protocol.GroupID // Of the offer that it answered.
 }
 
-func (l *LoadSample) addReport(answer Receiver, fairByteCount int64) {
-	l.reports[l.reportCount%loadSampleCount] = answer.Load
-	l.reportCount++
-	l.addPeer(answer, fairByteCount)
+func (l *LoadSample) addReport(answer sampledPeer) {
+	if !answer.Load.IsFull {
+		l.reports[l.reportCount%loadSampleCount] = answer.Load
+		l.reportCount++
+	}
+	l.addPeer(answer)
 }
 
-func (l *LoadSample) addPeer(answer Receiver, fairByteCount int64) {
-	others := slices.DeleteFunc(l.peers, func(known sampledPeer) bool { return known.ID == answer.ID })
-	l.peers = slices.Insert(others[:min(len(others), sampledPeerCount-1)], 0, sampledPeer{answer, fairByteCount})
+func (l *LoadSample) addPeer(answer sampledPeer) {
+	l.removePeer(answer.ID)
+	l.peers = slices.Insert(l.peers[:min(len(l.peers), sampledPeerCount-1)], 0, answer)
+}
+
+func (l *LoadSample) removePeer(id protocol.PeerID) {
+	l.peers = slices.DeleteFunc(l.peers, func(known sampledPeer) bool { return known.ID == id })
+}
+
+// RefreshPeers asks the sampled peers for their loads, oldest first and within a budget. It removes those that report none.
+// It calls done once all have answered, or after maxRefreshDelay.
+func (l *LoadSample) RefreshPeers(r *reactor.Reactor, done func()) {
+	pendingCount, isFinished := 0, false
+	finishRefresh := func() {
+		if !isFinished {
+			isFinished = true
+			done()
+		}
+	}
+	l.refreshBudget.Capacity, l.refreshBudget.RefillInterval = sampledPeerCount, sampleRefreshInterval
+	for _, peer := range slices.Backward(slices.Clone(l.peers)) {
+		if !l.refreshBudget.TakeToken(r.GetNow()) {
+			break
+		}
+		pendingCount++
+		l.addPeer(peer) // The next call asks other peers first.
+		// ByteCount exceeds the ShareLimit, so the peer declines and reserves nothing.
+		offer := &protocol.Offer{
+			Group: peer.group, Purpose: protocol.PurposeRotation, ObjectCount: 1, ByteCount: 2, ShareLimit: protocol.ShareLimit{ByteCount: 1, UploadDuration: time.Second},
+		}
+		reactor.Call(r, peer.ID, offer, r.ScaleTimeout(searchTimeout), func(report *protocol.LoadReport, err error) {
+			if err != nil {
+				l.removePeer(peer.ID)
+			} else {
+				peer.Load = *report
+				l.addReport(peer)
+			}
+			if pendingCount--; pendingCount == 0 {
+				finishRefresh()
+			}
+		})
+	}
+	if pendingCount == 0 {
+		finishRefresh()
+	} else {
+		r.RunAfter(maxRefreshDelay, finishRefresh)
+	}
 }
 
 // GetUsedShare returns the share of their storage that the sampled peers use, or 0 if there is none.
@@ -139,16 +191,15 @@ func (l *LoadSample) GetUsedShare(ownStorage int64) float64 {
 }
 
 // IsArchiveFull reports whether own and the sampled peers that are still eligible together use more than MaxStoredShare of their storage.
-// The sample may be older than a delete or a join, so it is scaled down as far as the mean load has since fallen to fairByteCount.
-func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, fairByteCount int64, isEligible func(protocol.PeerID) bool) bool {
-	peerCount, byteCount, storage, fairTotal := 1.0, float64(own.ByteCount), float64(own.Storage), float64(fairByteCount)
+// The sample may be older than a delete, so RefreshPeers should precede the refusal of an offer.
+func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, isEligible func(protocol.PeerID) bool) bool {
+	byteCount, storage := float64(own.ByteCount), float64(own.Storage)
 	for _, peer := range l.peers {
 		if report := peer.Load; report.Storage > 0 && isEligible(peer.ID) {
-			peerCount, byteCount, storage = peerCount+1, byteCount+float64(report.ByteCount), storage+float64(report.Storage)
-			fairTotal += float64(peer.fairByteCount)
+			byteCount, storage = byteCount+float64(report.ByteCount), storage+float64(report.Storage)
 		}
 	}
-	return byteCount*min(peerCount*float64(fairByteCount)/max(fairTotal, 1), 1) > MaxStoredShare*storage
+	return byteCount > MaxStoredShare*storage
 }
 
 // GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.

@@ -207,7 +207,7 @@ func (s *runningSearch) sendNextOffer() {
 			return
 		case err == nil && report.IsFull:
 			if s.Sample != nil {
-				s.Sample.addPeer(Receiver{ID: candidate, Load: *report}, s.Scale.FairByteCount)
+				s.Sample.addReport(sampledPeer{Receiver{ID: candidate, Load: *report}, offer.Group})
 			}
 		case err == nil:
 			s.recordAnswer(Receiver{ID: candidate, Load: *report})
@@ -233,7 +233,7 @@ func WithdrawOffer(r *reactor.Reactor, receiver protocol.PeerID, id protocol.Gro
 
 func (s *runningSearch) recordAnswer(answer Receiver) {
 	if s.Sample != nil {
-		s.Sample.addReport(answer, s.Scale.FairByteCount)
+		s.Sample.addReport(sampledPeer{answer, s.Offer.Group})
 	}
 	if answer.Load.IsDeclined {
 		s.declined = append(s.declined, answer)
