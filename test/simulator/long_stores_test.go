@@ -137,3 +137,16 @@ func TestSlowUploadsLeavePendingTransfersForRotationAndEvacuation(t *testing.T) 
 		c.assertTrue(len(c.links.flows) >= 700, "%d uploads run, expected at least 700", len(c.links.flows))
 	})
 }
+
+func TestSupersededStoreIsRepeatedAfterAStreamThatOutlastsItsTimeout(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		for _, h := range c.hosts {
+			h.downlink.rate = 1 << 20
+		}
+		awaitResult := c.startStoreOfSize(int64(operationTimeout/time.Second+2) << 20)
+		c.RunFor(2 * time.Second)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertResult(awaitResult(), resultOK)
+	})
+}

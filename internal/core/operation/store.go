@@ -53,6 +53,7 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
+	hasCompletedStream bool          // The first one extends the deadline, so that a superseded write of any size is repeated once.
 	declinedDuration   time.Duration // Of the run's declined streams. It extends the deadline, but permits no further decline.
 	// laterWrites wait for further requests, because a receiver had no room for them together with the current one.
 	laterWrites   []*Write
@@ -238,9 +239,10 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		}
 		s.client.router.AcceptTransfer(s.group, prepared.Transfer, outcome.IsIsolated, s.client.reactor.GetNow()-startedAt, func(err error) {
 			if err == nil {
-				if len(s.laterWrites) > 0 {
+				if len(s.laterWrites) > 0 || !s.hasCompletedStream {
 					s.retrier.deadline += s.client.reactor.GetNow() - startedAt
 				}
+				s.hasCompletedStream = true
 				s.handleOutcome(prepared.Receiver, outcome)
 			} else {
 				s.handleStreamFailure(prepared.Receiver, err, progressDuration)
