@@ -6,5 +6,5 @@
 - **Fix:** A revoked peer needs that assurance only if a slot is unverified or the label file is lost. Otherwise each group's majority must confirm that no record or kept version names it.
 - **A regression:** At first any answer sufficed. An independent tester gave the peer an outdated label page, and it erased a recorded copy.
 - **Cost:** One appended field. With such a page, or a hole, a revoked peer erases the bytes of a copy that no group records there.
-- **Still open:** The same tester found an older loss: if another label is readable, the peer takes the bytes for a gap, and asks no group about them. No fix was built. `TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage`.
+- **Related:** The same tester found an older loss: if another label is readable, the peer takes the bytes for a gap, and asks no group about them. [One rule](bug-stale-label-page-loses-its-bytes.md) replaced that guess.
 - **Test:** `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery`, `TestRevokedPeerWithOnlyFreeSlotsKeepsTheBytesOfARecordedCopy`.

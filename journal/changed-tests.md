@@ -178,3 +178,9 @@ It found that the second successor omitted the later run that records the name, 
 |---|---|---|
 | `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | If the former holder has become a witness, it requires the intact orphan on the peer that the kept record names. | It failed 80 of 200 seeds: the recovery recruited that holder, which then had to hand the copy off. All 200 pass now. |
 | `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. |
+## Changed with the label checksum and the withdrawal of marks
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage` | Its bug is fixed. | Stricter: `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage` requires the same case to pass. |
+| `TestRandomOperationsKeepAccountingExact` | It adds the page of `copies/checksum` to the counted usage. | Both bounds move by that page, and the quota's stays. Nobody else has judged it. |

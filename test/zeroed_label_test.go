@@ -146,7 +146,7 @@ func TestRevokedPeerWithOnlyFreeSlotsKeepsTheBytesOfARecordedCopy(t *testing.T) 
 	testassert.RequireNoError(t, findReleaseOfRecordedBytes(t, 1))
 }
 
-func TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage(t *testing.T) {
+func TestRevokedPeerKeepsTheBytesOfAStaleLabelPage(t *testing.T) {
 	t.Parallel()
-	testassert.ExpectKnownIssue(t, findReleaseOfRecordedBytes(t, 10))
+	testassert.RequireNoError(t, findReleaseOfRecordedBytes(t, 10))
 }

@@ -188,6 +188,8 @@ func (s copyStore) HasUnlabelledBytes() bool { return s.peer.disk.store.GetUsage
 
 func (s copyStore) HasUnverifiedSlots() bool { return s.peer.disk.store.GetUsage().HasUnverifiedSlots }
 
+func (s copyStore) MayLackLabels() bool { return s.peer.disk.store.MayLackLabels() }
+
 func (s copyStore) HasZeroedLabels() bool { return s.peer.disk.store.HasZeroedLabels() }
 
 func (s copyStore) RetainUnlabelledSpace(isRetained bool) {

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	// watermarkSlotSize divides the page size, so that a killed process leaves no slot half written.
 	watermarkSlotSize = 32
 )
@@ -34,7 +33,7 @@ type watermarkFile struct {
 func openWatermarkFile(peer protocol.PeerID, logger *slog.Logger) *watermarkFile {
 	w := &watermarkFile{logger: logger}
 	directory := datadir.GetRuntimePath()
-	bootID, err := os.ReadFile(bootIDPath)
+	bootID, err := os.ReadFile(fsutil.BootIDPath)
 	if err == nil {
 		err = fsutil.CreatePrivateDirectory(directory)
 	}

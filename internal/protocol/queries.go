@@ -186,6 +186,8 @@ type CopyStatuses struct {
 	// OmitsCaller is the weaker form of ListsNoCopy: a majority confirms that no record or kept version names the revoked caller.
 	OmitsCaller bool
 	LastCommand HistoryPoint // Of the ledger that gave CopyStatuses.
+	// RecordCount answers ChecksUnservedCopies with the number of records that name the caller, which shows that a notification was incomplete.
+	RecordCount int
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

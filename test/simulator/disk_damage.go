@@ -24,7 +24,11 @@ type diskDamage struct {
 
 	zeroedLabels           []copyKey // They read as zeros every time.
 	isMarked               bool      // Otherwise they resemble the free slots of an earlier release.
+	readsStalePage         bool      // They read as slots with a free marker instead.
+	unreadableLabels       []copyKey // Every read of them fails.
+	lacksChecksum          bool      // The disk has the bytes of wiped copies, and no proof that it has read every label.
 	retainsUnlabelledSpace bool
+	requiresRetention      bool // The end of the retention fails the run, because a wipe or a transfer could then release the bytes.
 	permitsRelease         bool // Otherwise the release of their bytes fails the run.
 }
 
@@ -51,7 +55,7 @@ func (d *disk) readCopy(ref protocol.CopyRef) protocol.Code {
 func (d *disk) readLabels(keys []copyKey) []holder.StoredBatch {
 	d.setAside, d.readAsFree = nil, nil
 	return d.groupCopies(slices.DeleteFunc(keys, func(key copyKey) bool {
-		isDamaged := d.copies[key].hasDamagedLabel
+		isDamaged := d.copies[key].hasDamagedLabel || slices.Contains(d.unreadableLabels, key)
 		switch {
 		case slices.Contains(d.zeroedLabels, key):
 			d.readAsFree = append(d.readAsFree, key)
@@ -106,17 +110,24 @@ func (d *disk) ReloadLabels(done func([]holder.StoredBatch)) {
 	d.host.process.Post(0, func() { done(d.readLabels(slices.Concat(d.setAside, d.readAsFree))) })
 }
 
-// HasUnlabelledBytes implements holder.Store. A simulated disk has no other bytes without a label than those of zeroedLabels.
-func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 }
+// HasUnlabelledBytes implements holder.Store.
+func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 || d.lacksChecksum }
+
+// MayLackLabels implements holder.Store.
+func (d *disk) MayLackLabels() bool { return d.HasUnlabelledBytes() }
 
 // HasUnverifiedSlots implements holder.Store.
-func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 }
+func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 && !d.readsStalePage }
 
 // HasZeroedLabels implements holder.Store.
 func (d *disk) HasZeroedLabels() bool { return d.isMarked && len(d.readAsFree) > 0 }
 
 // RetainUnlabelledSpace implements holder.Store.
-func (d *disk) RetainUnlabelledSpace(isRetained bool) { d.retainsUnlabelledSpace = isRetained }
+func (d *disk) RetainUnlabelledSpace(isRetained bool) {
+	if d.retainsUnlabelledSpace = isRetained; d.requiresRetention && !isRetained {
+		d.host.cluster.failRun("peer %s no longer retains the bytes of a misread label", d.host)
+	}
+}
 
 // ReleaseUnlabelledSpace implements holder.Store.
 func (d *disk) ReleaseUnlabelledSpace() {

@@ -30,6 +30,9 @@ const startNotificationDelay = 10 * time.Second
 // maxStartQueryCount bounds the concurrent queries of a peer that must hear from every group.
 const maxStartQueryCount = 32
 
+// startQueryInterval paces those queries unless isCheckUrgent, because every peer sends them after a common power failure.
+const startQueryInterval = 500 * time.Millisecond
+
 // damageState follows the copies and labels that the disk could not read.
 type damageState struct {
 	record     DamageRecord
@@ -63,8 +66,10 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	if len(stored) > 0 {
 		check.heldGroups = []protocol.GroupID{stored[0].Group}
 	}
-	if h.mayHaveMisreadLabels(check) {
-		check.pending = h.table.GetArchive().ListGroupIDs()
+	if h.store.MayLackLabels() {
+		groups := h.table.GetArchive().ListGroupIDs()
+		firstIndex := uint64(h.reactor.Self) % uint64(len(groups)) // Peers that start together ask different leaders.
+		check.pending = slices.Concat(groups[firstIndex:], groups[:firstIndex])
 	} else if h.store.HasUnlabelledBytes() {
 		check.pending = check.heldGroups // Gaps between copies are normal, so one answer shows that the peer is connected.
 	}
@@ -78,32 +83,40 @@ type startCheck struct {
 	passCount           int
 }
 
-// mayHaveMisreadLabels also holds if the peer found bytes but no label, because an emptied store has no bytes.
-func (h *Holder) mayHaveMisreadLabels(check *startCheck) bool {
-	return h.store.HasUnlabelledBytes() && (len(check.heldGroups) == 0 || h.store.HasUnverifiedSlots())
-}
+// isCheckUrgent reports whether an evacuation or a sign of damage justifies the load of asking all groups at once.
+func (h *Holder) isCheckUrgent() bool { return h.isEvacuating() || h.store.HasUnverifiedSlots() }
 
 // queryPendingGroups asks the next groups of check for the copies that they record on this peer.
 func (h *Holder) queryPendingGroups(check *startCheck) {
-	queried := check.pending[:min(len(check.pending), maxStartQueryCount)]
-	check.pending = check.pending[len(queried):]
-	pendingCount, hasFailed := len(queried), false
+	queryCount, delay := 1, startQueryInterval
+	if h.isCheckUrgent() {
+		queryCount, delay = maxStartQueryCount, 0
+	}
+	queried := check.pending[:min(len(check.pending), queryCount)]
+	if check.pending = check.pending[len(queried):]; len(check.pending) == 0 {
+		delay = 0
+	}
+	pendingCount := len(queried)
 	for _, id := range queried {
-		mayHaveMisread := h.mayHaveMisreadLabels(check)
-		query := &protocol.CheckCopies{RequestsNotification: mayHaveMisread && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayHaveMisread}
+		mayLackLabels := h.store.MayLackLabels()
+		query := &protocol.CheckCopies{RequestsNotification: mayLackLabels && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayLackLabels}
 		query.ChecksSpares = h.store.HasZeroedLabels()
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 			// No group notifies a revoked peer, so it keeps the bytes until no record names it. An unverified slot may also be an unrecorded copy.
-			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && h.mayHaveMisreadLabels(check) &&
+			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && mayLackLabels &&
 				!reply.ListsNoCopy && (!reply.OmitsCaller || h.store.HasUnverifiedSlots())
-			if hasFailed = hasFailed || err != nil; mayLackCopy || reply.IsNotificationDue || reply.MayHoldUnservedCopy {
+			// An unserved copy may become the recorded one, and one part of a notification may be lost.
+			needsNotification := err == nil && (reply.MayHoldUnservedCopy || reply.RecordCount > h.inventory.countGroupCopies(id))
+			if mayLackCopy || needsNotification || reply.IsNotificationDue {
 				check.unresolved = append(check.unresolved, id)
 			}
-			if err == nil && reply.MayHoldUnservedCopy {
-				delete(h.damage.notifiedGroups, id) // That copy may become the recorded one.
+			if err != nil {
+				delay = startNotificationDelay
+			} else if needsNotification {
+				delete(h.damage.notifiedGroups, id)
 			}
-			if pendingCount--; pendingCount == 0 && hasFailed {
-				h.reactor.RunAfter(h.reactor.AddJitter(startNotificationDelay), func() { h.awaitNotifications(check) })
+			if pendingCount--; pendingCount == 0 && delay > 0 {
+				h.reactor.RunAfter(h.reactor.AddJitter(delay), func() { h.awaitNotifications(check) })
 			} else if pendingCount == 0 {
 				h.awaitNotifications(check)
 			}
@@ -113,7 +126,7 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 
 // awaitNotifications takes the silence of the groups as evidence only once each group of check has answered, and has listed its copies if it has any.
 func (h *Holder) awaitNotifications(check *startCheck) {
-	if len(check.unresolved) > 0 && !h.mayHaveMisreadLabels(check) { // A later read may have verified the slots.
+	if len(check.unresolved) > 0 && !h.store.MayLackLabels() { // A later read may have found every label.
 		check.pending, check.unresolved = check.heldGroups, nil
 	}
 	if len(check.pending) > 0 {
@@ -137,7 +150,8 @@ func (h *Holder) awaitNotifications(check *startCheck) {
 	})
 }
 
-// updateUnlabelledSpace keeps the bytes without a label for as long as a group may expect a copy whose label was misread as free.
+// updateUnlabelledSpace is the only code that permits the release of bytes without a label. While Store.MayLackLabels holds,
+// that needs a startCheck in which a majority of every group has confirmed that it lists no copy on this peer that the peer lacks.
 func (h *Holder) updateUnlabelledSpace() {
 	hasAbsentCopies := h.hasAbsentCopies()
 	if !hasAbsentCopies {
@@ -155,9 +169,12 @@ func (h *Holder) updateUnlabelledSpace() {
 func (h *Holder) recheckAbsentGroups() {
 	groups := slices.Sorted(maps.Keys(h.damage.absentGroups))
 	clear(h.damage.absentGroups)
-	if check := (&startCheck{heldGroups: groups, pending: groups}); len(groups) > 0 && h.mayHaveMisreadLabels(check) {
+	if len(groups) > 0 && h.store.MayLackLabels() {
+		for _, id := range groups {
+			delete(h.damage.notifiedGroups, id) // A recovery may have recorded the dropped copy again.
+		}
 		h.damage.checkCount++
-		h.queryPendingGroups(check)
+		h.queryPendingGroups(&startCheck{pending: groups})
 	}
 }
 

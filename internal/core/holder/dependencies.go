@@ -26,11 +26,13 @@ type Store interface {
 	ReloadLabels(done func(found []StoredBatch))
 	// HasUnlabelledBytes reports whether the store still has space that had no label when the peer started.
 	HasUnlabelledBytes() bool
-	// HasUnverifiedSlots reports whether a label may refer to that space, because a slot is neither valid nor marked as free.
+	// MayLackLabels reports whether the store has such space, and no proof that it has read every label that it wrote.
+	MayLackLabels() bool
+	// HasUnverifiedSlots reports whether a slot is neither valid nor marked as free.
 	HasUnverifiedSlots() bool
 	// HasZeroedLabels reports whether such a slot cannot be a free one of an earlier release, and the volunteer has not cleared it.
 	HasZeroedLabels() bool
-	// RetainUnlabelledSpace prevents or permits the release of that space. Without unverified slots, a transfer that needs it still gets it.
+	// RetainUnlabelledSpace prevents or permits the release of that space. Unless MayLackLabels holds, a transfer that needs it still gets it.
 	RetainUnlabelledSpace(isRetained bool)
 	// ReleaseUnlabelledSpace frees that space, unless it is retained or has a label now.
 	ReleaseUnlabelledSpace()

@@ -39,6 +39,26 @@ func (l *Ledger) HasCustody(matches func(holder protocol.PeerID, heldSince proto
 	return false
 }
 
+// MayRecordCopy reports whether a record names holder, or a pending transfer has it as its receiver.
+func (l *Ledger) MayRecordCopy(holder protocol.PeerID) bool {
+	for _, pending := range l.transfers {
+		if pending.Receiver == holder {
+			return true
+		}
+	}
+	return l.CountRecordsOf(holder) > 0
+}
+
+// CountRecordsOf returns the number of records that name holder. It takes time for each batch, not each record.
+func (l *Ledger) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
+	for shared := range l.histories.iterateHistories() {
+		if shared.getHolder() == holder {
+			recordCount += int(shared.objectCount)
+		}
+	}
+	return recordCount
+}
+
 // MayHoldUnservedCopy reports whether a recovery is running, or has left a kept version or an unrecovered record on holder.
 func (l *Ledger) MayHoldUnservedCopy(holder protocol.PeerID) (mayHold bool) {
 	if l.recovery.isActive {

@@ -107,15 +107,9 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
-		switch {
-		case request.ChecksUnservedCopies && l.table.IsRevoked(caller.ID):
-			l.checker.checkRevokedHolder(caller.ID, reply)
-		case request.ChecksUnservedCopies && l.leader.GetLedger().MayHoldUnservedCopy(caller.ID),
-			request.ChecksSpares && l.leader.GetLedger().MayNeedSpare(l.table.IsRevoked):
-			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
-		case request.RequestsNotification && l.notifier.requestNotification(caller.ID):
-			reply(&protocol.CopyStatuses{IsNotificationDue: true})
-		default:
+		if request.ChecksUnservedCopies || request.ChecksSpares || request.RequestsNotification {
+			l.checkUnlabelledBytes(caller.ID, request, reply)
+		} else {
 			l.checker.checkCopies(caller.ID, request, reply)
 		}
 	case *protocol.GetPlacementHints:

@@ -50,15 +50,6 @@ func newNotifier(shared leaderContext, restarts restartTimes) *notifier {
 // markRestarted includes holder in the next scan.
 func (n *notifier) markRestarted(holder protocol.PeerID) { n.restartedHolders[holder] = true }
 
-// requestNotification includes holder in the next scan if a record names it. A revoked peer learns of no record.
-func (n *notifier) requestNotification(holder protocol.PeerID) (isDue bool) {
-	isDue = !n.table.IsRevoked(holder) && n.leader.GetLedger().HasCustody(func(recorded protocol.PeerID, _ protocol.Timestamp) bool { return recorded == holder })
-	if isDue {
-		n.markRestarted(holder)
-	}
-	return isDue
-}
-
 func (n *notifier) hasRestartedRecently(peer protocol.PeerID) bool {
 	restartedAt, found := n.restarts[peer]
 	return found && n.reactor.GetNow()-restartedAt < notificationPeriod

@@ -1,10 +1,6 @@
 package witness
 
-import (
-	"slices"
-
-	"custody/internal/protocol"
-)
+import "custody/internal/protocol"
 
 // BeginRevocation deletes the replicas of a revoked peer. No group and no recovery would ever use them.
 func (s *Service) BeginRevocation() { s.host.DeleteReplicas() }
@@ -29,29 +25,5 @@ func (c *copyChecker) retainLastCopies(copies []protocol.CopyRef, statuses []pro
 				c.leader.ProposeCommand(protocol.Caller{ID: holder, Role: protocol.RolePeer}, report, maxPrepareProposalCount, func(protocol.Message) {})
 			}
 		})
-	})
-}
-
-// checkRevokedHolder answers with CopyStatuses.ListsNoCopy and OmitsCaller. A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
-func (c *copyChecker) checkRevokedHolder(holder protocol.PeerID, reply replyFunc) {
-	getAnswer := func() *protocol.CopyStatuses {
-		state := c.leader.GetLedger()
-		mayBeNamed := state.IsAwaitingWitness() || state.HasCustody(func(recorded protocol.PeerID, _ protocol.Timestamp) bool { return recorded == holder }) ||
-			slices.ContainsFunc(state.ListKeptRecords(), func(kept protocol.Record) bool { return kept.GetHolder() == holder })
-		return &protocol.CopyStatuses{
-			OmitsCaller: !mayBeNamed,
-			ListsNoCopy: !mayBeNamed && c.leader.GetRoute().Position.GetGeneration() == 0 && !state.MayNeedSpare(c.table.IsRevoked),
-		}
-	}
-	if answer := getAnswer(); !answer.OmitsCaller {
-		reply(answer)
-		return
-	}
-	c.leader.ConfirmRead(func(err *protocol.Error) {
-		if err != nil {
-			reply(err)
-		} else {
-			reply(getAnswer())
-		}
 	})
 }

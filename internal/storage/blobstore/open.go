@@ -32,7 +32,7 @@ func openStore(directory string, options Options, wrapFile func(systemFile) disk
 		batches, err = store.loadCopies()
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("open the copies in %s: %w", directory, errors.Join(err, store.Close()))
+		return nil, nil, fmt.Errorf("open the copies in %s: %w", directory, errors.Join(err, store.closeFiles()))
 	}
 	return store, batches, nil
 }
@@ -72,6 +72,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
 		ballast:                newBallastFile(directory, options.QuotaBytes),
 	}
+	s.checksum.loadFile(directory)
 	_, err := os.Stat(s.getMarkedFilePath())
 	s.isMarked.Store(!errors.Is(err, os.ErrNotExist))
 	return fsutil.IgnoreUnwritable(fsutil.SyncDirectory(directory))
@@ -126,6 +127,7 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 	slices.SortStableFunc(slots, func(a, b slot) int {
 		return cmp.Or(cmp.Compare(a.batch.group, b.batch.group), cmp.Compare(a.batch.transfer, b.batch.transfer))
 	})
+	defer s.verifyChecksum()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range slots {
@@ -143,6 +145,8 @@ func (s *Store) loadBatches(slots []slot) (batches []Batch) {
 		stored.copies = append(stored.copies, slots[i].storedCopy)
 		listed.Labels = append(listed.Labels, slots[i].getLabel(id.transfer))
 		s.copyCount++
+		hash := hashCopy(id, slots[i].object)
+		s.checksum.current, s.checksum.loaded = s.checksum.current^hash, s.checksum.loaded^hash
 	}
 	return batches
 }

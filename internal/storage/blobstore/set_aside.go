@@ -69,7 +69,7 @@ func (s *Store) ReloadLabels() []Batch {
 
 // RetainUnlabelledSpace prevents or permits the release of the space that is set aside, except by DiscardDamagedLabels.
 // The caller retains it while a group may expect a copy whose label reads as zeros. It does not block.
-// A batch that needs the space still gets it, unless Usage.HasUnverifiedSlots is set.
+// A batch that needs the space still gets it, unless MayLackLabels holds.
 func (s *Store) RetainUnlabelledSpace(isRetained bool) { s.retainsUnlabelledSpace.Store(isRetained) }
 
 // ReleaseUnlabelledSpace frees the space that is set aside, unless it is retained, or one of its slots is in use or damaged.
@@ -87,7 +87,7 @@ func (s *Store) releaseUnlabelledSpace() {
 }
 
 func (s *Store) mayReclaimUnlabelledSpace() bool {
-	return !s.retainsUnlabelledSpace.Load() || !s.allocator.hasUnverifiedSlots.Load()
+	return !s.retainsUnlabelledSpace.Load() || !s.allocator.hasUnverifiedSlots.Load() && !s.MayLackLabels()
 }
 
 // reclaimUnlabelledSpace is releaseUnlabelledSpace for a batch that does not fit otherwise. It requires allocator.mutex.
@@ -111,6 +111,9 @@ func (s *Store) freeSetAsideSpace() {
 		// A full file system may refuse; the pages then stay counted.
 		_ = a.releaseIdlePages()
 		a.resizeBallast()
+		if !s.checksum.isVerified.Swap(true) {
+			_ = s.saveChecksum(false) // The next batch or wipe repeats it.
+		}
 	}
 	a.publishUsage()
 }

@@ -136,7 +136,11 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 			requireReadable(t, store, stored...)
 		}
 		const metadataBytes = 3 * fsutil.PageSize
-		if measured, counted := measureDiskUsage(t, store), store.GetUsage().DiskBytes; measured < counted || measured > min(counted+metadataBytes, quotaBytes) {
+		counted := store.GetUsage().DiskBytes
+		if len(stored) > 0 {
+			counted += fsutil.PageSize // The checksum file.
+		}
+		if measured := measureDiskUsage(t, store); measured < counted || measured > min(counted+metadataBytes, quotaBytes) {
 			t.Fatalf("disk usage is %d bytes, and the store counts %d", measured, counted)
 		}
 	}

@@ -3,6 +3,7 @@
 // A store is two files in one directory: fixed-size slots with each copy's label
 // and key, and the encrypted bytes. Freed space in both is reused in place.
 // A third file, the ballast, only occupies space for wipes on a full file system.
+// A fourth has a checksum that shows whether a start has read every label.
 // Four rules define what survives a crash:
 //
 //  1. A copy exists if and only if its slot is valid.
@@ -90,6 +91,7 @@ type Store struct {
 	files           []systemFile
 	labels, objects sharedFile
 	allocator       allocator
+	checksum        labelChecksum
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
@@ -145,7 +147,12 @@ func (s *Store) CheckFiles() (err error) {
 func (s *Store) IsReadOnly() bool { return s.isReadOnly }
 
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
-func (s *Store) Close() (err error) {
+func (s *Store) Close() error {
+	_ = s.saveChecksum(true) // A failure only leaves the next start without a valid checksum.
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() (err error) {
 	for _, file := range s.files {
 		err = errors.Join(err, file.Close())
 	}

@@ -96,6 +96,7 @@ func (s *Store) wipeCopies(handles []copyHandle) error {
 	if s.GetUsage().CopyCount == 0 {
 		s.ReleaseUnlabelledSpace()
 	}
+	_ = s.saveChecksum(false) // A checksum that includes wiped copies hides no label.
 	return nil
 }
 
@@ -146,6 +147,7 @@ func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
 			bytes.addExtent(handle.getExtent())
 		}
 		s.copyCount--
+		s.checksum.current ^= hashCopy(batch.id, handle.object)
 		if batch.copies = slices.Delete(batch.copies, index, index+1); len(batch.copies) == 0 {
 			delete(s.batches, batch.id)
 		}

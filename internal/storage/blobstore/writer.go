@@ -117,6 +117,9 @@ func (s *Store) registerBatch(batch *storedBatch) (isNew bool) {
 func (s *Store) publishCopies(batch *storedBatch, copies []storedCopy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for i := range copies {
+		s.checksum.current ^= hashCopy(batch.id, copies[i].object)
+	}
 	batch.copies = copies
 	s.copyCount += len(copies)
 	if len(copies) == 0 {
@@ -237,7 +240,7 @@ func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
 	}
 	err := w.writeSlots(storedAt)
 	w.closeBatch(w.verified)
-	return err
+	return errors.Join(err, w.store.saveChecksum(false))
 }
 
 func (w *BatchWriter) writeSlots(storedAt protocol.Timestamp) error {

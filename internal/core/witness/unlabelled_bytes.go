@@ -1,0 +1,27 @@
+package witness
+
+import "custody/internal/protocol"
+
+// checkUnlabelledBytes tells holder whether the group may need a copy whose label it has not read.
+// The answer can permit an erasure, so it needs a majority's confirmation like the order of a wipe.
+func (l *leadership) checkUnlabelledBytes(holder protocol.PeerID, request *protocol.CheckCopies, reply replyFunc) {
+	l.leader.ConfirmRead(func(err *protocol.Error) {
+		state, isRevoked := l.leader.GetLedger(), l.table.IsRevoked(holder)
+		switch {
+		case err != nil:
+			reply(err)
+		case state.MayHoldUnservedCopy(holder), request.ChecksSpares && state.MayNeedSpare(l.table.IsRevoked),
+			isRevoked && (state.IsAwaitingWitness() || state.MayRecordCopy(holder)): // A revoked peer gets no notification.
+			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
+		case isRevoked:
+			// A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
+			isRebuilt := l.leader.GetRoute().Position.GetGeneration() > 0
+			reply(&protocol.CopyStatuses{OmitsCaller: true, ListsNoCopy: !isRebuilt && !state.MayNeedSpare(l.table.IsRevoked)})
+		case request.RequestsNotification && state.MayRecordCopy(holder):
+			l.notifier.markRestarted(holder)
+			reply(&protocol.CopyStatuses{IsNotificationDue: true})
+		default:
+			reply(&protocol.CopyStatuses{RecordCount: state.CountRecordsOf(holder)})
+		}
+	})
+}

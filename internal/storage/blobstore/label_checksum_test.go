@@ -1,0 +1,81 @@
+package blobstore
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"custody/internal/base/fsutil"
+	"custody/test/testassert"
+)
+
+func TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel(t *testing.T) {
+	const quotaBytes = 4 << 20
+	pages := map[string][]byte{
+		"stale":   newLabelPages(extent{0, fsutil.PageSize}).contents,
+		"zeroed":  make([]byte, fsutil.PageSize),
+		"damaged": bytes.Repeat([]byte{0xa5}, fsutil.PageSize),
+	}
+	operations := map[string]func(*testing.T, *Store, []Batch){
+		"release":   func(_ *testing.T, store *Store, _ []Batch) { store.ReleaseUnlabelledSpace() },
+		"full disk": func(_ *testing.T, store *Store, _ []Batch) { store.deallocateWipingPages() },
+		"batch":     func(t *testing.T, store *Store, _ []Batch) { storeObjects(t, store, 6, store.GetAvailableBytes()) },
+		"oversized batch": func(t *testing.T, store *Store, _ []Batch) {
+			testassert.RequireErrorIs(t, writeBatch(store, createLabels(6, quotaBytes*3/4)), ErrFull)
+		},
+		"last wipe": func(t *testing.T, store *Store, batches []Batch) {
+			testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(collectLabels(batches)...)))
+		},
+	}
+	for pageName, page := range pages {
+		for operationName, runOperation := range operations {
+			t.Run(pageName+"/"+operationName, func(t *testing.T) {
+				directory, labels := createStoreWithIdleSpace(t, quotaBytes/2)
+				intact := readFile(t, directory, labelFileName)
+				writeFirstLabelPage(t, directory, page)
+				store, batches := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+				store.RetainUnlabelledSpace(true)
+				runOperation(t, store, batches)
+				requireEqual(t, "MayLackLabels", store.MayLackLabels(), true)
+				requireEqual(t, "MayLackLabels after a kill", openCopiedStore(t, directory).MayLackLabels(), true)
+				testassert.RequireNoError(t, store.Close())
+				store, _ = openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+				requireEqual(t, "MayLackLabels after a restart", store.MayLackLabels(), true)
+				writeFirstLabelPage(t, directory, intact)
+				store.ReloadLabels()
+				requireReadable(t, store, labels[0])
+			})
+		}
+	}
+}
+
+// openCopiedStore opens what a kill of the process would leave in directory.
+func openCopiedStore(t *testing.T, directory string) *Store {
+	copied := t.TempDir()
+	testassert.RequireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	store, _ := openTestStore(t, copied, Options{})
+	return store
+}
+
+func TestChecksumIsValidAfterAKillOrACloseButNotAfterAPowerFailure(t *testing.T) {
+	directory := t.TempDir()
+	store, _ := openTestStore(t, directory, Options{})
+	labels := append(storeObjects(t, store, 1, 100), storeObjects(t, store, 2, 100)...)
+	testassert.RequireNoError(t, store.Close())
+	store, _ = openTestStore(t, directory, Options{})
+	requireEqual(t, "HasUnlabelledBytes", store.GetUsage().HasUnlabelledBytes, true)
+	requireEqual(t, "MayLackLabels after Close", store.MayLackLabels(), false)
+	storeObjects(t, store, 6, 100)
+	requireEqual(t, "MayLackLabels after a batch and a kill", openCopiedStore(t, directory).MayLackLabels(), false)
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
+	requireEqual(t, "MayLackLabels after a wipe and a kill", openCopiedStore(t, directory).MayLackLabels(), false)
+
+	store.checksum.bootHash++
+	storeObjects(t, store, 7, 100)
+	rebooted := openCopiedStore(t, directory)
+	requireEqual(t, "MayLackLabels after a power failure", rebooted.MayLackLabels(), true)
+	rebooted.ReleaseUnlabelledSpace()
+	requireEqual(t, "isVerified after the release and a kill", openCopiedStore(t, rebooted.allocator.directory).checksum.isVerified.Load(), true)
+	testassert.RequireNoError(t, store.Close())
+	requireEqual(t, "MayLackLabels after Close and a reboot", openCopiedStore(t, directory).MayLackLabels(), false)
+}

@@ -1,0 +1,23 @@
+# A holder erased the bytes of a copy whose label page read stale
+
+- **Found by:** Two independent testers of the store, on real processes, each in the fix of the previous find.
+- **Symptom:** A revoked peer erased a recorded copy after the salvage of its others. A recovery made any peer with such a page erase it. Both reported safe.
+- **Cause:** A stale page has valid free markers. The holder guessed from the presence of another label that it had read all of them, and one caller passed that guess wrongly. A transfer at the quota took the bytes without any guess.
+- **Invariant:** Bytes without a label are released only if the store has proof that it has read every label that it wrote, or if a majority of every group has confirmed that it lists no copy on this peer that the peer lacks.
+- **Fix:** The proof is `copies/checksum`, and `Store.MayLackLabels` is the only test of it. `Holder.updateUnlabelledSpace` alone ends the retention, and `checkUnlabelledBytes` alone answers for a group.
+
+| Path | What it obeys |
+|---|---|
+| The holder's timer, the last wipe, a wipe on a full file system | The retention |
+| A batch that does not fit, and `GetAvailableBytes` | The retention, unless the checksum matches |
+| Safe, `leave`, `alert --wait` and the metric of a running peer | `Peer.isEmpty`, which needs the release |
+| Safe, of a stopped peer | An empty object file |
+| `danger --discard-damaged` | Only the volunteer's order |
+
+- **Further gaps that this closed:** A deposed leader answered alone. A peer that had not yet learnt of its revocation misread the answer. A running recovery did not count for a revoked peer, nor a pending transfer for any. One part of a notification passed for all.
+- **Rejected:** Asking every group at every start, without a checksum. Every restarted peer has gaps, so none would become safe or reuse its space beside one unavailable group.
+- **Cost:** One unsynced write of 8 bytes for each batch and wipe, one directory sync for each start, 4 KiB of the quota, and one appended field. None was benchmarked.
+  A power failure invalidates the checksum, because a synced one would add an fsync to each transfer. The peer then asks every group, 2 a second: `TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup`.
+- **Limit:** No group lists a spare, or a copy whose ledgers are all lost, so a stale page still loses those. A leader of an earlier release confirms nothing to an enrolled peer, which takes its answer and its notifications.
+- **Test:** `TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy` runs 576 combinations of fault, state, recovery and restart; the previous holder and leader ended the retention in at least 130.
+  Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.

@@ -1,0 +1,156 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
+)
+
+// misreadCase is one combination of a label fault, a state of its holder, and a recovery that one witness survives.
+type misreadCase struct {
+	fault, state, recovery string
+	objectCount            int  // With 1, the holder finds no label at all.
+	changesStateFirst      bool // Otherwise the state changes after the recovery.
+	restartIndex           int  // Of the step after which the holder restarts. It may be out of range.
+}
+
+func listMisreadCases(fault string) (cases []misreadCase) {
+	for _, state := range []string{"active", "danger", "leaving", "revoked"} {
+		for _, phase := range []string{"none", "running", "finished"} {
+			for variant := range 16 {
+				cases = append(cases, misreadCase{fault, state, phase, 1 + variant%2, variant/2%2 == 0, variant / 4})
+			}
+		}
+	}
+	return cases
+}
+
+func TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"stale", "zeroed", "unreadable"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			for index, selected := range listMisreadCases(fault) {
+				size, seed := getRecoveryShape(), *firstSeed+uint64(index)
+				size.objectCount = selected.objectCount
+				if result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, selected.runScript); result.Err != nil {
+					t.Errorf("%+v, seed %d: %v", selected, seed, result.Err)
+				}
+			}
+		})
+	}
+}
+
+func (m misreadCase) runScript(c *cluster) {
+	c.setRotationPaused(true)
+	c.loadObjects(smallObjectSize)
+	c.RunFor(2 * time.Second)
+	c.waitForTrustedReplicas()
+	victim, keys := c.getHolder(c.objects[0]), []copyKey{c.oracle.objects[c.objects[0]].getCopyKey()}
+	victim.crashPeer(false)
+	if m.fault == "unreadable" {
+		victim.disk.unreadableLabels = keys
+	} else {
+		victim.disk.zeroedLabels, victim.disk.readsStalePage, victim.disk.requiresRetention = keys, m.fault == "stale", true
+	}
+	victim.disk.lacksChecksum = true
+	for key := range victim.disk.copies {
+		c.oracle.lostCopies[key] = m.state == "revoked" // A recovery asks no revoked peer.
+	}
+	changeState := func() {
+		if m.state == "revoked" {
+			c.findRunningHost(victim).saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{victim.record.ID}}))
+			c.RunFor(5 * time.Second)
+		}
+		victim.startPeer()
+		if state, found := map[string]protocol.PeerState{"danger": protocol.PeerDanger, "leaving": protocol.PeerLeaving}[m.state]; found {
+			victim.setState(state)
+		}
+	}
+	recoverGroup := func() {
+		if victim.startPeer(); m.recovery == "none" {
+			return
+		}
+		c.RunFor(c.DrawDuration(0, 10*time.Second))
+		c.destroyWitnesses(c.listWitnesses()[0])
+		if m.recovery == "finished" {
+			victim.process.Run(victim.node.Holder.ClearDamage) // Otherwise the recovery waits for an unreadable label.
+		}
+		if run := c.startRecovery(c.findRunningHost(victim), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepOpen); m.recovery == "finished" {
+			run.requireFinish()
+		}
+	}
+	steps := []func(){recoverGroup, changeState}
+	if m.changesStateFirst {
+		slices.Reverse(steps)
+	}
+	for index, runStep := range append(steps, func() { c.RunFor(30 * time.Second) }) {
+		runStep()
+		if c.RunFor(15 * time.Second); index == m.restartIndex {
+			victim.restartPeer()
+		}
+		c.RunFor(15 * time.Second)
+		c.assertTrue(!victim.node.Holder.IsEmpty() || victim.disk.retainsUnlabelledSpace, "the holder is safe after step %d", index)
+	}
+
+	victim.disk.zeroedLabels, victim.disk.unreadableLabels, victim.disk.requiresRetention = nil, nil, false
+	switch m.state {
+	case "revoked":
+		receiver := c.findRunningHost(append(c.listWitnesses(), victim)...)
+		receiver.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{victim.record.ID, receiver.record.ID}}))
+	case "active":
+		victim.setState(protocol.PeerDanger)
+	}
+	c.waitUntilEmpty(victim)
+	if m.recovery == "running" {
+		c.resumeRecovery(c.findRunningHost(victim))
+	}
+	c.waitForCondition(time.Minute, "the emptied holder is safe", func() bool { return victim.node.Holder.IsEmpty() && !victim.disk.retainsUnlabelledSpace })
+	c.assertFirstObjectIs(1)
+}
+
+func TestDeposedLeaderReleasesNoUnlabelledBytes(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		leader, _ := c.getRoles()
+		leader.process.Pause()
+		removeLeaderCut := c.isolateHosts(leader)
+		c.RunFor(10 * time.Second)
+		_, receiver := c.handOffWithoutWipe()
+		removeCut := c.isolateHosts(leader, receiver)
+		removeLeaderCut()
+		receiver.disk.readsStalePage, receiver.disk.requiresRetention = true, true
+		receiver.restartWithZeroedLabel(c.oracle.objects[c.objects[0]].record.Label.GetRef())
+		c.RunFor(time.Second)
+		leader.process.Resume()
+		c.RunFor(time.Minute)
+		receiver.disk.zeroedLabels, receiver.disk.requiresRetention = nil, false
+		removeCut()
+	})
+}
+
+// Without a checksum, the bytes of wiped copies look like those of a stale label page.
+func TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, spareShape, func(c *cluster) {
+		emptied := c.findRunningHost(append(c.listWitnesses(), c.getHolder(c.objects[0]))...)
+		emptied.cutPower()
+		emptied.disk.lacksChecksum = true
+		removeCut := c.isolateHosts(c.listWitnesses()...)
+		emptied.startPeer()
+		emptied.setState(protocol.PeerDanger)
+		if c.RunFor(time.Minute); emptied.disk.retainsUnlabelledSpace {
+			violation = errors.New("a peer without copies is not safe")
+		}
+		removeCut()
+		c.waitForCondition(time.Minute, "the peer is safe", func() bool { return !emptied.disk.retainsUnlabelledSpace })
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
