@@ -6,3 +6,4 @@
 - **Fix:** The reply with the copy statuses lists the marked copies, in an appended field. The holder rescues each one that it does not know to be damaged, also while rotation is paused. A command that clears the mark was rejected: it would need every witness upgraded, and would verify no digest.
 - **Cost:** One early handoff for each such copy.
 - **Test:** `TestIntactCopyLosesItsDamageMarkWhileRotationIsPaused`.
+- **Limit:** A holder without a receiver needed [that command after all](bug-holder-cannot-withdraw-a-damage-mark.md).

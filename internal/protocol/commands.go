@@ -124,11 +124,13 @@ type Delete struct {
 
 // ReportDamage marks current copies of the caller as unreadable. The reply is CopyStatuses.
 type ReportDamage struct {
-	Damage Code // CodeMissing or CodeCorrupt.
+	Damage Code // CodeMissing or CodeCorrupt, or CodeOK to withdraw the marks.
 	Copies []CopyRef
 	// Digests and Origins are as in CheckCopies, and only for the leader, which omits them from the log.
 	Digests CopyDigests
 	Origins []TransferOrigin
+	// MarkRevision is the CopyStatuses.MarkRevision that a withdrawal answers. The leader ignores an outdated withdrawal, and omits this from the log.
+	MarkRevision uint64
 }
 
 // ConfirmWipes removes copies from the list of unconfirmed wipes. Only the leader proposes it.

@@ -73,6 +73,8 @@ type CopyNotification struct {
 	Copies []CopyRef
 	// IsOverdue makes the holder hand the copies off at once, whatever its own clock says.
 	IsOverdue bool
+	// RequestsVerification makes the reply an error unless the holder has just read the copies from its device. Copies is then no complete list.
+	RequestsVerification bool
 }
 
 // StreamHeader opens a transfer on a data connection. The objects follow in label order.

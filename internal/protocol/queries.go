@@ -128,6 +128,8 @@ type CheckCopies struct {
 	// ChecksSpares makes CopyStatuses.MayHoldUnservedCopy also tell that the group would rescue a spare copy. Copies must be empty.
 	ChecksSpares bool
 	Origins      []TransferOrigin // At most one for each transfer of Copies.
+	// ConfirmsCurrent makes CopyStatusCurrent need a majority, because that answer ends the holder's checks until its next sweep.
+	ConfirmsCurrent bool
 }
 
 // TransferOrigin names a command that the group must have applied to judge the copies of Transfer:
@@ -188,6 +190,8 @@ type CopyStatuses struct {
 	LastCommand HistoryPoint // Of the ledger that gave CopyStatuses.
 	// RecordCount answers ChecksUnservedCopies with the number of records that name the caller, which shows that a notification was incomplete.
 	RecordCount int
+	// MarkRevision accompanies MarkedIndexes, and changes with each report of damage and each leader. Zero permits no withdrawal.
+	MarkRevision uint64
 }
 
 // GetPlacementHints asks the leader for PlacementHints.

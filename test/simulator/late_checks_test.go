@@ -9,7 +9,7 @@ import (
 	"custody/test/testassert"
 )
 
-func TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped(t *testing.T) {
+func TestSpareOfAnUnreadCopyOnADamagingDiskIsRescued(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
@@ -27,10 +27,10 @@ func TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped(t *testing.T) {
 			violation = errors.New("the last intact copy is wiped")
 		}
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireNoError(t, violation)
 }
 
-func TestKnownIssueDeposedLeaderDelaysAWipe(t *testing.T) {
+func TestDeposedLeaderDelaysNoWipe(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
@@ -51,7 +51,7 @@ func TestKnownIssueDeposedLeaderDelaysAWipe(t *testing.T) {
 		}
 		c.waitForCondition(5*time.Minute, "the sender has wiped its copy", func() bool { return len(sender.disk.copies) == 0 })
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	testassert.RequireNoError(t, violation)
 }
 
 func TestHolderCatchesUpAfterASuspendThatStopsItsMonotonicClock(t *testing.T) {
@@ -77,4 +77,18 @@ func TestHolderCatchesUpAfterASuspendThatStopsItsMonotonicClock(t *testing.T) {
 			c.waitUntilEmpty(holder)
 		})
 	}
+}
+
+func TestPresenceCheckOutlastsTheFailureOfAnEarlierDial(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		cl, holder, result := c.clients[0], c.getHolder(c.objects[0]), errors.New("the check has not ended")
+		cl.process.CloseConnection(holder.process)
+		cl.process.Run(func() {
+			cl.operations.CheckPresence(holder.record.ID, protocol.ObjectID{}, func(err error) { result = err })
+		})
+		cl.process.Run(func() { cl.process.Reactor.ReportDisconnect(holder.record.ID, errors.New("connection refused")) })
+		c.RunFor(10 * time.Second)
+		c.assertNoError(result)
+	})
 }

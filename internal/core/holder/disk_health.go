@@ -95,6 +95,7 @@ func (h *Holder) ClearDamage() {
 	})
 	h.damage.record = DamageRecord{ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount}
 	clear(h.damage.counted)
+	h.resumeRereads()
 	h.store.SaveDamageRecord(h.damage.record)
 	h.announceDamage()
 }

@@ -14,7 +14,7 @@ func (h *Holder) handleCopyNotification(request reactor.Request, notification *p
 		request.Reply(protocol.NewError(protocol.CodeInvalid, "notification names %d copies, expected at most %d", count, protocol.MaxCopyRefCount))
 		return
 	}
-	if h.damage.checkCount > 0 && !notification.IsOverdue {
+	if h.damage.checkCount > 0 && !notification.IsOverdue && !notification.RequestsVerification {
 		h.damage.notifiedGroups[notification.Group] = true
 	}
 	generation := h.table.GetRoute(notification.Group).Position.GetGeneration()
@@ -24,6 +24,16 @@ func (h *Holder) handleCopyNotification(request reactor.Request, notification *p
 			h.addAbsentCopy(notification.Group, ref)
 		case held != nil && notification.IsOverdue:
 			h.expediteBatch(held.batch)
+		}
+	}
+	if notification.RequestsVerification {
+		var copies []*heldCopy
+		for _, ref := range notification.Copies {
+			copies = append(copies, h.inventory.findCopy(notification.Group, ref))
+		}
+		if count := len(h.selectVerifiedCopies(notification.Group, copies)); count < len(copies) {
+			request.Reply(protocol.NewError(protocol.CodeOverloaded, "%d of %d copies are verified", count, len(copies)))
+			return
 		}
 	}
 	request.Reply(&protocol.Done{})

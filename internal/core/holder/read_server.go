@@ -175,6 +175,8 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {
 			group := request.Object.GetGroup(s.holder.table.GetArchive().GroupCount)
 			s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})
+		} else if code == protocol.CodeOK && length > 0 {
+			s.holder.handleServedCopy(confirmed.location.Copy, length == confirmed.size)
 		}
 		done(delivery)
 	})

@@ -95,6 +95,7 @@ func (h *Holder) sendCheck(g *group, done func()) {
 func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
 	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies), Origins: getOrigins(copies)}
 	for index, held := range copies {
+		query.ConfirmsCurrent = query.ConfirmsCurrent || held.state == stateUnconfirmed
 		if held.wasCurrent && (held.isUnknown || held.state != stateSending) {
 			query.CommittedIndexes = append(query.CommittedIndexes, index)
 		}
@@ -144,6 +145,7 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 					copies[index].batch.advanceOrigin(reply.LastCommand)
 				}
 			}
+			h.withdrawDamageMarks(g, copies, reply)
 			done(getEffectiveStatuses(copies, reply))
 			return
 		}

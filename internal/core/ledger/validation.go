@@ -25,7 +25,8 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 	case *protocol.Delete:
 		return checkGroup(command.Object, isLocal)
 	case *protocol.ReportDamage:
-		if command.Damage != protocol.CodeMissing && command.Damage != protocol.CodeCorrupt {
+		isWithdrawal := command.Damage == protocol.CodeOK && command.MarkRevision != 0
+		if command.Damage != protocol.CodeMissing && command.Damage != protocol.CodeCorrupt && !isWithdrawal {
 			return newInvalidError("damage is %s, expected missing or corrupt", command.Damage)
 		}
 		for _, ref := range command.Copies {

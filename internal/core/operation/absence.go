@@ -161,7 +161,7 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 	}
 	check.timer, c.presenceChecks[peer] = c.reactor.NewTimer(updateWait), check
 	updateWait()
-	c.sendPresencePing(peer, check, requestedAt+presenceTimeout, c.reactor.IsConnected(peer))
+	c.sendPresencePing(peer, check, requestedAt+presenceTimeout, true)
 	if c.absences[peer].listedUntil <= requestedAt && heldObject != (protocol.ObjectID{}) {
 		routing.Call(c.router, c.getGroup(heldObject), &protocol.Locate{Object: heldObject}, presenceTimeout, func(location *protocol.Location, err error) {
 			if err == nil && c.presenceChecks[peer] == check {
@@ -172,7 +172,7 @@ func (c *Client) CheckPresence(peer protocol.PeerID, heldObject protocol.ObjectI
 	}
 }
 
-// sendPresencePing repeats a ping that fails on an open connection, which may predate a restart of the peer.
+// sendPresencePing repeats a failed ping once, because its connection or dial may predate a restart or a new address of the peer.
 func (c *Client) sendPresencePing(peer protocol.PeerID, check *presenceCheck, deadline reactor.Instant, mayRepeat bool) {
 	reactor.Call(c.reactor, peer, &protocol.Ping{}, deadline-c.reactor.GetNow(), func(_ *protocol.Done, err error) {
 		switch code := protocol.GetCode(err); {

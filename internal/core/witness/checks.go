@@ -28,10 +28,16 @@ func (w waitingCheck) isCommitted(index int) bool {
 	return isListed
 }
 
+func (w waitingCheck) needsConfirmation(status protocol.CopyStatus) bool {
+	return status == protocol.CopyStatusObsolete || status == protocol.CopyStatusCurrent && w.request.ConfirmsCurrent
+}
+
 // copyChecker tells holders the status of their copies.
 type copyChecker struct {
 	leaderContext
-	checks []waitingCheck
+	checks            []waitingCheck
+	damageReportCount uint32
+	verifications     map[protocol.CopyRef]bool // False while the holder is being asked. See retainUnverifiedSpares.
 }
 
 func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.CheckCopies, reply replyFunc) {
@@ -53,7 +59,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		c.answerConfirmedCheck(check)
 		return
 	}
-	if statuses, _ := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.Contains(statuses.CopyStatuses, protocol.CopyStatusObsolete) {
+	if statuses, _ := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.ContainsFunc(statuses.CopyStatuses, check.needsConfirmation) {
 		check.reply(statuses)
 		return
 	}
@@ -68,6 +74,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 
 func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
 	statuses, foreign := c.getCopyStatuses(check)
+	c.retainUnverifiedSpares(check, statuses.CopyStatuses)
 	if check.reply(statuses); len(foreign.indexes) > 0 {
 		c.reactor.Defer(func() { c.handleForeignCopies(check.holder, foreign) })
 	}
@@ -75,6 +82,12 @@ func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
 
 // reportDamage answers like a check once the report has applied.
 func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.ReportDamage, reply replyFunc) {
+	if report.Damage != protocol.CodeOK {
+		c.damageReportCount++
+	} else if report.MarkRevision != c.getMarkRevision(caller.ID) {
+		reply(protocol.NewError(protocol.CodeSuperseded, "mark revision %d is outdated", report.MarkRevision))
+		return
+	}
 	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
 	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
 		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
@@ -84,6 +97,14 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 			reply(result)
 		}
 	})
+}
+
+// getMarkRevision returns 0 for a revoked holder, whose marks let other peers rescue their spares.
+func (c *copyChecker) getMarkRevision(holder protocol.PeerID) uint64 {
+	if c.table.IsRevoked(holder) {
+		return 0
+	}
+	return c.leader.GetTerm()<<32 | uint64(c.damageReportCount)
 }
 
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
@@ -107,6 +128,9 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuse
 			(recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
+	}
+	if len(reply.MarkedIndexes) > 0 {
+		reply.MarkRevision = c.getMarkRevision(check.holder)
 	}
 	return reply, foreign
 }

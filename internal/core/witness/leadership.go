@@ -56,7 +56,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		unregister:    func() { delete(s.leaderships, shared.group) },
 		reader:        newReader(shared),
 		placer:        &placer{leaderContext: shared, history: s.searchHistory},
-		checker:       &copyChecker{leaderContext: shared},
+		checker:       &copyChecker{leaderContext: shared, verifications: map[protocol.CopyRef]bool{}},
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
