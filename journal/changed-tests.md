@@ -185,3 +185,4 @@ It found that the second successor omitted the later run that records the name, 
 | `TestKnownIssueRevokedPeerReleasesTheBytesOfAStaleLabelPage` | Its bug is fixed. | Stricter: `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage` requires the same case to pass. |
 | `TestRandomOperationsKeepAccountingExact` | It adds the page of `copies/checksum` to the counted usage. | Both bounds move by that page, and the quota's stays. Nobody else has judged it. |
 | `TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped`, `TestKnownIssueDeposedLeaderDelaysAWipe` | Their bugs are fixed. | Stricter: `TestSpareOfAnUnreadCopyOnADamagingDiskIsRescued` and `TestDeposedLeaderDelaysNoWipe` require the same cases to pass. |
+| `TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage` | It removes `copies/checksum`, which an earlier release lacks. | As strict: that file would let the peer skip the tested path. |

@@ -60,6 +60,7 @@ func TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage(t *t
 		}
 	}
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(revoked), labels, 0o600))
+	testassert.RequireNoError(t, os.Remove(filepath.Join(filepath.Dir(getLabelsPath(revoked)), "checksum"))) // An earlier release has none.
 	cluster.StartPeer(revoked)
 	cluster.RunCommand("salvage", revoked.ID.String()).ExpectExitCode(0)
 	runOnPeerDirectory(cluster, revoked, "danger", "--wait", "--timeout", "90s").ExpectExitCode(0)

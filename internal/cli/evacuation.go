@@ -304,7 +304,7 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 		return "The disk returns read errors. Check it and its cable; the peer keeps trying."
 	case progress.HasUnlabelledBytes && (progress.IsRevoked || e.areUnlabelledBytesOverdue()):
 		return fmt.Sprintf("These bytes have no key, and are usually the rest of wiped documents or of an interrupted transfer. Only the witnesses can rule out a document, "+
-			"but a group does not answer, is being recovered or lacks a document that was here, or cannot vouch for this revoked peer. "+
+			"but a group does not answer, is being recovered or has lost a document of which they may be a copy, or cannot vouch for this revoked peer. "+
 			"To erase the bytes anyway, run `%s`.", e.flag.formatCommand("danger --discard-damaged"))
 	case progress.HasUnlabelledBytes:
 		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."

@@ -34,6 +34,7 @@ type allocator struct {
 	// unverifiedSlots are set aside, have a disk block, and have been read neither as a label nor as marked.
 	unverifiedSlots extentSet
 	unmarkedPages   extentSet // They had unverified slots, which have been released.
+	matchesChecksum bool      // Every label has been read, so unverifiedSlots only lack their markers.
 
 	// busyBytes and idleBytes mirror the sums for readers that must not wait for mutex.
 	busyBytes, idleBytes atomic.Int64
@@ -74,7 +75,7 @@ func (a *allocator) publishUsage() (usedBytes int64) {
 	}
 	a.releasableBytes.Store(releasableBytes)
 	a.hasUnlabelledBytes.Store(len(a.objects.setAside) > 0)
-	a.hasUnverifiedSlots.Store(len(a.unverifiedSlots) > 0)
+	a.hasUnverifiedSlots.Store(len(a.unverifiedSlots) > 0 && !a.matchesChecksum)
 	a.busyBytes.Store(busyBytes)
 	a.idleBytes.Store(idleBytes)
 	return busyBytes + idleBytes
@@ -163,8 +164,9 @@ func (a *allocator) planReservation(slotBytes, objectBytes int64) (slots, bytes 
 	}
 }
 
+// releaseIdlePages shrinks the label file last, because an empty one beside bytes counts as lost.
 func (a *allocator) releaseIdlePages() error {
-	return errors.Join(a.labels.releaseIdlePages(0), a.objects.releaseIdlePages(0))
+	return errors.Join(a.objects.releaseIdlePages(0), a.labels.releaseIdlePages(0))
 }
 
 // freeExtents makes extents reusable. No durable label may refer to them.
@@ -181,7 +183,7 @@ func (a *allocator) freeExtents(slots, bytes extentSet) {
 	if a.damagedLabelCount.Load() > 0 {
 		_ = a.releaseIdlePages() // The next start would set them aside for as long as the damage lasts.
 	}
-	_ = errors.Join(a.labels.trimIdlePages(), a.objects.trimIdlePages())
+	_ = errors.Join(a.objects.trimIdlePages(), a.labels.trimIdlePages())
 	a.resizeBallast()
 	a.publishUsage()
 }

@@ -35,6 +35,8 @@ type labelChecksum struct {
 	loaded       uint64 // Of the labels that have been read from the label file.
 	saved        uint64 // The contents of the file at the start.
 	hasSavedFile bool
+	// followsLabelFile is false if the label file was modified later, as by an earlier release. The checksum then explains no unverified slot.
+	followsLabelFile bool
 
 	fileMutex  sync.Mutex
 	file       *os.File
@@ -69,13 +71,22 @@ func (c *labelChecksum) loadFile(directory string) {
 	if c.isReplaced = errors.Is(err, fs.ErrNotExist); err == nil && len(contents) == checksumSize {
 		c.saved, c.hasSavedFile = binary.LittleEndian.Uint64(contents), true
 	}
+	checksumFile, checksumErr := os.Stat(c.path)
+	labelFile, labelErr := os.Stat(filepath.Join(directory, labelFileName))
+	c.followsLabelFile = checksumErr == nil && labelErr == nil && !checksumFile.ModTime().Before(labelFile.ModTime())
 }
 
-// verifyChecksum must follow each read of labels.
+// verifyChecksum must follow each read of labels. After Open it requires allocator.mutex.
 func (s *Store) verifyChecksum() {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if c := &s.checksum; c.hasSavedFile && (c.saved == c.loaded || c.saved == c.loaded^c.bootHash) || !s.allocator.hasUnlabelledBytes.Load() {
+	c := &s.checksum
+	if c.hasSavedFile && (c.saved == c.loaded || c.saved == c.loaded^c.bootHash) {
+		s.allocator.matchesChecksum = c.followsLabelFile
+		s.allocator.publishUsage()
+		c.isVerified.Store(c.isVerified.Load() || !s.allocator.hasUnverifiedSlots.Load())
+	}
+	if !s.allocator.hasUnlabelledBytes.Load() {
 		c.isVerified.Store(true)
 	}
 }
@@ -146,5 +157,5 @@ func (c *labelChecksum) closeFile() {
 
 // MayLackLabels reports whether a label that the store has not read may refer to the bytes that are set aside. It makes no system call.
 func (s *Store) MayLackLabels() bool {
-	return s.allocator.hasUnlabelledBytes.Load() && (s.allocator.hasUnverifiedSlots.Load() || !s.checksum.isVerified.Load())
+	return s.allocator.hasUnlabelledBytes.Load() && !s.checksum.isVerified.Load()
 }

@@ -3,7 +3,9 @@ package blobstore
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/test/testassert"
@@ -53,6 +55,9 @@ func TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel(t *testing.T) {
 func openCopiedStore(t *testing.T, directory string) *Store {
 	copied := t.TempDir()
 	testassert.RequireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	for _, entry := range testassert.RequireValue(os.ReadDir(directory)) {
+		testassert.RequireNoError(t, os.Chtimes(filepath.Join(copied, entry.Name()), time.Time{}, testassert.RequireValue(entry.Info()).ModTime()))
+	}
 	store, _ := openTestStore(t, copied, Options{})
 	return store
 }
@@ -78,4 +83,42 @@ func TestChecksumIsValidAfterAKillOrACloseButNotAfterAPowerFailure(t *testing.T)
 	requireEqual(t, "isVerified after the release and a kill", openCopiedStore(t, rebooted.allocator.directory).checksum.isVerified.Load(), true)
 	testassert.RequireNoError(t, store.Close())
 	requireEqual(t, "MayLackLabels after Close and a reboot", openCopiedStore(t, directory).MayLackLabels(), false)
+}
+
+func TestFilledHolesOfACopiedStoreAreNoZeroedLabels(t *testing.T) {
+	directory, _ := createStoreWithIdleSpace(t, 100)
+	store, _ := openTestStore(t, directory, Options{})
+	testassert.RequireNoError(t, store.MarkFreeSlots())
+	copied := openCopiedStore(t, directory)
+	requireEqual(t, "HasZeroedLabels", copied.HasZeroedLabels(), false)
+	requireEqual(t, "MayLackLabels", copied.MayLackLabels(), false)
+
+	testassert.RequireNoError(t, os.Chtimes(filepath.Join(directory, labelFileName), time.Time{}, time.Now().Add(time.Minute)))
+	requireEqual(t, "MayLackLabels after a write by an earlier release", openCopiedStore(t, directory).MayLackLabels(), true)
+}
+
+// syncObserver calls onSync after each SyncData.
+type syncObserver struct {
+	diskFile
+	onSync func()
+}
+
+func (f syncObserver) SyncData() error {
+	defer f.onSync()
+	return f.diskFile.SyncData()
+}
+
+// btrfs makes only the synced file durable.
+func TestPowerFailureInTheFirstTransferLeavesNoUnverifiedSlot(t *testing.T) {
+	directory, durable := t.TempDir(), map[string][]byte{}
+	store, _, err := openStore(directory, Options{}, func(file systemFile) diskFile {
+		name := filepath.Base(file.Name())
+		return syncObserver{file, func() { durable[name] = readFile(t, directory, name) }}
+	})
+	testassert.RequireNoError(t, err)
+	defer store.Close()
+	testassert.RequireValue(writeBytes(store, createLabels(1, 100)))
+	restarted, _ := openTestStore(t, createDirectory(t, durable[labelFileName], durable[objectFileName]), Options{})
+	requireEqual(t, "HasUnlabelledBytes", restarted.GetUsage().HasUnlabelledBytes, true)
+	requireEqual(t, "HasUnverifiedSlots", restarted.GetUsage().HasUnverifiedSlots, false)
 }

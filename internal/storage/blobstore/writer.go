@@ -73,6 +73,9 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 	}
 	if reserved.hasNewSlots {
 		_ = s.writePages(newLabelPages(reserved.slots)) // Without the markers, an interrupted transfer only leaves unverified slots.
+		if reserved.slots.start == 0 {
+			_ = s.labels.syncWrites(s.labels.beginWrites()) // So does a power failure that leaves the label file empty.
+		}
 	}
 	writer := &BatchWriter{
 		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
