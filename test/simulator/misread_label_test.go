@@ -154,3 +154,33 @@ func TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup(t *t
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestKnownIssueEarlierLeaderReleasesNoUnlabelledBytesOfARevokedPeer(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.RewriteMessage = func(message protocol.Message) protocol.Message {
+			if response, isResponse := message.(*protocol.GroupResponse); isResponse {
+				if statuses, hasStatuses := response.Body.Message.(*protocol.CopyStatuses); hasStatuses {
+					rewritten := *response
+					rewritten.Body.Message = &protocol.CopyStatuses{CopyStatuses: statuses.CopyStatuses}
+					return &rewritten
+				}
+			}
+			return message
+		}
+		revoked := c.findRunningHost(append(c.listWitnesses(), c.getHolder(c.objects[0]))...)
+		c.findRunningHost(revoked).saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}}))
+		c.waitForCondition(time.Minute, "the peer knows of its revocation", revoked.node.IsRevoked)
+		revoked.crashPeer(false)
+		revoked.disk.lacksChecksum, revoked.tableFile = true, revoked.table.Encode()
+		revoked.startPeer()
+		if c.RunFor(time.Minute); revoked.disk.retainsUnlabelledSpace {
+			violation = errors.New("a revoked peer without copies is not safe")
+		}
+		c.RewriteMessage = nil
+		c.waitForCondition(time.Minute, "the peer is safe after the upgrade", func() bool { return !revoked.disk.retainsUnlabelledSpace })
+		revoked.destroyHost()
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
