@@ -195,3 +195,20 @@ func TestFailuresOnTheClientsMachineHaveAClass(t *testing.T) {
 	expectOnlyClass(t, "ListGroup of an absent group", err, client.ErrInvalid)
 	cluster.ExpectDocuments(documents)
 }
+
+func TestOpenOutlastsAnOutageWithinItsTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, false)
+	killEachPeer(cluster.GetPeers())
+	results := make(chan error, 1)
+	go func() {
+		archive, err := client.Open(t.Context(), cluster.GetClientProfilePath(), client.Options{Timeout: 2 * time.Minute})
+		if err == nil {
+			err = archive.Close()
+		}
+		results <- err
+	}()
+	time.Sleep(2 * time.Second)
+	startEachPeer(cluster, cluster.GetPeers())
+	testassert.RequireNoError(t, <-results)
+}

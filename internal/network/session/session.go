@@ -5,6 +5,7 @@ package session
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -54,7 +55,8 @@ func OpenWithOptions(ctx context.Context, membership *profile.Membership, option
 	if err != nil {
 		return nil, err
 	}
-	if err := s.AwaitConnection(ctx); err != nil {
+	if err := s.awaitFirstComparison(ctx); err != nil {
+		s.Close()
 		return nil, err
 	}
 	return s, nil
@@ -83,8 +85,23 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 	return s, nil
 }
 
-// AwaitConnection waits for the comparison that Start began, and closes the Session if that fails. Call it at most once.
-func (s *Session) AwaitConnection(ctx context.Context) (err error) {
+// AwaitConnection waits for the comparison that Start began, and repeats it until ctx ends while no contact is reachable.
+// It closes the Session if it fails. Call it at most once.
+func (s *Session) AwaitConnection(ctx context.Context) error {
+	err := s.awaitFirstComparison(ctx)
+	for protocol.GetCode(err) == protocol.CodeUnreachable && !errors.Is(err, errClosed) && ctx.Err() == nil {
+		previousErr := err
+		if err = s.awaitCompletion(ctx, s.router.RefreshSoon); err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w (%w)", previousErr, ctx.Err())
+		}
+	}
+	if err != nil {
+		s.Close()
+	}
+	return err
+}
+
+func (s *Session) awaitFirstComparison(ctx context.Context) (err error) {
 	firstComparison := s.firstComparison
 	if ctx.Err() != nil {
 		firstComparison = nil // A select chooses at random among ready cases.
@@ -95,9 +112,6 @@ func (s *Session) AwaitConnection(ctx context.Context) (err error) {
 		err = fmt.Errorf("%w: %w", newDirectoryTimeoutError(), ctx.Err())
 	case <-s.host.GetStopSignal():
 		err = errClosed
-	}
-	if err != nil {
-		s.Close()
 	}
 	return err
 }
