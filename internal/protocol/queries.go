@@ -103,7 +103,7 @@ type RecordPage struct {
 	Next        ObjectID // Start of the next page.
 	// Incomplete is set if the group may lack records. A record without a name matches every Prefix.
 	Incomplete bool
-	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects without a record whose kept copy may be that of a lost store.
+	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects whose latest version may be the kept copy of a lost store.
 	KeptObjectCount int
 	// OverdueIndexes are those of the Records that the replica has known with one holder for longer than MaxHoldDuration. Sorted.
 	OverdueIndexes []int

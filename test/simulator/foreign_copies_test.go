@@ -456,16 +456,19 @@ func (c *cluster) recoverAfterLaterStore() {
 	backups := c.backUpWitnesses()
 	c.assertResult(c.storeFirstObject(), resultOK)
 	stored := c.listOracleRecords()
-	c.restoreBesideRunningPeers(backups, func() {
-		for range 20 {
-			c.proposeEntry(c.getLeader())
-		}
-		c.cuts = nil
-		c.isolateHosts(c.hostsByID[stored[0].GetHolder()])
-		c.prepareOtherStore()
-	})
+	c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
 	c.requirePlan().requireFinish()
 	c.assertCopiesExist(stored)
+}
+
+// prepareLaterStore prepares a store with a higher version than lost, while the holder of lost is isolated.
+func (c *cluster) prepareLaterStore(lost protocol.Record) {
+	for range 20 {
+		c.proposeEntry(c.getLeader())
+	}
+	c.cuts = nil
+	c.isolateHosts(c.hostsByID[lost.GetHolder()])
+	c.prepareOtherStore()
 }
 
 func (c *cluster) prepareOtherStore() {
@@ -563,6 +566,44 @@ func TestLostStoreThatARecoveryOnlyKeepsFailsListingsAndConditionalStores(t *tes
 			c.assertTrue(slices.Equal(codes, []protocol.Code{protocol.CodeUnrecovered, protocol.CodeOK}), "a %s gets %v, expected a refusal of only the first item", role, codes)
 		}
 		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after a new store")
+	})
+}
+
+func TestVersionBeforeALostOverwriteIsRefusedWhileThatIsKept(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		replaced := c.listOracleRecords()[0]
+		backups, formerHolder := c.backUpWitnesses(), c.hostsByID[replaced.GetHolder()]
+		formerHolder.cutPower()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		stored := c.listOracleRecords()
+		c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
+		formerHolder.startPeer()
+		c.RunFor(time.Minute)
+		c.requirePlan().requireFinish()
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.assertTrue(c.isListingIncomplete(), "a complete listing has the version that an acknowledged store has replaced")
+
+		var outcome *protocol.Outcome
+		command := &protocol.Delete{
+			Token:  protocol.WriteToken{Request: protocol.RequestID{2}, Since: c.getLeader().node.Witness.GetLedger(0).GetApplied()},
+			Object: c.objects[0], Precondition: protocol.Precondition{Condition: protocol.ConditionVersion, Version: replaced.Label.Version},
+		}
+		writer := c.startClient(protocol.RoleWriter)
+		writer.process.Run(func() {
+			routing.Call(writer.router, 0, command, operationTimeout, func(reply *protocol.Outcome, err error) {
+				c.assertNoError(err)
+				outcome = reply
+			})
+		})
+		c.waitForCondition(time.Minute, "the delete is answered", func() bool { return outcome != nil })
+		c.assertTrue(outcome.Codes[0] == protocol.CodeUnrecovered, "a delete of the replaced version gets %s, expected a refusal", outcome.Codes[0])
+		c.assertCopiesExist(stored)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertResult(c.readFirstObject(), resultOK)
 		c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after a new store")
 	})
 }

@@ -77,7 +77,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	case l.isUnrecovered(id, found):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d was rebuilt and has not found a copy of object %s", l.route.Group, id)
-	case l.isExistenceUndecided(id):
+	case l.isVersionUndecided(id):
 		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
 			"group %d keeps a copy of object %s whose store it may have lost: see --save and --discard of 'custody recover-group'", l.route.Group, id)
 	case found == nil:

@@ -109,23 +109,30 @@ func (l *Ledger) discardVersions(command *protocol.DiscardVersions) protocol.Mes
 	return &protocol.Outcome{Codes: codes}
 }
 
-// keepsForkedVersion reports whether an object has a kept copy that no known delete withholds, and that may be from a history that no survivor has.
-func (l *Ledger) keepsForkedVersion(id protocol.ObjectID) bool {
-	return slices.ContainsFunc(l.recovery.kept[id], func(kept protocol.KnownVersion) bool {
-		version := kept.Record.Label.Version
-		return kept.Verdict != protocol.VerdictObsolete && kept.Record.Damage != protocol.CodeUnrecovered &&
-			version < l.recovery.uncomparedBelow && version >= l.recovery.tombstones[id].Limits.WithheldBelow
-	})
+// findForkedVersion returns the highest kept version of an object that no known delete withholds, and that may be from a history that no survivor has, or zero.
+func (l *Ledger) findForkedVersion(id protocol.ObjectID) (highest protocol.Version) {
+	for _, kept := range l.recovery.kept[id] {
+		if version := kept.Record.Label.Version; kept.Verdict != protocol.VerdictObsolete && kept.Record.Damage != protocol.CodeUnrecovered &&
+			version < l.recovery.uncomparedBelow && version >= l.recovery.tombstones[id].Limits.WithheldBelow {
+			highest = max(highest, version)
+		}
+	}
+	return highest
 }
 
-// isExistenceUndecided reports whether an object has no record, although an acknowledged store of it may be among the kept copies.
-func (l *Ledger) isExistenceUndecided(id protocol.ObjectID) bool {
-	return l.keepsForkedVersion(id) && l.findObject(id) == nil
+// isVersionUndecided reports whether a kept copy may be an acknowledged store that has created an object, or replaced its recorded version.
+func (l *Ledger) isVersionUndecided(id protocol.ObjectID) bool {
+	forked := l.findForkedVersion(id)
+	if forked == 0 {
+		return false
+	}
+	current := l.findObject(id)
+	return current == nil || current.Label.Version < forked
 }
 
 func (l *Ledger) countUndecidedObjects() (count int) {
 	for id := range l.recovery.kept {
-		if l.isExistenceUndecided(id) {
+		if l.isVersionUndecided(id) {
 			count++
 		}
 	}
@@ -134,14 +141,14 @@ func (l *Ledger) countUndecidedObjects() (count int) {
 
 // The leader decides in the next two functions what a kept copy means for a write, so that stored entries keep their effects.
 
-// RefuseUndecidedItems replaces each precondition on an object whose existence is undecided by one that fails in every release.
+// RefuseUndecidedItems replaces each precondition on an object whose version is undecided by one that fails in every release.
 func (l *Ledger) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.StoreItem {
 	if len(l.recovery.kept) == 0 {
 		return items
 	}
 	items = slices.Clone(items)
 	for index := range items {
-		if item := &items[index]; l.isExistenceUndecided(item.Object) {
+		if item := &items[index]; l.isVersionUndecided(item.Object) {
 			item.Precondition.Version = math.MaxUint64 // protocol.ConditionNone ignores it, unless the caller is a depositor.
 		}
 	}
@@ -150,7 +157,10 @@ func (l *Ledger) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.Sto
 
 // ExtendDelete returns the command that the leader proposes for request.
 func (l *Ledger) ExtendDelete(request protocol.Delete) *protocol.Delete {
-	request.WithholdsKeptVersions = l.keepsForkedVersion(request.Object)
+	request.WithholdsKeptVersions = l.findForkedVersion(request.Object) != 0
+	if l.isVersionUndecided(request.Object) {
+		request.Precondition.Version = math.MaxUint64
+	}
 	return &request
 }
 

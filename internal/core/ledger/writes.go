@@ -72,7 +72,7 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precon
 		return protocol.CodeUnrecovered
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
 		return protocol.CodeDenied
-	case version != precondition.Version && l.isExistenceUndecided(id):
+	case version != precondition.Version && l.isVersionUndecided(id):
 		return protocol.CodeUnrecovered
 	case version != precondition.Version:
 		return protocol.CodePreconditionFailed
@@ -117,7 +117,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.findObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	withholdsKeptVersions := command.WithholdsKeptVersions && l.keepsForkedVersion(command.Object)
+	withholdsKeptVersions := command.WithholdsKeptVersions && l.findForkedVersion(command.Object) != 0
 	if code == protocol.CodeOK && target == nil && (!withholdsKeptVersions || l.recovery.mayLackRecords()) {
 		// While a peer is unasked, the delete succeeds, and its tombstone supersedes any copy on that peer.
 		if !l.isUnrecovered(command.Object, nil) {
