@@ -21,4 +21,4 @@
 - **Limit:** No group lists a spare, or a copy whose ledgers are all lost, so a stale page still loses those. A leader of an earlier release confirms nothing to an enrolled peer, which takes its answer and its notifications.
   A checksum that is exactly as stale as the labels passes for a proof, also after a downgrade. Only a notification then keeps the bytes.
 - **Test:** `TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy` runs 576 combinations of fault, state, recovery and restart; the previous holder and leader ended the retention in at least 130.
-  Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.
+  Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes`, `TestIncompleteNotificationReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.

@@ -129,6 +129,8 @@ func TestDeposedLeaderReleasesNoUnlabelledBytes(t *testing.T) {
 		receiver.restartWithZeroedLabel(c.oracle.objects[c.objects[0]].record.Label.GetRef())
 		c.RunFor(time.Second)
 		leader.process.Resume()
+		c.RunFor(c.DrawDuration(0, time.Second))
+		receiver.restartPeer() // Its query arrives before the leader steps down.
 		c.RunFor(time.Minute)
 		receiver.disk.zeroedLabels, receiver.disk.requiresRetention = nil, false
 		removeCut()
@@ -183,4 +185,24 @@ func TestKnownIssueEarlierLeaderReleasesNoUnlabelledBytesOfARevokedPeer(t *testi
 		revoked.destroyHost()
 	})
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.objectCount = 2
+	runPausedScript(t, size, func(c *cluster) {
+		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		c.RewriteMessage = func(message protocol.Message) protocol.Message {
+			if notification, isNotification := message.(*protocol.CopyNotification); isNotification {
+				others := slices.DeleteFunc(slices.Clone(notification.Copies), func(other protocol.CopyRef) bool { return other == ref })
+				return &protocol.CopyNotification{Group: notification.Group, Copies: others}
+			}
+			return message
+		}
+		victim.disk.readsStalePage, victim.disk.requiresRetention = true, true
+		victim.restartWithZeroedLabel(ref)
+		c.RunFor(time.Minute)
+		c.RewriteMessage, victim.disk.zeroedLabels, victim.disk.requiresRetention = nil, nil, false
+	})
 }
