@@ -277,3 +277,22 @@ func TestRunningUploadCountsOnceAgainstTheQuota(t *testing.T) {
 		c.evacuateHolder(10 * time.Second)
 	})
 }
+
+func TestSlowReceiverIsChosenIfEveryFastOneFails(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.storeLargeDocuments(c.objects, 1_000_000)
+		holder, receivers := c.getHolder(c.objects[0]), c.listReceivers()
+		receivers[0].maxUploadRate = 40_000
+		receivers[0].restartPeer()
+		for _, h := range receivers[1:] {
+			h.failsStreams, h.rejectedSenders = true, map[*host]bool{}
+		}
+		c.setRotationPaused(false)
+		c.waitForCondition(c.epoch+protocol.GracePeriod, "the slow peer has the object", func() bool { return c.getHolder(c.objects[0]) != holder })
+		for _, h := range receivers {
+			h.failsStreams, h.rejectedSenders = false, nil
+		}
+		c.RunFor(time.Minute)
+	})
+}

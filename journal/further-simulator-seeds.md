@@ -1,0 +1,25 @@
+# What further seeds of the simulator showed
+
+## Random faults
+
+4,000 new seeds of `TestSeeds` passed. Of 5,000 new runs of `TestLastingFaultSeeds`, four broke P5. None lost data or answered wrongly.
+
+| Seed | Cause | State |
+|---|---|---|
+| 8002009 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Fixed |
+| 8010089, 8011445 | The holder's uplink fell to an 80th. A split then cut the receiver of a running stream from its group, and the stream ended 30 s later. | Open |
+| 8014893 | The uplink fell to a 40th. The holder cancelled one stream, and the receiver of the next became a witness after 28 s. | Open |
+
+The open ones extend `TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate`: the oracle allows the time for sending each copy once, plus 30 s. No fix was built.
+A shorter timeout at the receiver would end streams during elections, and would not help the last case.
+
+## Tests that a change of schedule can fail
+
+| Test | Further seeds | Cause |
+|---|---|---|
+| `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | 80 of 200 failed. | [The test was wrong.](changed-tests.md) |
+| `TestRotationIsTimelyBesideHouseholdTraffic` | 2 of 40 failed. | One was [a bug](bug-outdated-status-repeats-a-handoff.md). In the other, a stream between two congested links took 20 s, and the hold 70.8 s against 70. Cancelling it would fail the test too. |
+| `TestSharesFollowUplinks` | 1 of 40 failed in each case. | 71.5 s against 70, after a slow peer took 20 documents in 3 s. 80.0 s against 75 at high load, which was not traced. |
+| `TestPeerCostDoesNotGrowWithThePopulation` | 4 of 4 passed, with 1.13 to 1.29 times the messages in a storm, against 1.3. | The smaller archive's cost varies with the routes that its storm changes, and the larger one compares directories for longer. |
+
+The last three are unchanged, and can still fail under another schedule. Their limits are targets of speed and cost; P5 allows these holds 120 s.
