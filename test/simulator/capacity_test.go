@@ -316,3 +316,25 @@ func TestDeleteAdmitsStoresToAFullArchiveWithoutRotation(t *testing.T) {
 		c.storeLargeDocuments(c.objects[:deletedCount/4], documentSize)
 	})
 }
+
+func TestStoppingPeerHandsOffBesideManySmallQuotas(t *testing.T) {
+	t.Parallel()
+	for _, hasRestarted := range []bool{false, true} {
+		runScript(t, shape{peerCount: 30, groupCount: 2, witnessCount: 3, objectCount: 600, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+			for _, h := range c.hosts[6:] {
+				h.disk.quota = 3 * smallObjectSize
+			}
+			c.loadObjects(smallObjectSize)
+			c.RunFor(3 * c.epoch)
+			c.setRotationPaused(true)
+			c.RunFor(5 * time.Second)
+			holder := c.findFullestHolder()
+			if hasRestarted {
+				holder.restartPeer()
+				c.RunFor(5 * time.Second)
+			}
+			holder.process.Run(holder.node.Holder.BeginStop)
+			c.waitForCondition(time.Minute, "the stopping peer has no copy", func() bool { return len(holder.disk.copies) == 0 })
+		})
+	}
+}

@@ -202,6 +202,17 @@ func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, isEligible func(prot
 	return byteCount > MaxStoredShare*storage
 }
 
+// ScaleFairLoad returns the mean load if only this peer and the sampled ones with at least fairByteCount of storage hold objects.
+func (l *LoadSample) ScaleFairLoad(fairLoad int, fairByteCount int64) int {
+	largeCount := 1
+	for _, peer := range l.peers {
+		if isStorageUnknown := peer.Load.Storage == 0 && !peer.Load.IsFull; isStorageUnknown || peer.Load.Storage >= fairByteCount {
+			largeCount++
+		}
+	}
+	return fairLoad * (1 + len(l.peers)) / largeCount
+}
+
 // GetShareLimit returns the limit that admits the peers whose utilization is at most slightly above the mean.
 // A peer with ownUplink and the mean load completes the sample, which may be empty.
 func (l *LoadSample) GetShareLimit(scale Scale, ownUplink int64) protocol.ShareLimit {
