@@ -191,3 +191,13 @@ func TestOutboundOnlyPeerIsUniqueAndRenewable(t *testing.T) {
 		waitUntilReachable()
 	})
 }
+
+func TestStatusNamesTheExpiredCertificateOfAHolder(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	expirePeer(t, cluster, holder)
+	cluster.StartPeer(holder)
+	expectOutputText(t, cluster.RunCommand("status").ExpectExitCode(0).Stdout, "stranded", "has expired on 1 of those holders", "custody renew")
+}

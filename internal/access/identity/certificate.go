@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"custody/internal/protocol"
@@ -62,6 +63,11 @@ func (d Description) HasExpired() bool { return time.Now().After(d.Expiry) }
 func (d Description) newExpiryError(code protocol.Code) error {
 	return protocol.NewError(code, "certificate of %s expired at %s: check the clock, or ask the administrator to renew it",
 		d.Subject.ID, d.Expiry.Format(time.RFC3339))
+}
+
+// IsExpiryError reports whether err says that the certificate of id has expired. The error of a call keeps only its code and text.
+func IsExpiryError(err error, id protocol.PeerID) bool {
+	return err != nil && strings.Contains(err.Error(), "certificate of "+id.String()+" expired at")
 }
 
 func (d Description) checkExpiry() error {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -24,12 +23,13 @@ func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groups
 
 // groupSweep accumulates one GroupStatus per group.
 type groupSweep struct {
-	mutex       sync.Mutex
-	totals      Status
-	groups      []Group
-	loads       map[protocol.PeerID]holderLoad
-	transfers   []Transfer
-	leaderTimes []protocol.Timestamp
+	mutex        sync.Mutex
+	totals       Status
+	groups       []Group
+	loads        map[protocol.PeerID]holderLoad
+	transfers    []Transfer
+	leaderTimes  []protocol.Timestamp
+	wasCongested bool
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
@@ -38,14 +38,22 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 		totals: Status{GroupCount: len(ids)},
 		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]holderLoad{},
 	}
-	err := concurrency.VisitItems(ctx, ids, limitToCores(groupConcurrency), func(ctx context.Context, _ int, id protocol.GroupID) error {
+	var err error
+	sweep.wasCongested, err = callTargets(ctx, ids, limitToCores(groupConcurrency), a.replyTimeout, func(ctx context.Context, id protocol.GroupID) (bool, error) {
 		group, status, err := a.GetGroupStatus(ctx, id, query)
-		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
-			return err
+		if err == nil {
+			sweep.addGroup(group, status)
+		} else if protocol.GetCode(err) == protocol.CodeNoMajority {
+			sweep.groups[id] = group
+			return false, nil
 		}
-		sweep.addGroup(group, status)
-		return nil
+		return err == nil, err
 	})
+	for _, group := range sweep.groups {
+		if err == nil && !group.HasMajority {
+			sweep.addGroup(group, nil)
+		}
+	}
 	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
 	return sweep, err
 }

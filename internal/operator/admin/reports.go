@@ -127,16 +127,17 @@ type Peer struct {
 	// UplinkBitsPerSecond is the measured goodput, at most --max-upload. Until the link has limited the peer it is the highest rate seen, or 0.
 	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second"`
 
-	reportBasis        ReportBasis
-	name               string // From the local register. Set only for a peer in danger.
-	uptime             time.Duration
-	unreadableCount    int64  // As in protocol.HolderCounters.
-	deniesOverdue      bool   // See Settings.deniesOverdue.
-	minOverdueCount    int64  // See Settings.countAdmittedOverdue.
-	sentCount          uint64 // Copies handed off during uptime.
-	isUnpolled         bool
-	isUplinkMeasured   bool
-	availableByteCount int64
+	reportBasis           ReportBasis
+	name                  string // From the local register. Set only for a peer in danger.
+	uptime                time.Duration
+	unreadableCount       int64  // As in protocol.HolderCounters.
+	hasExpiredCertificate bool   // The peer has presented one.
+	deniesOverdue         bool   // See Settings.deniesOverdue.
+	minOverdueCount       int64  // See Settings.countAdmittedOverdue.
+	sentCount             uint64 // Copies handed off during uptime.
+	isUnpolled            bool
+	isUplinkMeasured      bool
+	availableByteCount    int64
 }
 
 // ReportBasis identifies the period in which a peer's report about itself was made. An evacuating

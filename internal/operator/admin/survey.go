@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
@@ -69,6 +70,9 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
 			return err
 		})
+	if err == nil && groups.wasCongested {
+		peers, err = a.pollPeers(ctx, peers, pollPeriod, absentPeerTimeout)
+	}
 	if err == nil {
 		err = a.repeatOutdatedPolls(ctx, peers, absentPeerTimeout)
 	}
@@ -218,15 +222,19 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 // them in random order, and marks those whose turn comes after pollPeriod as unpolled.
 func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentPeerTimeout time.Duration) ([]Peer, error) {
 	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
-	return peers, concurrency.VisitItems(ctx, rand.Perm(len(peers)), limit, func(ctx context.Context, _, index int) error {
-		peer := peers[index]
-		if peer.State.IsRetired() || peer.Address == "" {
-			peers[index].Reason = protocol.RefusalReason(peer.State)
-			return nil
+	var indexes []int
+	for _, index := range rand.Perm(len(peers)) {
+		if peer := &peers[index]; peer.State.IsRetired() || peer.Address == "" {
+			peer.Reason = protocol.RefusalReason(peer.State)
+		} else if !peer.IsReachable && !peer.isUnpolled {
+			indexes = append(indexes, index)
 		}
+	}
+	_, err := callTargets(ctx, indexes, limit, a.replyTimeout, func(ctx context.Context, index int) (bool, error) {
+		peer := peers[index]
 		if time.Since(startedAt) >= pollPeriod {
-			peers[index].isUnpolled = true
-			return nil
+			peers[index].isUnpolled = peer.Reason == protocol.RefusalNone // A failed poll sets a reason.
+			return false, nil
 		}
 		if !peer.AbsentSince.IsZero() {
 			var cancel context.CancelFunc
@@ -249,14 +257,16 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 				peer.DangerSince = status.StateSince.GetTime()
 			}
 		} else {
+			peer.hasExpiredCertificate = identity.IsExpiryError(err, peer.ID)
 			if peer.State == StateActive {
 				peer.State = StateUnreachable
 			}
 			peer.Reason = protocol.RefusalReason(peer.State)
 		}
 		peers[index] = peer
-		return nil
+		return peer.IsReachable, nil
 	})
+	return peers, err
 }
 
 func (s *Survey) countPeers() {

@@ -183,9 +183,13 @@ func findEvacuations(s *Survey) health.Finding {
 }
 
 func findStrandedDocuments(s *Survey) health.Finding {
+	nextStep := "wait, or have the holders switched on. If one is running, 'custody doctor' on its machine names the cause"
+	if count := countMatches(s.Peers, func(peer *Peer) bool { return peer.hasExpiredCertificate && peer.StrandedCount > 0 }); count > 0 {
+		nextStep = fmt.Sprintf("run 'custody renew', because the certificate has expired on %d of those holders", count)
+	}
 	return reportCount(s.Status.StrandedCount, "document", health.LevelWarning, "documents_stranded",
 		"%s stranded: the holder does not answer, and may only be switched off, or its disk fails reads",
-		"wait, or have the holders switched on. 'custody ls --stranded' lists the documents and their holders")
+		nextStep+". 'custody ls --stranded' lists the documents and their holders")
 }
 
 func findPausedRotation(s *Survey) health.Finding {

@@ -1,0 +1,9 @@
+# `status` called a healthy archive failed over a slow downlink
+
+- **Found by:** An independent tester of the operator's tools, as a lead. Real processes confirmed it.
+- **Symptom:** With 1,024 groups at 256 kbit/s, two runs reported 29 and 40 groups without a majority, and up to 1,916 stranded documents. At 128 kbit/s they reported 620 and 712 groups.
+- **Cause:** 512 calls ran at once, and their replies queued for longer than their timeout.
+- **Fix:** If many replies were slow and one nearly timed out, a sweep repeats its failed calls with a quarter of the concurrency, until the replies are prompt. The survey then asks the silent peers again.
+- **Result:** Both runs at 256 kbit/s were healthy. At 128 kbit/s one was, and the other missed 2 groups: a lost reply still looks like an outage, and the verdict's next step is to check the connection.
+- **Cost:** On such a link a real outage takes further timeouts.
+- **Test:** `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`.
