@@ -316,3 +316,26 @@ func TestJoinerIsUnreachableUntilItKnowsItsDefaultDomain(t *testing.T) {
 		})
 	})
 }
+
+// A host name that does not resolve keeps every check inconclusive, as does a NAT with a pool of public addresses.
+func TestPeerWithInconclusiveChecksAttachesToRelays(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homenet.Population{}, func(cluster *testcluster.Cluster) {
+		peer := joinWithInvitation(t, cluster, inviteProfile(t, cluster, "peer"))
+		testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(cluster.AllocateHome(homenet.Spec{Router: homenet.Router{BlocksDialling: true}}))))
+		const address = "peer.invalid:7100"
+		peer.Arguments = []string{"--advertise", address}
+		cluster.StartPeer(peer)
+		cluster.WaitUntil("the peer has saved its address", func(context.Context) error {
+			if record, _ := readSavedTable(t, peer).GetPeer(peer.ID); record.Address != address {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+		peer.Kill()
+		testassert.RequireNoError(t, peer.Host.Home.UpdateRouter(func(router *homenet.Router) { router.BlocksDialling = false }))
+		peer.Arguments = []string{"--advertise", ""}
+		cluster.StartPeer(peer)
+		waitForListedPeer(cluster, peer, "the peer answers", func(row admin.Peer) bool { return row.IsReachable && row.Domain == "peer.invalid" })
+	})
+}

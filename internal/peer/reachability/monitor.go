@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"custody/internal/access/identity"
@@ -65,6 +66,9 @@ type Monitor struct {
 	Config
 	// checkRequests and relayRequests wake the two goroutines of Run.
 	checkRequests, relayRequests chan struct{}
+	// firstCheckDone is closed after the first check that an observer has answered. Behind some NATs none is ever conclusive.
+	firstCheckDone chan struct{}
+	hasObservation atomic.Bool
 
 	// The following fields belong to the goroutine that checks.
 	mapping *portmap.Mapping
@@ -82,7 +86,7 @@ type Monitor struct {
 func NewMonitor(config Config) *Monitor {
 	return &Monitor{
 		Config: config, checkRequests: make(chan struct{}, 1), relayRequests: make(chan struct{}, 1),
-		portObservers: map[transport.Family]protocol.PeerID{},
+		portObservers: map[transport.Family]protocol.PeerID{}, firstCheckDone: make(chan struct{}),
 	}
 }
 
@@ -93,8 +97,13 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer relays.Wait()
 	relays.Go(func() { m.maintainRelays(ctx) })
 	defer m.removeMapping(context.WithoutCancel(ctx))
+	finishFirstCheck := sync.OnceFunc(func() { close(m.firstCheckDone) })
 	for retryCount, checkCount := 0, 0; ctx.Err() == nil; {
-		if m.checkAddresses(ctx) {
+		isConclusive := m.checkAddresses(ctx)
+		if m.hasObservation.Load() {
+			finishFirstCheck()
+		}
+		if isConclusive {
 			m.waitForChange(ctx, m.getCheckInterval(checkCount))
 			retryCount, checkCount = 0, checkCount+1
 		} else {

@@ -89,6 +89,7 @@ func (m *Monitor) askObservers(ctx context.Context, family transport.Family, que
 			if err != nil {
 				return
 			}
+			m.hasObservation.Store(true)
 			host, _ := netip.ParseAddr(reply.Host) // An invalid one gets no vote.
 			mutex.Lock()
 			defer mutex.Unlock()

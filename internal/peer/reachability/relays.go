@@ -57,15 +57,15 @@ func (m *Monitor) maintainRelays(ctx context.Context) {
 	}
 }
 
-// awaitFirstCheck has no timeout if only that check can tell the peer's domain, because
+// awaitFirstCheck has no timeout if that check may change the peer's domain, because
 // a relay would let the peer receive documents although an alert covers that domain.
 func (m *Monitor) awaitFirstCheck(ctx context.Context) {
-	if !m.HasDefaultDomain || m.HasFixedAddress || IsPublicAddress(m.getSelf().Address) {
+	if !m.HasDefaultDomain || m.HasFixedAddress {
 		waitForSignal(ctx, m.relayRequests, attachmentDelay)
 		return
 	}
 	select {
-	case <-m.relayRequests:
+	case <-m.firstCheckDone:
 	case <-ctx.Done():
 	}
 }
