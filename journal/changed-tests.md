@@ -158,6 +158,7 @@ It found that the second successor omitted the later run that records the name, 
 |---|---|---|
 | `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by its author: it requires 412, also for rclone. |
 | `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. |
+| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | One refusal ends the guard, and a later HeadObject no longer does. | It follows [the corrected rule](bug-s3-failed-head-dates-document-now.md), by its author. |
 
 ## Changed with the history IDs
 

@@ -20,17 +20,26 @@ func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	const listingPath = "/bucket?list-type=2&max-keys=1"
 	gateway.storeObject(t, "/bucket/last", "hello")
-	for lookupMethod, lookupPath := range map[string]string{http.MethodHead: "/bucket/key", http.MethodGet: listingPath} {
-		gateway.storeObject(t, "/bucket/key", "hello")
-		_, token := gateway.listPage(t, listingPath, rcloneUserAgent)
-		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
-		gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
-		for _, method := range []string{http.MethodDelete, http.MethodGet} {
-			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	sendHead := func(invocationID, condition string, expectedStatus int) {
+		t.Helper()
+		gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "Amz-Sdk-Invocation-Id: "+invocationID, condition).expectResult(t, expectedStatus, "")
+	}
+	for method, status := range map[string]int{http.MethodGet: http.StatusOK, http.MethodDelete: http.StatusNoContent} {
+		for _, endGuard := range []func(){
+			func() { gateway.listPage(t, listingPath, rcloneUserAgent) },
+			func() { sendHead("failed", "If-Match: *", http.StatusOK) },
+			func() {
+				sendHead("later", "If-Match: *", http.StatusOK)
+				gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+			},
+		} {
+			gateway.storeObject(t, "/bucket/key", "hello")
+			_, token := gateway.listPage(t, listingPath, rcloneUserAgent)
+			sendHead("failed", "If-Match: other", http.StatusPreconditionFailed)
+			gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
+			endGuard()
+			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, status, "")
 		}
-		gateway.repeatRequest(lookupMethod, lookupPath, "", rcloneUserAgent).expectResult(t, http.StatusOK, "")
-		gateway.repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent).expectBody(t, "hello")
-		gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 	}
 }
 

@@ -547,3 +547,15 @@ func TestResticInitAddsNoKeyAfterAFailedLookup(t *testing.T) {
 	gateway.repeatRequest(http.MethodHead, "/bucket/config", "", resticAgent).expectResult(t, http.StatusOK, "")
 	gateway.storeObject(t, keyPath, "key", resticAgent)
 }
+
+func TestS3fsKeepsTheVersionThatItFirstReadsFromANewGateway(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const source = "X-Amz-Copy-Source: bucket/key"
+	gateway.storeObject(t, "/bucket/key", "first")
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", s3fsUserAgent).expectBody(t, "first")
+	partPath := gateway.createUpload("/bucket/key") + "&partNumber=1"
+	gateway.storeObject(t, partPath, "", s3fsUserAgent, source)
+	gateway.storeObject(t, "/bucket/key", "other")
+	gateway.repeatRequest(http.MethodPut, partPath, "", s3fsUserAgent, source).expectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+}

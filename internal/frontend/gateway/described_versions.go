@@ -77,7 +77,7 @@ func (t *descriptionTable) recordStore(caller callerID, info *client.Info) {
 }
 
 func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
-	if caller.isRclone() || caller.isManagedTransfer {
+	if caller.isRclone() || caller.isS3fs() || caller.isManagedTransfer {
 		t.recordVersion(caller, info, false)
 		t.unreadNames.deleteKey(newDescription(caller, info.Name))
 	}
@@ -100,13 +100,13 @@ func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isF
 func isRecentVersion(info *client.Info) bool { return time.Since(info.ModifiedAt) < recentVersionAge }
 
 // matchesDescription reports whether the latest description of info.Name to caller has the true or the placeholder ETag of info.
-// Without a description, only an old version matches.
+// Without a description, only an old version matches, except for s3fs, which would discard the pending writes of the file.
 func (t *descriptionTable) matchesDescription(caller callerID, info *client.Info) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	latest, exists := t.versions.findValue(maphash.Comparable(setSeed, newDescription(caller, info.Name)))
 	if !exists {
-		return !isRecentVersion(info)
+		return !isRecentVersion(info) || caller.isS3fs()
 	}
 	return latest.etagHash == maphash.String(setSeed, info.GetETag()) || latest.etagHash == maphash.String(setSeed, getPlaceholderETag(info))
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/rclone/gofakes3"
 )
 
 const (
@@ -83,30 +81,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 		t.recordFailure(object, current.invocationID)
 	case current.operation == headObject && isAnswered && t.hasFailure(object.caller, object.prefix, false): // Others would only displace listings.
 		t.recordSuccess(object)
-	case current.operation == headObject && isAnswered:
-		t.recordEntry(object.caller, object.prefix)
 	}
-}
-
-// recordEntry ends the failure of a HeadObject, because a response has described name to caller again.
-func (t *failedListingTable) recordEntry(caller callerID, name string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.failures, lookup{caller, name, exactName})
-}
-
-// checkHead returns an error if caller is rclone, and its HeadObject of name has failed. It then
-// takes the current time for that of a listed object, so a read or delete may rest on a false comparison.
-func (t *failedListingTable) checkHead(caller callerID, name string) error {
-	if !caller.isRclone() {
-		return nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if _, hasFailed := t.failures[lookup{caller, name, exactName}]; hasFailed {
-		return gofakes3.ErrorMessage(errOperationAborted, "this client's last HeadObject of the object failed: list its directory, and retry")
-	}
-	return nil
 }
 
 func (t *failedListingTable) recordFailure(failure lookup, invocationID string) {

@@ -63,6 +63,7 @@ type backend struct {
 	// markerSuffix ends each marker that may continue a snapshot of this process.
 	markerSuffix     string
 	failedListings   failedListingTable
+	failedHeads      failedHeadTable
 	observedLookups  observedLookupTable
 	downloads        downloadTable
 	openingReads     downloadTable // Reads that their holder has not answered yet.

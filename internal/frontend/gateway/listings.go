@@ -91,9 +91,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			continue
 		}
 		b.descriptions.recordEntry(current.caller, joinName(bucket, entry.Key), entry)
-		if current.caller.isRclone() {
-			b.failedListings.recordEntry(current.caller, joinName(bucket, entry.Key))
-		}
+		b.failedHeads.removeFailure(current.caller, joinName(bucket, entry.Key))
 		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
 			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
 		}

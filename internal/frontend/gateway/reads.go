@@ -30,11 +30,11 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if current.operation == headObject {
 		b.falseComparisons.recordLookup(current.caller, &record)
 		b.descriptions.recordPlaceholder(&record)
+		b.descriptions.recordLookup(current.caller, &record.Info)
 	} else {
 		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
 	}
 	current.sourceName, current.sourceVersion = record.Name, record.Version
-	b.descriptions.recordLookup(current.caller, &record.Info)
 	return current.checkRecord(key, &record)
 }
 
@@ -98,6 +98,10 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	}
 	for deadline := time.Now().Add(maxHoldDuration); ; {
 		object, reader, err := b.openObject(ctx, bucket, key, byteRange)
+		if err == nil && current.operation != getObject && current.caller.isS3fs() && b.descriptions.isUnexpected(current, reader) {
+			_ = reader.Close()
+			return nil, current.convertError(gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source was replaced after this client looked it up: open it again"))
+		}
 		if err != nil || current.operation != getObject {
 			return object, err
 		}
@@ -141,7 +145,7 @@ func (b *backend) openObject(
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
 	name := joinName(bucket, key)
-	if err := b.failedListings.checkHead(getCall(ctx).caller, name); err != nil {
+	if err := b.failedHeads.takeRefusal(getCall(ctx).caller, name); err != nil {
 		return nil, getCall(ctx).convertError(err)
 	}
 	requestReader := func() (*client.Reader, error) {
