@@ -313,7 +313,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 	case progress.Obstacle == volunteer.ObstacleUndecided:
 		return "The witnesses cannot yet tell whether some documents are current. Ask the administrator to finish `custody recover-group`."
 	case progress.Obstacle == volunteer.ObstacleStalled && progress.CopyCount == len(progress.Damaged):
-		return "The witness logs are not being taken over: their groups lack a majority or another peer. Tell the administrator; the peer keeps trying."
+		return "The witness logs are not being taken over: their groups lack a majority or another peer, or this peer cannot reach enough of their witnesses to confirm the takeover. " +
+			"Check the internet connection, and tell the administrator; the peer keeps trying."
 	case progress.Obstacle == volunteer.ObstacleStalled:
 		return fmt.Sprintf("Nothing is leaving. Run `%s`, and restart the peer if it finds no cause.", e.flag.formatCommand("doctor"))
 	case progress.Obstacle == volunteer.ObstacleNoMajority:
