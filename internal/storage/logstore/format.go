@@ -190,6 +190,7 @@ type decodedFile struct {
 	records    [][]byte // They alias the contents. A nil element stands for one or more lost records.
 	validCount int
 	end        int // The offset after the last valid frame.
+	tornSize   int // The sectors from end to the last byte that is not zero, in bytes.
 }
 
 func (f *decodedFile) isDamaged() bool { return f.validCount < len(f.records) }
@@ -221,6 +222,7 @@ func decodeFile(contents []byte, unreadableOffsets []int64) (decodedFile, error)
 		offset += fsutil.AlignUp(frameHeaderSize+len(record), header.sectorSize)
 		file.records, file.validCount, file.end, lacksTail = append(file.records, record), file.validCount+1, offset, false
 	}
+	file.tornSize = fsutil.AlignUp(len(bytes.TrimRight(contents[min(file.end, len(contents)):], "\x00")), sectorSize)
 	// A power failure can leave the sector that it interrupts unreadable. Two such sectors may hide a complete append.
 	end := int64(file.end)
 	isTailHidden := slices.Contains(unreadableOffsets, end) && slices.Contains(unreadableOffsets, end+sectorSize)

@@ -37,6 +37,7 @@ type Log struct {
 	header       fileHeader
 	end          int64 // Offset of the next frame.
 	fileSize     int64
+	tornSize     int // Of the remains of a torn append at end.
 	buffer       []byte
 	needsRewrite bool
 	// unmigratedRecords are the contents of a version 1 file, which the next write replaces atomically. file is nil until then.
@@ -75,7 +76,7 @@ func (l *Log) recoverRecords() ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The first append overwrites whatever follows the last record.
+	l.tornSize = decoded.tornSize
 	l.header, l.end, l.fileSize, l.needsRewrite = decoded.header, int64(decoded.end), int64(decoded.end), decoded.isDamaged() || directoryErr != nil || openErr != nil
 	if l.header.sectorSize != sectorSize {
 		l.unmigratedRecords = decoded.records
@@ -136,6 +137,9 @@ func (l *Log) appendRecord(record []byte) error {
 	if l.file == nil {
 		return l.replaceFile(append(slices.Clip(l.unmigratedRecords), record))
 	}
+	if err := l.clearTornTail(); err != nil {
+		return err
+	}
 	frameEnd := l.end + int64(getFrameSize(len(record)))
 	writeEnd := frameEnd
 	if frameEnd > l.fileSize {
@@ -148,6 +152,21 @@ func (l *Log) appendRecord(record []byte) error {
 		return err
 	}
 	l.end, l.fileSize = frameEnd, max(l.fileSize, writeEnd)
+	return nil
+}
+
+// clearTornTail durably restores the zeros that precede an append. A second torn frame over the remains would pass for a complete, damaged one.
+func (l *Log) clearTornTail() error {
+	if l.tornSize == 0 {
+		return nil
+	}
+	if _, err := l.file.WriteAt(fsutil.NewAlignedBuffer(l.tornSize), l.end); err != nil {
+		return err
+	}
+	if err := l.syncData(l.file); err != nil {
+		return err
+	}
+	l.tornSize = 0
 	return nil
 }
 
@@ -192,7 +211,7 @@ func (l *Log) replaceFile(records [][]byte) error {
 		return errors.Join(fsutil.RemoveTemporaryFiles(l.path), fsutil.RemoveFile(l.path))
 	}
 	l.header = newFileHeader(records)
-	l.end, l.fileSize = int64(l.header.baseSize), int64(l.header.baseSize)
+	l.end, l.fileSize, l.tornSize = int64(l.header.baseSize), int64(l.header.baseSize), 0
 	err := fsutil.ReplaceFile(l.path, 0o600, func(file io.Writer) error { return writeRecords(file, l.header, records) })
 	if err == nil {
 		err = l.openFile()

@@ -363,3 +363,21 @@ func BenchmarkAppend(b *testing.B) {
 		testassert.RequireNoError(b, log.Append(record))
 	}
 }
+
+func TestTornAppendAfterATornTailIsDropped(t *testing.T) {
+	records := createRecords(100)
+	contents := encodeLog(t, records, [][]byte{bytes.Repeat([]byte{1}, 3000)})
+	const tailOffset = 2 * sectorSize
+	clear(contents[tailOffset:][:logicalSectorSize])
+	log := openLog(t, createDirectory(t, contents), records)
+	durable := [][]byte{contents}
+	log.syncData = func(file *os.File) error {
+		synced, err := os.ReadFile(file.Name())
+		durable = append(durable, synced)
+		return err
+	}
+	testassert.RequireNoError(t, log.Append(bytes.Repeat([]byte{2}, 3000)))
+	torn, complete := durable[len(durable)-2], durable[len(durable)-1]
+	copy(torn[tailOffset:], complete[tailOffset:][:logicalSectorSize])
+	openLog(t, createDirectory(t, torn), records)
+}
