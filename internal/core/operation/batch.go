@@ -11,8 +11,8 @@ const (
 	// maxBatchCount is below the protocol's limit because a client does not know a peer's fair load.
 	// Where larger batches do not upset the balance, the leader sends several to one receiver.
 	maxBatchCount = 256
-	// maxBatchCommandSize limits the encoded items of a batch, and leaves room for the rest of the command.
-	maxBatchCommandSize = protocol.MaxCommandSize - 64<<10
+	// maxBatchCommandSize limits the encoded items of a batch. A follower hears no heartbeat while their entry crosses the leader's uplink.
+	maxBatchCommandSize = 96 << 10
 	// maxQueuedObjectSize is the size in bytes above which an object would delay the others of its transfer.
 	maxQueuedObjectSize = 1 << 20
 	// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its group.
