@@ -18,16 +18,25 @@ func (r *Run) pollPeers(done func()) {
 	for _, g := range r.groups {
 		request.Groups = append(request.Groups, g.Group)
 	}
-	r.visitPeers(r.listResponsivePeers(), func(peer protocol.PeerID, done func(error)) {
+	// The concurrent replies can congest the caller's downlink until connections break, so each failed poll is repeated after them.
+	r.sendPolls(r.listResponsivePeers(), request, func(failed []protocol.PeerID) {
+		r.sendPolls(failed, request, func([]protocol.PeerID) { visitItems(r.groups, groupConcurrency, r.confirmPoll, done) })
+	})
+}
+
+func (r *Run) sendPolls(peers []protocol.PeerID, request *protocol.PollGroups, done func(failed []protocol.PeerID)) {
+	var failed []protocol.PeerID
+	r.visitPeers(peers, func(peer protocol.PeerID, done func(error)) {
 		callPeer(r, peer, request, func(states *protocol.GroupStates, err error) {
 			if err == nil {
+				delete(r.unresponsivePeers, peer)
 				r.recordStates(peer, states)
+			} else {
+				failed = append(failed, peer)
 			}
 			done(err)
 		})
-	}, func() {
-		visitItems(r.groups, groupConcurrency, r.confirmPoll, done)
-	})
+	}, func() { done(failed) })
 }
 
 // confirmPoll asks the members of the newest route again, until it is a route that was known before they were asked.
@@ -101,6 +110,9 @@ func (r *Run) planGenerations(done func()) {
 				g.Err = err
 			case livingMajority != nil:
 				g.Err = livingMajority
+			case r.mayHaveSlowMajority(g):
+				g.Err = protocol.NewError(protocol.CodeNoMajority,
+					"a majority of the voters of group %d may be alive, because some answered a ping but not the poll: repeat the command with a longer --reply-timeout", g.Group)
 			case len(responsive) <= peerCount/2:
 				g.Err = protocol.NewError(protocol.CodeUnreachable,
 					"%d of %d peers answered a poll about group %d, expected more than half, so reconnect the others or revoke those that are gone",
@@ -112,6 +124,22 @@ func (r *Run) planGenerations(done func()) {
 			done()
 		})
 	}, done)
+}
+
+// mayHaveSlowMajority reports whether the voters that have answered a ping, but not the poll, would complete a majority.
+// The replies to the poll are large, so their timeout may be due to the caller's own link.
+func (r *Run) mayHaveSlowMajority(g *groupRun) bool {
+	liveCount, slowCount := 0, 0
+	for _, member := range g.poll.route.Members {
+		switch {
+		case member.IsLearner:
+		case g.poll.isAlive(member):
+			liveCount++
+		case r.pingedPeers[member.Peer] && !r.polledPeers[member.Peer] && !r.config.Table.IsRetired(member.Peer):
+			slowCount++
+		}
+	}
+	return slowCount > 0 && liveCount+slowCount > g.poll.route.CountVoters()/2
 }
 
 func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {

@@ -17,6 +17,8 @@ const (
 	retryDelay      = 100 * time.Millisecond
 	// diskTimeoutFactor extends the reply timeout of a peer that has answered the poll, because the later requests wait for its disk.
 	diskTimeoutFactor = 3
+	// groupsPerReplyTimeout scales the timeout of a poll. All replies share the caller's downlink, and their total size is proportional to the groups.
+	groupsPerReplyTimeout = 64
 )
 
 // listPeers returns the sorted IDs of the known peers whose record isSelected accepts.
@@ -79,6 +81,9 @@ func callPeer[Reply protocol.Message](r *Run, peer protocol.PeerID, request prot
 	if r.polledPeers[peer] {
 		deadline += (diskTimeoutFactor - 1) * r.config.ReplyTimeout
 	}
+	if poll, isPoll := request.(*protocol.PollGroups); isPoll {
+		deadline += time.Duration(len(poll.Groups)/groupsPerReplyTimeout) * r.config.ReplyTimeout
+	}
 	var sendRequest func()
 	sendRequest = func() {
 		reactor.Call(events, peer, request, deadline-events.GetNow(), func(reply Reply, err error) {
@@ -116,6 +121,7 @@ func (r *Run) discoverPeers(done func()) {
 					done(err)
 					return
 				}
+				r.pingedPeers[peer] = true
 				directory.Synchronize(r.config.Reactor, r.config.Table, peer, done)
 			})
 		}, askNewPeers)

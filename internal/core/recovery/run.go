@@ -114,6 +114,7 @@ type Run struct {
 	groupsByID map[protocol.GroupID]*groupRun
 	// unresponsivePeers are asked only once, so that each costs one timeout.
 	unresponsivePeers map[protocol.PeerID]bool
+	pingedPeers       map[protocol.PeerID]bool // They have answered the ping of StepDiscover.
 	polledPeers       map[protocol.PeerID]bool // They have reported their replicas.
 	listedPeers       []protocol.PeerID        // They have saved the fences, and have listed all their copies.
 	damagedPeers      []protocol.PeerID
@@ -146,7 +147,7 @@ type groupRun struct {
 // NewRun returns a run for at most protocol.MaxRecoveryGroupCount distinct groups, in ascending order.
 func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
 	r := &Run{
-		config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{},
+		config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{}, pingedPeers: map[protocol.PeerID]bool{},
 		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{}, upgradedPeers: map[protocol.PeerID]bool{},
 	}
 	for _, id := range groups {
