@@ -6,6 +6,7 @@
 - **Fix:** Each command has a history ID: 20 bits of its proposal number, which every release starts at random for each leadership. The ledger retains the last position of each of 1,024 leaderships. The receiver gets the ID with the group check that precedes its keys, and writes it into the label. Each check names it, and a copy whose command the confirmed ledger lacks is foreign. A client cannot forge that, so a restarted holder now stops the group too.
   A running holder names the commit instead, which also covers a store that was pending in the backups.
   The ledger records each foreign transfer. That protects a copy without a history ID after a compaction, also on a holder of an earlier release. It also keeps a later recovery from wiping the copy on the silence of a restored survivor.
+- **Follow-ups:** [A single survivor](bug-single-survivor-wipes-foreign-copies.md), [deleted copies that stayed](bug-deleted-copy-stays-foreign.md), and [a leader of an earlier release](bug-earlier-leader-wipes-foreign-copy.md).
 - **Deleted:** The holder's repetition of a verdict, and the rule about a record with a lower transfer.
 - **Rejected:** A gap in the positions after each reboot: a position is a Raft index, and earlier witnesses would apply it differently. A file of IDs on the holder: it needs another fsync, and names the groups of an emptied disk. The high half of the label's size: `71a83a0` would take every label for damaged, whereas it only rotates a copy early if its time is wrong.
 - **What went wrong on the way:** The first ledger began its history at its first command, and so could not contradict a position that an election had taken. It now begins at its snapshot. The first test passed without the fix, because the new witnesses joined before the reused position; a mutation showed that.

@@ -16,4 +16,6 @@ An attempt without them had called every unrecorded copy with a compacted entry 
 
 - **Attempt:** The same rule without the holder's claim keeps the copy in that test. But it also keeps the copy of every aborted handoff until the next one, and `TestPowerFailureBeforeACommitLeavesOneCopyBesideAnAbsentSender` fails with a duplicate. Withdrawn.
 - **Proof:** In one execution, the power fails after the receiver has written its keys and before the commit. In the other, the handoff commits, the sender wipes, the power fails before the receiver has the reply, and the witnesses are restored. The sender stays off. All other disks are equal. The first execution must wipe the receiver's copy, and the second must not.
-- **Not built:** The proof does not cover a receiver that had the reply before its restart. A second durable write after every commit would protect that one.
+- **Second attempt:** The proof does not cover a receiver that had the reply before its restart. So the holder saved the origins of its batches in its damage file after each commit, and loaded them at its start. That kept the copy in the test, and the simulator's tests of power failures passed. It was withdrawn for two other reasons.
+  The file is replaced whole, so its cost is quadratic: a holder that received 600 small stores wrote 21.5 MB instead of 5.6 MB. And the disk reported safe with 49 KB that named the groups and positions of its former copies.
+  A usable mark must be written and wiped with its label. The label has no room for a second position and history ID, so that needs a new label format, which `71a83a0` could not read.

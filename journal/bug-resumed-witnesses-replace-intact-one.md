@@ -3,4 +3,5 @@
 - **Found by:** `TestDivergedHistorySeeds`, with seed 1735.
 - **Symptom:** Two of three witnesses were resumed from snapshots of their machines, and replaced the third after 30 s. It returned and deleted its log, so the later recovery saw one history, and wiped a store of the other.
 - **No rule on positions can do better:** The new route is beyond the intact witness's log. It would see the same route after an ordinary absence, and must then delete its log. Only comparing the contents of the logs could tell, and the others may have compacted theirs. By then the running second history has also called the holders' copies obsolete, as after [any undetected rollback](bug-rolled-back-witness-votes.md).
+- **Narrowed:** A recovery now [compares history IDs](bug-single-survivor-wipes-foreign-copies.md), and keeps such a store if its label has one that the surviving history lacks: `TestRecoveryKeepsCopiesWithAHistoryIDAfterTheIntactWitnessIsReplaced`. A leader that resumes from its memory keeps its ID.
 - **Test:** `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne`.

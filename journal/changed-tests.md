@@ -173,6 +173,15 @@ It found that the second successor omitted the later run that records the name, 
 | The replays of `multiraft/format_test.go`, `TestSnapshotOfEachVersionOpens` | **After a failure.** They reset the log history before they compare the encodings. | The fixtures' releases have no such field. Every other byte is compared as before. |
 `TestKnownIssueFastClockOfAFormerLeaderHidesAnOverdueObject` has since had only its comment changed: its ledger has measured nothing, like that of a leader which has just restarted.
 
+An independent tester found the changes in this table as strict as before, and asked for two additions. `TestForeignCopyOutlastsAnImmediateReplacementOfRestoredWitnesses` has the former sequence without padding entries.
+`TestStoredLogHistoryMatchesItsReplay` and `TestEncodingOfTheHistoryIsStable` pin the new fields of snapshots and labels, and `structs_v2.json` those of log entries.
+
+## Changed with the histories of rebuilt groups
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` | Its labels lose their history IDs before the recovery. `TestRecoveryKeepsCopiesWithAHistoryIDAfterTheIntactWitnessIsReplaced` has the former steps, and asserts the promise. | The issue no longer occurred with history IDs. |
+
 ## Changed after runs under further seeds
 
 | Test | Change | Reason |

@@ -190,8 +190,8 @@ func (z *AbsentCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
 	for za0001 := range z.Labels {
@@ -203,6 +203,14 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendBool(o, z.LacksBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
+	for za0002 := range z.Origins {
+		o, err = z.Origins[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -268,6 +276,27 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins")
+			return
+		}
+		if cap(z.Origins) >= int(zb0005) {
+			z.Origins = (z.Origins)[:zb0005]
+		} else {
+			z.Origins = make([]HistoryPoint, zb0005)
+		}
+		for za0002 := range z.Origins {
+			bts, err = z.Origins[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -286,7 +315,10 @@ func (z *Adopt) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Origins {
+		s += z.Origins[za0002].Msgsize()
+	}
 	return
 }
 
@@ -663,12 +695,9 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ChecksSpares)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
 	for za0006 := range z.Origins {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Origins[za0006].Transfer))
-		o, err = z.Origins[za0006].Command.MarshalMsg(o)
+		o, err = z.Origins[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Origins", za0006, "Command")
+			err = msgp.WrapError(err, "Origins", za0006)
 			return
 		}
 	}
@@ -817,40 +846,10 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Origins = make([]TransferOrigin, zb0007)
 		}
 		for za0006 := range z.Origins {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Origins[za0006].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Origins", za0006)
 				return
-			}
-			for zb0008 > 0 {
-				{
-					var zb0009 uint64
-					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Origins", za0006, "Transfer")
-						return
-					}
-					z.Origins[za0006].Transfer = TransferID(zb0009)
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				bts, err = z.Origins[za0006].Command.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Origins", za0006, "Command")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -884,7 +883,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.CommittedIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0006 := range z.Origins {
-		s += 1 + msgp.Uint64Size + z.Origins[za0006].Command.Msgsize()
+		s += z.Origins[za0006].Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -1385,8 +1384,8 @@ func (z *ConfirmRead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmWipes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -1403,6 +1402,7 @@ func (z *ConfirmWipes) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.AssumesFork)
 	return
 }
 
@@ -1457,6 +1457,14 @@ func (z *ConfirmWipes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AssumesFork, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssumesFork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1479,6 +1487,7 @@ func (z *ConfirmWipes) Msgsize() (s int) {
 	for za0002 := range z.ForeignTransfers {
 		s += z.ForeignTransfers[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1628,15 +1637,11 @@ func (z *CopyPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Copies[za0001].Label.MarshalMsg(o)
+		o, err = z.Copies[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0001, "Label")
+			err = msgp.WrapError(err, "Copies", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Copies[za0001].HasBytes)
-		o = msgp.AppendBool(o, z.Copies[za0001].HasReadError)
 	}
 	o = msgp.AppendBool(o, z.HasMore)
 	o, err = z.Next.MarshalMsg(o)
@@ -1678,44 +1683,10 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copies = make([]ListedCopy, zb0002)
 		}
 		for za0001 := range z.Copies {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Copies[za0001].Label.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "Label")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Copies[za0001].HasBytes, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "HasBytes")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Copies[za0001].HasReadError, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "HasReadError")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1737,26 +1708,26 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupersededGroups")
 			return
 		}
-		if cap(z.SupersededGroups) >= int(zb0004) {
-			z.SupersededGroups = (z.SupersededGroups)[:zb0004]
+		if cap(z.SupersededGroups) >= int(zb0003) {
+			z.SupersededGroups = (z.SupersededGroups)[:zb0003]
 		} else {
-			z.SupersededGroups = make([]GroupID, zb0004)
+			z.SupersededGroups = make([]GroupID, zb0003)
 		}
 		for za0002 := range z.SupersededGroups {
 			{
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SupersededGroups", za0002)
 					return
 				}
-				z.SupersededGroups[za0002] = GroupID(zb0005)
+				z.SupersededGroups[za0002] = GroupID(zb0004)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1778,26 +1749,26 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "UnmergedGroups")
 			return
 		}
-		if cap(z.UnmergedGroups) >= int(zb0006) {
-			z.UnmergedGroups = (z.UnmergedGroups)[:zb0006]
+		if cap(z.UnmergedGroups) >= int(zb0005) {
+			z.UnmergedGroups = (z.UnmergedGroups)[:zb0005]
 		} else {
-			z.UnmergedGroups = make([]GroupID, zb0006)
+			z.UnmergedGroups = make([]GroupID, zb0005)
 		}
 		for za0003 := range z.UnmergedGroups {
 			{
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "UnmergedGroups", za0003)
 					return
 				}
-				z.UnmergedGroups[za0003] = GroupID(zb0007)
+				z.UnmergedGroups[za0003] = GroupID(zb0006)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1819,7 +1790,7 @@ func (z *CopyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *CopyPage) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
-		s += 1 + z.Copies[za0001].Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
+		s += z.Copies[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + z.Next.Msgsize() + msgp.ArrayHeaderSize + (len(z.SupersededGroups) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.UnmergedGroups) * (msgp.Uint32Size))
 	return
@@ -7115,8 +7086,8 @@ func (z *ListRecords) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListedCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Label.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Label")
@@ -7124,6 +7095,11 @@ func (z *ListedCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasBytes)
 	o = msgp.AppendBool(o, z.HasReadError)
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
 	return
 }
 
@@ -7160,6 +7136,14 @@ func (z *ListedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7174,7 +7158,7 @@ func (z *ListedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListedCopy) Msgsize() (s int) {
-	s = 1 + z.Label.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Label.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Origin.Msgsize()
 	return
 }
 
@@ -7825,8 +7809,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -7885,6 +7869,14 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.KeyOutcomes[za0009].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "KeyOutcomes", za0009)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HistorySpanEnds)))
+	for za0010 := range z.HistorySpanEnds {
+		o, err = z.HistorySpanEnds[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HistorySpanEnds", za0010)
 			return
 		}
 	}
@@ -8143,6 +8135,27 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HistorySpanEnds")
+			return
+		}
+		if cap(z.HistorySpanEnds) >= int(zb0015) {
+			z.HistorySpanEnds = (z.HistorySpanEnds)[:zb0015]
+		} else {
+			z.HistorySpanEnds = make([]HistoryPoint, zb0015)
+		}
+		for za0010 := range z.HistorySpanEnds {
+			bts, err = z.HistorySpanEnds[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HistorySpanEnds", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8176,6 +8189,10 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0009 := range z.KeyOutcomes {
 		s += z.KeyOutcomes[za0009].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.HistorySpanEnds {
+		s += z.HistorySpanEnds[za0010].Msgsize()
 	}
 	return
 }
@@ -13912,12 +13929,9 @@ func (z *ReportDamage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
 	for za0004 := range z.Origins {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Origins[za0004].Transfer))
-		o, err = z.Origins[za0004].Command.MarshalMsg(o)
+		o, err = z.Origins[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Origins", za0004, "Command")
+			err = msgp.WrapError(err, "Origins", za0004)
 			return
 		}
 	}
@@ -14000,40 +14014,10 @@ func (z *ReportDamage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Origins = make([]TransferOrigin, zb0005)
 		}
 		for za0004 := range z.Origins {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Origins[za0004].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Origins", za0004)
 				return
-			}
-			for zb0006 > 0 {
-				{
-					var zb0007 uint64
-					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Origins", za0004, "Transfer")
-						return
-					}
-					z.Origins[za0004].Transfer = TransferID(zb0007)
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = z.Origins[za0004].Command.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Origins", za0004, "Command")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -14067,7 +14051,7 @@ func (z *ReportDamage) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Digests) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
 	for za0004 := range z.Origins {
-		s += 1 + msgp.Uint64Size + z.Origins[za0004].Command.Msgsize()
+		s += z.Origins[za0004].Msgsize()
 	}
 	s += msgp.Uint64Size
 	return
@@ -15661,14 +15645,15 @@ func (z TransferID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TransferOrigin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Command")
 		return
 	}
+	o = msgp.AppendUint32(o, uint32(z.TransferHistory))
 	return
 }
 
@@ -15701,6 +15686,18 @@ func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TransferHistory")
+				return
+			}
+			z.TransferHistory = HistoryID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15715,7 +15712,7 @@ func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TransferOrigin) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Command.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.Uint32Size
 	return
 }
 

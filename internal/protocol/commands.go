@@ -137,6 +137,8 @@ type ReportDamage struct {
 type ConfirmWipes struct {
 	Copies           []CopyRef
 	ForeignTransfers []HeldTransfer // Are added to LedgerSnapshot.ForeignTransfers.
+	// AssumesFork raises LedgerSnapshot.UncomparedBelow over every inherited version, because a copy has an origin that no survivor has.
+	AssumesFork bool
 }
 
 // HeldTransfer names the copies of one transfer on one peer.
@@ -154,6 +156,8 @@ type Adopt struct {
 	Generation Generation
 	// LacksBytes marks copies that are unreadable, or that nobody has read. Each only proves that its version exists, so its record stays unrecovered.
 	LacksBytes bool
+	// Origins is empty, or has ListedCopy.Origin for each label.
+	Origins []HistoryPoint
 }
 
 // RecordProgress adds to the progress of a recovering group. The reply is RecoveryProgress.

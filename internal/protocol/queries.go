@@ -137,6 +137,8 @@ type CheckCopies struct {
 type TransferOrigin struct {
 	Transfer TransferID
 	Command  HistoryPoint
+	// TransferHistory is that of the command that prepared Transfer, if Command is a later one.
+	TransferHistory HistoryID
 }
 
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.

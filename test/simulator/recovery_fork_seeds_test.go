@@ -31,7 +31,7 @@ func TestDivergedHistorySeeds(t *testing.T) {
 		size.peerCount, size.objectCount = 20, 2+world.Random.IntN(10)
 		return size
 	}, func(c *cluster) {
-		stored := runDivergedHistories(c, false)
+		stored := runDivergedHistories(c, false, func() {})
 		c.assertCopiesExist(stored)
 		c.setRotationPaused(false)
 		c.RunFor(30 * time.Second)
@@ -86,7 +86,7 @@ func runEqualVersions(t *testing.T, check func(c *cluster, stored []protocol.Rec
 			t.Fatalf("%d seeds had equal versions, expected 6", caseCount)
 		}
 		result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
-			if stored := runDivergedHistories(c, false); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
+			if stored := runDivergedHistories(c, false, func() {}); len(stored) == 2 && stored[0].Label.Version == stored[1].Label.Version {
 				caseCount++
 				check(c, stored)
 			}
@@ -119,6 +119,13 @@ func (c *cluster) checkEqualVersions(stored []protocol.Record) {
 	c.assertCopiesExist(slices.DeleteFunc(stored, func(record protocol.Record) bool { return record.Label.Digest == kept.Label.Digest }))
 }
 
+func TestRecoveryKeepsCopiesWithAHistoryIDAfterTheIntactWitnessIsReplaced(t *testing.T) {
+	t.Parallel()
+	size := threeVoterShape
+	size.peerCount, size.objectCount = 20, 10
+	runScript(t, size, func(c *cluster) { c.assertCopiesExist(runDivergedHistories(c, true, func() {})) })
+}
+
 // The intact witness cannot tell its replacement by the second history from one during an ordinary absence, and deletes its log.
 func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
 	t.Parallel()
@@ -126,7 +133,7 @@ func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
 	size.peerCount, size.objectCount = 20, 10
 	var violation error
 	runScript(t, size, func(c *cluster) {
-		stored := runDivergedHistories(c, true)
+		stored := runDivergedHistories(c, true, c.clearLabelHistories)
 		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
 	})
 	testassert.ExpectKnownIssue(t, violation)
@@ -134,7 +141,7 @@ func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
 
 // runDivergedHistories resumes two of three witnesses from snapshots of their machines, and lets them acknowledge a second history.
 // It recovers the group, and returns each version that one history has stored and has not ended.
-func runDivergedHistories(c *cluster, replacesIntactWitness bool) []protocol.Record {
+func runDivergedHistories(c *cluster, replacesIntactWitness bool, changeDisks func()) []protocol.Record {
 	c.setRotationPaused(true)
 	c.loadObjects(smallObjectSize)
 	c.RunFor(2 * time.Second)
@@ -179,6 +186,7 @@ func runDivergedHistories(c *cluster, replacesIntactWitness bool) []protocol.Rec
 		h.cutPower()
 	}
 	restored[1].host.disk.restoreImage(diskImage{})
+	changeDisks()
 	c.startPeersExcept()
 	c.RunFor(c.DrawDuration(0, 10*time.Second))
 	for deadline := c.GetNow() + recoveryTimeout; !c.startRecovery(intact, recovery.Options{}).finishRun(); c.RunFor(time.Second) {

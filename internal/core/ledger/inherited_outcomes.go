@@ -114,7 +114,7 @@ func (l *Ledger) compareHistories(merged protocol.WriteHistory) {
 }
 
 // AssumeFork protects the versions of a history that no survivor has. The position of the fork is unknown,
-// so silence only withholds a version. It must directly follow BeginGeneration.
+// so silence only withholds a version. It requires a rebuilt group.
 func (l *Ledger) AssumeFork() { l.recovery.uncomparedBelow = l.getFirstVersion() }
 
 func (e *evidence) addForks(forks ...protocol.Position) {

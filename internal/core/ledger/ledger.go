@@ -150,6 +150,9 @@ func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
 	}
 	l.wipes = slices.DeleteFunc(l.wipes, func(wipe protocol.UnconfirmedWipe) bool { return confirmed[wipe.Copy] })
 	l.addForeignTransfers(command.ForeignTransfers)
+	if command.AssumesFork {
+		l.AssumeFork()
+	}
 	return &protocol.Done{}
 }
 

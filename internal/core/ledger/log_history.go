@@ -9,7 +9,7 @@ import (
 
 // Witnesses that are all restored reuse the positions that they have lost. Each leader numbers its proposals from a
 // random start, so the high bits of LogEntry.Proposal distinguish the two commands at such a position.
-// No reply of Apply depends on the state in this file, so a witness of an earlier release may drop it.
+// A witness of an earlier release drops the state in this file. Apply depends on it only in a group with extended evidence, which has no such witness.
 
 const (
 	maxHistorySpanCount     = 1024
@@ -39,6 +39,43 @@ func (h *logHistory) recordCommand(position protocol.Position, entry *protocol.L
 	}
 }
 
+// inheritSpans takes the spans of each earlier generation that isSelected accepts from ends. Those of a generation begin with an unknown one.
+func (l *Ledger) inheritSpans(ends []protocol.HistoryPoint, isSelected func(protocol.Generation) bool) {
+	isReplaced := func(end protocol.HistoryPoint) bool {
+		return l.isInherited(end.Position) && isSelected(end.Position.GetGeneration())
+	}
+	merged := slices.DeleteFunc(slices.Clone(l.logHistory.spanEnds), isReplaced)
+	for _, end := range ends {
+		if isReplaced(end) {
+			merged = append(merged, end)
+		}
+	}
+	slices.SortStableFunc(merged, func(left, right protocol.HistoryPoint) int { return cmp.Compare(left.Position, right.Position) })
+	l.logHistory.spanEnds = merged[max(0, len(merged)-1-maxHistorySpanCount):]
+	l.logHistory.spanEnds[0].History = 0
+}
+
+// mergeLogHistory retains the history of each generation's freshest log, which has every command that any survivor of that history has applied.
+func (l *Ledger) mergeLogHistory(page *protocol.MergeSurvivor) {
+	if len(page.HistorySpanEnds) > 0 {
+		l.inheritSpans(page.HistorySpanEnds, func(generation protocol.Generation) bool {
+			return isFresher(findLog(page.Logs, generation), findLog(l.recovery.logs, generation))
+		})
+	}
+}
+
+// RequiresForkAssumption reports whether a copy is obsolete only because the survivors do not list its version,
+// although their history is not known to include its origin. Such a copy must not be wiped, and is kept after AssumeFork.
+func (l *Ledger) RequiresForkAssumption(ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
+	if !l.recovery.isExtended || origin.History == 0 || l.GetHistoryID(origin.Position) == origin.History {
+		return false
+	}
+	known := l.getSource(ref.Object, l.findObject(ref.Object))
+	verdict := known.judgeVersion(ref.Object, ref.Version)
+	known.uncomparedBelow = l.getFirstVersion()
+	return known.judgeVersion(ref.Object, ref.Version) < verdict
+}
+
 // GetLastCommand returns the point of the last applied command. Its History is zero if it is unknown.
 func (l *Ledger) GetLastCommand() protocol.HistoryPoint {
 	return l.logHistory.spanEnds[len(l.logHistory.spanEnds)-1]
@@ -63,6 +100,12 @@ func (l *Ledger) LacksCommand(point protocol.HistoryPoint) bool {
 	}
 	actual := l.GetHistoryID(point.Position)
 	return point.Position > l.GetLastCommand().Position || actual != 0 && actual != point.History
+}
+
+// HasCommittedCopy reports whether the ledger records ref on holder, or awaits its wipe there.
+func (l *Ledger) HasCommittedCopy(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	recorded, recordedHolder := l.FindRecordedCopy(ref.Object)
+	return recorded == ref && recordedHolder == holder || slices.Contains(l.wipes, protocol.UnconfirmedWipe{Holder: holder, Copy: ref})
 }
 
 // IsForeignTransfer reports whether a ConfirmWipes of this generation has named transfer.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"os"
 	"testing"
 
 	"custody/internal/protocol"
@@ -37,4 +38,15 @@ func TestLedgerLacksOnlyTheCommandsOfAnotherHistory(t *testing.T) {
 	if next := applyProposal(other, 0); !original.LacksCommand(next) {
 		t.Errorf("the ledger does not lack %+v, which follows its last command", next)
 	}
+}
+
+// The fixture pins the stored history, and the derivation of a protocol.HistoryID, which labels have stored too.
+func TestStoredLogHistoryMatchesItsReplay(t *testing.T) {
+	replayed := New(protocol.Route{Position: 1})
+	applyProposal(replayed, 0xfedc_ba98_7654_3210)
+	command := &protocol.ConfirmWipes{ForeignTransfers: []protocol.HeldTransfer{{Holder: 5, Transfer: 2}}}
+	replayed.Apply(4, &protocol.LogEntry{Proposal: 7 << 32, Command: protocol.Operation{Message: command}})
+	encoded, err := os.ReadFile("testdata/v2/history_snapshot")
+	testassert.RequireNoError(t, err)
+	newFixture(t).expectSnapshot(encoded, replayed.EncodeSnapshot())
 }

@@ -101,6 +101,7 @@ func (l *Ledger) CreateMergePages(witness protocol.Member, log UnconfirmedLog) (
 		page := builder.reserveSpace(known.Record.Label.Object, len(encoded))
 		page.Objects = append(page.Objects, *known)
 	}
+	builder.pages[len(builder.pages)-1].HistorySpanEnds = converted.logHistory.spanEnds
 	return builder.pages, nil
 }
 
@@ -193,6 +194,7 @@ func (l *Ledger) mergeExtendedEvidence(page *protocol.MergeSurvivor, merged *evi
 	state.uncomparedBelow = max(state.uncomparedBelow, page.UncomparedBelow)
 	merged.logs, merged.forks, merged.uncomparedBelow = page.Logs, state.forks, state.uncomparedBelow
 	state.mergeDoubts(page)
+	l.mergeLogHistory(page)
 }
 
 // decodeEvidence returns evidence that is valid for the objects in the range of page.

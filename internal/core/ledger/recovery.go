@@ -112,6 +112,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	l.applied, l.route, l.lastOutcome, l.lastStore = route.Position, route, 0, route.Position
 	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
 	l.ResetLogHistory()
+	l.inheritSpans(projected.logHistory.spanEnds, func(protocol.Generation) bool { return true })
 }
 
 // weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,

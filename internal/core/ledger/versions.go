@@ -78,6 +78,11 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 	if command.LacksBytes {
 		damage = protocol.CodeUnrecovered
 	}
+	for index, origin := range command.Origins[:min(len(command.Origins), len(command.Labels))] {
+		if l.RequiresForkAssumption(l.resolveLabel(command.Labels[index]).GetRef(), origin) {
+			l.AssumeFork()
+		}
+	}
 	for index, label := range command.Labels {
 		label = l.resolveLabel(label)
 		listed := findVersion(l.getSource(label.Object, l.findObject(label.Object)).versions, label.Version)

@@ -95,3 +95,14 @@ func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 	}
 	r.mergeWatermarks(proof.Watermarks)
 }
+
+// IsMajorityRolledBack reports whether marks prove a rollback of most voters of route, as those of DisqualifyGroup do.
+func IsMajorityRolledBack(route protocol.Route, marks []protocol.Watermark) bool {
+	rolledBackCount := 0
+	for _, mark := range marks {
+		if member, isMember := route.FindReplica(mark.Replica); isMember && !member.IsLearner && mark.Sequence == rolledBackSequence {
+			rolledBackCount++
+		}
+	}
+	return rolledBackCount > route.CountVoters()/2
+}

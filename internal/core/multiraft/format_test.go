@@ -118,7 +118,7 @@ func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
 	states, err := restoreStates([][]byte{record})
 	testassert.RequireNoError(t, err)
 	replayed := states[0].ledger
-	replayed.ResetLogHistory() // No reply of Apply depends on it, and the releases of the fixtures have none.
+	replayed.ResetLogHistory() // The releases of the fixtures have none.
 	if isAdded {
 		testassert.RequireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
 	}

@@ -42,7 +42,7 @@ func (g *groupRun) createAdoptCommands() (commands []*protocol.Adopt) {
 			command = &protocol.Adopt{Holder: first.holder, Generation: g.Generation, LacksBytes: first.lacksBytes}
 			commands, lastCommands[first.candidateSource] = append(commands, command), command
 		}
-		command.Labels = append(command.Labels, first.label)
+		command.Labels, command.Origins = append(command.Labels, first.label), append(command.Origins, first.origin)
 	}
 	return commands
 }

@@ -10,8 +10,9 @@ import (
 // candidate is a copy that the rebuilt group could adopt.
 type candidate struct {
 	candidateSource
-	label protocol.Label
-	state copyState
+	label  protocol.Label
+	origin protocol.HistoryPoint
+	state  copyState
 }
 
 // candidateSource is what the candidates of one Adopt command share.
@@ -30,7 +31,7 @@ const (
 )
 
 func newCandidate(holder protocol.PeerID, listed protocol.ListedCopy) candidate {
-	found := candidate{candidateSource: candidateSource{holder: holder}, label: listed.Label}
+	found := candidate{candidateSource: candidateSource{holder: holder}, label: listed.Label, origin: listed.Origin}
 	if listed.HasReadError {
 		found.state = copyHasReadError
 	} else if !listed.HasBytes {

@@ -56,6 +56,9 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 				_, isSelected := slices.BinarySearch(query.Groups, s.getGroup(found.Label.Object))
 				return len(query.Groups) > 0 && !isSelected || isWiping[found.Label.GetRef()]
 			})
+			for index, listed := range page.Copies {
+				page.Copies[index].Origin = s.config.Holder.GetOrigin(s.getGroup(listed.Label.Object), listed.Label.Transfer)
+			}
 			reply(page)
 		})
 	})

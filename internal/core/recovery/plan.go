@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"custody/internal/core/multiraft"
 	"custody/internal/protocol"
 )
 
@@ -56,6 +57,9 @@ func (p *groupPoll) mayBeForked() bool {
 	for _, found := range p.survivors {
 		committed := protocol.NewPosition(found.Route.Position.GetGeneration(), found.CommitIndex)
 		if found.IsRetired && found.Route.Position < p.route.Position && p.route.Position <= committed {
+			return true
+		}
+		if multiraft.IsMajorityRolledBack(found.Route, found.Watermarks) {
 			return true
 		}
 		if member, isMember := p.route.FindReplica(found.Replica); isMember && !member.IsLearner && !p.hasRouteEntry(found) {

@@ -59,7 +59,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 		c.answerConfirmedCheck(check)
 		return
 	}
-	if statuses, _ := c.getCopyStatuses(check); len(statuses.ForeignIndexes) == 0 && !slices.ContainsFunc(statuses.CopyStatuses, check.needsConfirmation) {
+	if statuses, foreign := c.getCopyStatuses(check); !foreign.hasEvidence() && !slices.ContainsFunc(statuses.CopyStatuses, check.needsConfirmation) {
 		check.reply(statuses)
 		return
 	}
@@ -75,7 +75,7 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
 	statuses, foreign := c.getCopyStatuses(check)
 	c.retainUnverifiedSpares(check, statuses.CopyStatuses)
-	if check.reply(statuses); len(foreign.indexes) > 0 {
+	if check.reply(statuses); foreign.hasEvidence() {
 		c.reactor.Defer(func() { c.handleForeignCopies(check.holder, foreign) })
 	}
 }
@@ -132,6 +132,7 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuse
 	if len(reply.MarkedIndexes) > 0 {
 		reply.MarkRevision = c.getMarkRevision(check.holder)
 	}
+	foreign.assumesFork = c.retainUncomparedCopies(check.request.Origins, copies, reply.CopyStatuses)
 	return reply, foreign
 }
 

@@ -13,22 +13,49 @@ type foreignCopies struct {
 	provesRollback bool
 	// unrecordedTransfers are not yet in protocol.LedgerSnapshot.ForeignTransfers.
 	unrecordedTransfers []protocol.HeldTransfer
+	// assumesFork means that a copy outside indexes satisfies ledger.Ledger.RequiresForkAssumption.
+	assumesFork bool
+}
+
+func (f foreignCopies) hasEvidence() bool {
+	return len(f.indexes) > 0 || f.provesRollback || f.assumesFork
+}
+
+// retainUncomparedCopies withdraws each wipe that requires the survivors of a recovery to have had the copy's origin, and reports whether there was one.
+func (c *copyChecker) retainUncomparedCopies(origins []protocol.TransferOrigin, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (hasRetained bool) {
+	state := c.leader.GetLedger()
+	if !state.HasExtendedEvidence() {
+		return false
+	}
+	commands := map[protocol.TransferID]protocol.HistoryPoint{}
+	for _, origin := range origins[:min(len(origins), len(copies))] {
+		commands[origin.Transfer] = origin.Command
+	}
+	for index, ref := range copies {
+		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(ref, commands[ref.Transfer]) {
+			statuses[index], hasRetained = protocol.CopyStatusUnknown, true
+		}
+	}
+	return hasRetained
 }
 
 // findForeignCopies compares each copy's origin with the ledger. For an unrecognized copy it also reads the entry at its transfer's position,
 // because an earlier release gives a copy no origin, and a leader that resumes from a snapshot of its memory keeps its protocol.HistoryID.
 func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (foreign foreignCopies) {
 	state, groupCount := c.leader.GetLedger(), c.table.GetArchive().GroupCount
-	isOriginLost := map[protocol.TransferID]bool{}
+	isOriginLost, isPrepared := map[protocol.TransferID]bool{}, map[protocol.TransferID]bool{}
 	for _, origin := range check.request.Origins[:min(len(check.request.Origins), len(copies))] {
 		if state.LacksCommand(origin.Command) {
 			isOriginLost[origin.Transfer] = true
+			isPrepared[origin.Transfer] = origin.TransferHistory != 0 && origin.TransferHistory == state.GetHistoryID(protocol.Position(origin.Transfer))
 		}
 	}
 	needsEntry := make([]bool, len(copies))
 	for index, ref := range copies {
 		switch {
 		case ref.Object.GetGroup(groupCount) != c.group:
+		case isPrepared[ref.Transfer] && state.HasCommittedCopy(check.holder, ref):
+			foreign.provesRollback = true // The lost command follows the commit, so this history decides about the copy.
 		case isOriginLost[ref.Transfer]:
 			foreign.indexes, foreign.provesRollback = append(foreign.indexes, index), true
 		case statuses[index] != protocol.CopyStatusObsolete && statuses[index] != protocol.CopyStatusUnknown:
@@ -53,8 +80,8 @@ func (c *copyChecker) handleForeignCopies(holder protocol.PeerID, foreign foreig
 	if foreign.provesRollback && !c.table.IsRevoked(holder) {
 		c.leader.DisqualifyGroup(holder)
 	}
-	if _, isPeer := c.table.GetPeer(holder); (isPeer || c.table.IsRevoked(holder)) && len(foreign.unrecordedTransfers) > 0 {
-		command := &protocol.ConfirmWipes{ForeignTransfers: slices.Compact(foreign.unrecordedTransfers)}
+	if _, isPeer := c.table.GetPeer(holder); (isPeer || c.table.IsRevoked(holder)) && (len(foreign.unrecordedTransfers) > 0 || foreign.assumesFork) {
+		command := &protocol.ConfirmWipes{ForeignTransfers: slices.Compact(foreign.unrecordedTransfers), AssumesFork: foreign.assumesFork}
 		c.leader.ProposeCommand(protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
 	}
 }

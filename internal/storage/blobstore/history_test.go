@@ -31,3 +31,11 @@ func TestTimeOfAnEarlierReleaseDecodesWithoutAHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestEncodingOfTheHistoryIsStable(t *testing.T) {
+	const fixture uint64 = 0xaaf3_7923_4567_89ab
+	storedAt, history := decodeStoredAt(fixture)
+	if storedAt != 0x123_4567_89ab || history != 0xabcde || encodeStoredAt(storedAt, history) != fixture {
+		t.Errorf("%#x decodes as the time %#x with history %#x", fixture, int64(storedAt), history)
+	}
+}

@@ -1,0 +1,180 @@
+package simulator
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/recovery"
+	"custody/internal/core/routing"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func (c *cluster) assertLostStoreIsKept(stored []protocol.Record) {
+	c.RunFor(time.Minute)
+	c.assertCopiesExist(stored)
+	c.startRecovery(c.findRunningHost(), recovery.Options{AcceptsLoss: true}).runThrough(recovery.StepReport)
+	c.RunFor(time.Minute)
+	c.assertCopiesExist(stored)
+	c.assertResult(c.readFirstObject(), resultRefused)
+}
+
+func TestSingleSurvivorOfAStoppedGroupWipesNoForeignCopy(t *testing.T) {
+	t.Parallel()
+	for _, hasHistoryID := range []bool{true, false} {
+		runScript(t, restoreShape, func(c *cluster) {
+			backups, stored := c.storeAfterBackup()
+			holder := c.hostsByID[stored[0].GetHolder()]
+			c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
+			c.assertResult(c.readFirstObject(), resultRefused)
+			if c.destroyWitnesses(backups[0].host); !hasHistoryID {
+				c.clearLabelHistories()
+				holder.restartPeer()
+			}
+			c.requirePlan().requireFinish()
+			c.assertLostStoreIsKept(stored)
+		})
+	}
+}
+
+func TestHolderThatAsksOnlyTheRebuiltGroupKeepsItsForeignCopy(t *testing.T) {
+	t.Parallel()
+	for _, isListedFirst := range []bool{true, false} {
+		runScript(t, restoreShape, func(c *cluster) {
+			backups, stored := c.storeAfterBackup()
+			holder := c.hostsByID[stored[0].GetHolder()]
+			holder.cutPower()
+			c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
+			c.destroyWitnesses(backups[0].host)
+			c.requirePlan().requireThrough(recovery.StepFinish)
+			c.holdMessages(func(from, to *host, message protocol.Message) bool {
+				return isListedFirst && isGroupRequest[*protocol.CheckCopies](from, to, message)
+			})
+			if holder.startPeer(); isListedFirst {
+				c.RunFor(10 * time.Second)
+				c.requirePlan().requireFinish()
+				c.assertTrue(c.isListingIncomplete(), "a complete listing omits the lost store")
+			}
+			c.passMessages()
+			c.assertLostStoreIsKept(stored)
+		})
+	}
+}
+
+func TestRebuiltGroupWipesADeletedCopyOfTheSurvivingHistory(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		_, stored := c.storeAfterBackup()
+		holder := c.hostsByID[stored[0].GetHolder()]
+		holder.cutPower()
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.RunFor(5 * time.Second)
+		c.destroyWitnesses(c.getLeader())
+		c.requirePlan().requireThrough(recovery.StepFinish)
+		holder.startPeer()
+		c.RunFor(time.Minute)
+		c.requirePlan().requireFinish()
+		c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
+		c.assertResult(c.readFirstObject(), resultNotFound)
+	})
+}
+
+func TestRestoredGroupWipesACopyThatItHasRecordedAndDeleted(t *testing.T) {
+	t.Parallel()
+	for _, checksBeforeDelete := range []bool{true, false} {
+		runScript(t, restoreShape, func(c *cluster) {
+			_, stored := c.storeAfterBackup()
+			c.RunFor(5 * time.Second)
+			holder, backups := c.hostsByID[stored[0].GetHolder()], c.backUpWitnesses()
+			c.proposeEntry(c.getLeader())
+			holder.restartPeer()
+			c.RunFor(10 * time.Second)
+			c.restoreBesideRunningPeers(backups, func() {
+				c.cuts = nil
+				c.holdMessages(isGroupRequest[*protocol.CheckCopies])
+			})
+			if c.RunFor(11 * time.Minute); checksBeforeDelete {
+				c.passMessages()
+				c.RunFor(5 * time.Minute)
+			}
+			c.assertResult(c.deleteFirstObject(), resultOK)
+			c.passMessages()
+			c.RunFor(5 * time.Minute)
+			c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
+		})
+	}
+}
+
+func TestKnownIssueRestoredLeaderOfAnEarlierReleaseWipesAForeignCopy(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		c.restoreBesideRunningPeers(backups, func() {
+			for range 20 {
+				c.proposeEntry(c.getLeader())
+			}
+			for _, backup := range backups {
+				answerChecksFromLedger(backup.host)
+			}
+		})
+		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// answerChecksFromLedger makes h ignore the origins of each CheckCopies, as an earlier release does.
+func answerChecksFromLedger(h *host) {
+	reactor.Intercept(h.process.Reactor, func(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {
+		check, isCheck := message.Body.Message.(*protocol.CheckCopies)
+		if state := h.node.Witness.GetLedger(0); isCheck && state != nil {
+			request.Reply(&protocol.GroupResponse{Route: state.GetRoute(), Applied: state.GetApplied(), Body: protocol.Operation{Message: state.CheckCopies(check.Copies)}})
+		} else {
+			next(request, message)
+		}
+	})
+}
+
+func TestDeleteOfVersionZeroIsRefusedBesideAKeptLostStore(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.recoverAfterLaterStore()
+		var outcome *protocol.Outcome
+		command := &protocol.Delete{
+			Token:  protocol.WriteToken{Request: protocol.RequestID{2}, Since: c.getLeader().node.Witness.GetLedger(0).GetApplied()},
+			Object: c.objects[0], Precondition: protocol.Precondition{Condition: protocol.ConditionVersion},
+		}
+		writer := c.startClient(protocol.RoleWriter)
+		writer.process.Run(func() {
+			routing.Call(writer.router, 0, command, operationTimeout, func(reply *protocol.Outcome, err error) {
+				c.assertNoError(err)
+				outcome = reply
+			})
+		})
+		c.waitForCondition(time.Minute, "the delete is answered", func() bool { return outcome != nil })
+		c.assertTrue(outcome.Codes[0] == protocol.CodeUnrecovered, "the delete gets %s, expected a refusal", outcome.Codes[0])
+		c.assertResult(c.readFirstObject(), resultRefused)
+	})
+}
+
+// The replacement itself reuses the position of the lost store.
+func TestForeignCopyOutlastsAnImmediateReplacementOfRestoredWitnesses(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		backups := c.backUpWitnesses()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		stored := c.listOracleRecords()
+		c.clearLabelHistories()
+		c.restoreAfterPowerFailure(backups, 0)
+		for _, backup := range backups {
+			backup.host.setState(protocol.PeerDanger)
+			c.waitForCondition(time.Minute, "the restored witness is replaced", backup.host.node.Witness.IsEmpty)
+		}
+		c.RunFor(time.Minute)
+		c.assertCopiesExist(stored)
+	})
+}
