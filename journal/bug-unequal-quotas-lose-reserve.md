@@ -35,5 +35,6 @@
 - **Fourth fix:** Real processes still filled 76 to 78%. Their names hash to uneven groups, unlike the simulator's, and under rule C each small group looked like a delete. G gave 73%, and a peer with 28% of the storage still kept documents.
   Rule C is gone. Before a peer refuses an offer only because of its sample, it asks the sampled peers again. The tester's three failing cases now fill 67%, and evacuate in under 2 s.
   Asking only after the refusal failed the first stores after a delete.
-- **Cost:** Three appended fields. In a full archive, a peer that is offered stores sends up to 64 offers at once and then one a second, and delays its answer by up to 1 s. After many refused stores, it can therefore take a minute to notice a delete. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import. Peers and leaders of an earlier release do not contribute to it.
-- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`.
+- **Fifth fix:** A further tester restarted the large peers, which then had no sample until their next handoffs, and admitted stores. A peer that uses over a tenth of its storage now first asks 16 random peers.
+- **Cost:** Three appended fields. In a full archive, a peer that is offered stores sends up to 64 offers at once and then one a second, and delays its answer by up to 1 s. After many refused stores, it can therefore take a minute to notice a delete. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import: 100 simulated peers with 8 large quotas fill 73%. Peers and leaders of an earlier release do not contribute to it.
+- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`, `TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit`.

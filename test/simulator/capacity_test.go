@@ -338,3 +338,26 @@ func TestStoppingPeerHandsOffBesideManySmallQuotas(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit(t *testing.T) {
+	t.Parallel()
+	const documentSize, attemptCount = 200_000, 12
+	runScript(t, shape{peerCount: 16, groupCount: 4, witnessCount: 3, objectCount: 160 + attemptCount, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.storeLargeDocuments(c.objects[attemptCount:], documentSize)
+		for _, h := range c.hosts {
+			h.disk.quota = h.node.Holder.GetStatus().ByteCount + 1
+		}
+		large := c.findFullestHolder()
+		large.disk.quota *= 3
+		large.restartPeer()
+		c.RunFor(10 * time.Second)
+		for _, object := range c.objects[:attemptCount] {
+			var op *operation
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				op = cl.storeObjects([]protocol.ObjectID{object}, documentSize, false, done)[0]
+			})
+			c.assertResult(op, resultRefused)
+		}
+	})
+}

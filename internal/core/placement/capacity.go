@@ -140,9 +140,17 @@ func (l *LoadSample) removePeer(id protocol.PeerID) {
 	l.peers = slices.DeleteFunc(l.peers, func(known sampledPeer) bool { return known.ID == id })
 }
 
-// RefreshPeers asks the sampled peers for their loads, oldest first and within a budget. It removes those that report none.
+// GetPeerCount returns the number of sampled peers.
+func (l *LoadSample) GetPeerCount() int { return len(l.peers) }
+
+// RefreshPeers asks added, which are non-witnesses of group, and then the sampled peers for their loads,
+// oldest first and within a budget. It removes those that report none.
 // It calls done once all have answered, or after maxRefreshDelay.
-func (l *LoadSample) RefreshPeers(r *reactor.Reactor, done func()) {
+func (l *LoadSample) RefreshPeers(r *reactor.Reactor, group protocol.GroupID, added []protocol.PeerID, done func()) {
+	asked := slices.Clone(l.peers)
+	for _, id := range added {
+		asked = append(asked, sampledPeer{Receiver{ID: id}, group})
+	}
 	pendingCount, isFinished := 0, false
 	finishRefresh := func() {
 		if !isFinished {
@@ -151,7 +159,7 @@ func (l *LoadSample) RefreshPeers(r *reactor.Reactor, done func()) {
 		}
 	}
 	l.refreshBudget.Capacity, l.refreshBudget.RefillInterval = sampledPeerCount, sampleRefreshInterval
-	for _, peer := range slices.Backward(slices.Clone(l.peers)) {
+	for _, peer := range slices.Backward(asked) {
 		if !l.refreshBudget.TakeToken(r.GetNow()) {
 			break
 		}
