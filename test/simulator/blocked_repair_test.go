@@ -314,3 +314,17 @@ func TestKnownIssueEvacuationWaitsBesideThreeWitnesses(t *testing.T) {
 	runPausedScript(t, size, func(c *cluster) { violation = c.evacuateBesideWitnesses(func(h *host) { h.crashPeer(true) }) })
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+func TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		c.cutLinksOf(followers[0], leader, followers[1])
+		followers[0].setState(protocol.PeerDanger)
+		violation = catchFailure(func() { c.waitForCondition(90*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty) })
+		c.assertTrue(!c.isWitness(followers[0], 0), "the group has not removed the witness in danger")
+		followers[0].setState(protocol.PeerActive)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
