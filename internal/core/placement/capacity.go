@@ -198,16 +198,16 @@ func (l *LoadSample) GetUsedShare(ownStorage int64) float64 {
 	return byteCount / max(storage, 1)
 }
 
-// IsArchiveFull reports whether own and the sampled peers that are still eligible together use more than MaxStoredShare of their storage.
-// The sample may be older than a delete, so RefreshPeers should precede the refusal of an offer.
-func (l *LoadSample) IsArchiveFull(own protocol.LoadReport, isEligible func(protocol.PeerID) bool) bool {
+// GetArchiveShare returns the share of their storage that own and the sampled peers that are still eligible use together.
+// The sample may be older than a delete or an import; see RefreshPeers.
+func (l *LoadSample) GetArchiveShare(own protocol.LoadReport, isEligible func(protocol.PeerID) bool) float64 {
 	byteCount, storage := float64(own.ByteCount), float64(own.Storage)
 	for _, peer := range l.peers {
 		if report := peer.Load; report.Storage > 0 && isEligible(peer.ID) {
 			byteCount, storage = byteCount+float64(report.ByteCount), storage+float64(report.Storage)
 		}
 	}
-	return byteCount > MaxStoredShare*storage
+	return byteCount / max(storage, 1)
 }
 
 // ScaleFairLoad returns the mean load if only this peer and the sampled ones with at least fairByteCount of storage hold objects.
