@@ -186,8 +186,8 @@ An independent tester found the changes in this table as strict as before, and a
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | If the former holder has become a witness, it requires the intact orphan on the peer that the kept record names. | It failed 80 of 200 seeds: the recovery recruited that holder, which then had to hand the copy off. All 200 pass now. |
-| `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. |
+| `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | If the former holder has become a witness, it requires the intact orphan on the peer that the kept record names. | It failed 80 of 200 seeds: the recovery recruited that holder, which then had to hand the copy off. All 200 pass now. An independent tester judged it about as strict, and asked for the check that the witness has no copy, which was added. |
+| `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. That tester judged them stricter, but the limit of 75% in `fillUnequalQuotas` loose; it is unchanged. |
 ## Changed with the label checksum and the withdrawal of marks
 
 | Test | Change | Verdict |

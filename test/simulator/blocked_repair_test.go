@@ -322,7 +322,9 @@ func TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks(t *testing.T) {
 		leader, followers := c.getRoles()
 		c.cutLinksOf(followers[0], leader, followers[1])
 		followers[0].setState(protocol.PeerDanger)
-		violation = catchFailure(func() { c.waitForCondition(90*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty) })
+		violation = catchFailure(func() {
+			c.waitForCondition(90*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty)
+		})
 		c.assertTrue(!c.isWitness(followers[0], 0), "the group has not removed the witness in danger")
 		followers[0].setState(protocol.PeerActive)
 	})

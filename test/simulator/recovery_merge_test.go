@@ -215,6 +215,7 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		if c.isWitness(formerHolder, 0) { // A new witness hands off its copies of the group.
 			kept := slices.DeleteFunc(group.ledger.ListKeptRecords(), func(record protocol.Record) bool { return record.Label.Version != predecessor.Version })
 			c.assertTrue(len(kept) == 1, "the group keeps %d records of version %d, expected 1", len(kept), predecessor.Version)
+			c.assertTrue(len(formerHolder.disk.copies) == 0, "the new witness has %d copies, expected 0", len(formerHolder.disk.copies))
 			predecessor, holder = kept[0].Label.GetRef(), c.hostsByID[kept[0].GetHolder()]
 		}
 		status, code := getCopyStatus(group.ledger, predecessor), holder.disk.checkCopy(predecessor)
