@@ -156,8 +156,9 @@ It found that the second successor omitted the later run that records the name, 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by its author: it requires 412, also for rclone. |
-| `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. |
+| `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by an independent tester: it requires 412, also for rclone. |
+| `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. After an independent review, it also requires the deleted original and the 503. |
+| `TestKnownIssueResticInitAddsAKeyAfterAFailedLookup` | It is now `TestResticInitAddsNoKeyAfterAFailedLookup`. | Stricter, by an independent tester. |
 | `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | One refusal ends the guard, and a later HeadObject no longer does. | It follows [the corrected rule](bug-s3-failed-head-dates-document-now.md), by its author. |
 
 ## Changed with the history IDs

@@ -267,9 +267,11 @@ func TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime(t *testin
 	rclone := findTool(t, "rclone")
 	gateway, directory := startLostDocument(t)
 	gateway.runTool(nil, rclone, "move", "--update", directory, "custody:bucket", "--config", gateway.writeConfig("rclone"))
+	expectFileTree(t, directory, testcluster.Documents{})
 	var violation error
 	if response := gateway.sendRequest(http.MethodGet, "/bucket/key", ""); response.body != "hello" {
-		violation = fmt.Errorf("status after the move is %d, expected the contents of the original", response.status)
+		response.expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+		violation = fmt.Errorf("status after the deletion of the original is %d, expected its contents", response.status)
 	}
 	testassert.ExpectKnownIssue(t, violation)
 }
