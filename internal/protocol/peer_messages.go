@@ -125,7 +125,7 @@ type ListedCopy struct {
 	HasBytes bool
 	// HasReadError means that an I/O error, which may be transient, hides whether the bytes are there. HasBytes is then false.
 	HasReadError bool
-	Origin       HistoryPoint // As TransferOrigin.Command.
+	Origin       HistoryPoint // From TransferOrigin.GetVersionOrigin.
 }
 
 // CopyPage is the reply to ListCopies. It holds at most MaxCopyRefCount copies.

@@ -141,6 +141,15 @@ type TransferOrigin struct {
 	TransferHistory HistoryID
 }
 
+// GetVersionOrigin returns the earliest command of o that follows the commit of version, if it has one.
+// The preparation of a handoff does, whereas its Commit may also follow the end of version.
+func (o TransferOrigin) GetVersionOrigin(version Version) HistoryPoint {
+	if o.TransferHistory != 0 && Position(version) < Position(o.Transfer) {
+		return HistoryPoint{Position: Position(o.Transfer), History: o.TransferHistory}
+	}
+	return o.Command
+}
+
 // CopyDigests is empty, or has the digest of each copy of a request, which is zero if its label is lost.
 // A holder sends them if a version may precede a recovery, because two histories may have used that version for different contents.
 type CopyDigests []Digest

@@ -178,3 +178,9 @@ func TestForeignCopyOutlastsAnImmediateReplacementOfRestoredWitnesses(t *testing
 		c.assertCopiesExist(stored)
 	})
 }
+
+// In this seed, the survivors know the end of one version in a pending handoff, but not the later Commit of the others.
+func TestRecoveryWipesTheCancelledCopyOfAPartlyCommittedHandoff(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, runScenario(6213, getTraceOutput(), drawRecoveryShape, runRecoveryScenario).Err)
+}

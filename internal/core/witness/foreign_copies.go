@@ -27,12 +27,12 @@ func (c *copyChecker) retainUncomparedCopies(origins []protocol.TransferOrigin, 
 	if !state.HasExtendedEvidence() {
 		return false
 	}
-	commands := map[protocol.TransferID]protocol.HistoryPoint{}
+	byTransfer := map[protocol.TransferID]protocol.TransferOrigin{}
 	for _, origin := range origins[:min(len(origins), len(copies))] {
-		commands[origin.Transfer] = origin.Command
+		byTransfer[origin.Transfer] = origin
 	}
 	for index, ref := range copies {
-		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(ref, commands[ref.Transfer]) {
+		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(ref, byTransfer[ref.Transfer].GetVersionOrigin(ref.Version)) {
 			statuses[index], hasRetained = protocol.CopyStatusUnknown, true
 		}
 	}
