@@ -5,5 +5,7 @@
 - **Cause:** 512 calls ran at once, and their replies queued for longer than their timeout.
 - **Fix:** If many replies were slow and one nearly timed out, a sweep repeats its failed calls with a quarter of the concurrency, until the replies are prompt. The survey then asks the silent peers again.
 - **Result:** Both runs at 256 kbit/s were healthy. At 128 kbit/s one was, and the other missed 2 groups: a lost reply still looks like an outage, and the verdict's next step is to check the connection.
+- **Second fix:** In further runs at 128 kbit/s, 5 of 7 reported over 800 groups. The replies to calls that had timed out still filled the link, so the repetition got none and ended.
+  The sweep now first pings the leaders that have answered, which waits for those replies. It also repeats until a repetition gets no reply. All 8 runs were then healthy, in about a minute each.
 - **Cost:** On such a link a real outage takes further timeouts.
-- **Test:** `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`.
+- **Test:** `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.

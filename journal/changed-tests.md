@@ -197,3 +197,4 @@ An independent tester found the changes in this table as strict as before, and a
 | `TestRandomOperationsKeepAccountingExact` | It adds the page of `copies/checksum` to the counted usage. | Both bounds move by that page, and the quota's stays. Nobody else has judged it. |
 | `TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped`, `TestKnownIssueDeposedLeaderDelaysAWipe` | Their bugs are fixed. | Stricter: `TestSpareOfAnUnreadCopyOnADamagingDiskIsRescued` and `TestDeposedLeaderDelaysNoWipe` require the same cases to pass. |
 | `TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage` | It removes `copies/checksum`, which an earlier release lacks. | As strict: that file would let the peer skip the tested path. |
+| `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink` | It passes an empty function for the new parameter `drain`. | As strict: its cases and limits are unchanged. |

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,10 +39,39 @@ func TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink(t *testing.T) {
 				case <-time.After(replyTimeout):
 					return false, nil
 				}
-			})
+			}, func() {})
 			if duration := time.Since(startedAt); err != nil || replyCount.Load() != int64(scenario.liveCount) || duration > scenario.maxDuration {
 				t.Errorf("%s: %d replies in %s with error %v, expected %d within %s", name, replyCount.Load(), duration, err, scenario.liveCount, scenario.maxDuration)
 			}
 		})
 	}
+}
+
+// The replies to calls that have timed out still occupy the link, and one reply of an otherwise prompt repetition is lost.
+func TestSweepCompletesBehindLateAndLostReplies(t *testing.T) {
+	const targetCount, replyTimeout, transmissionTime = 1024, 6 * time.Second, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		var replyCount atomic.Int64
+		targets, callCounts, idleAt := make([]int, targetCount), make([]int, targetCount), time.Now()
+		for index := range targets {
+			targets[index] = index
+		}
+		_, err := callTargets(t.Context(), targets, groupConcurrency, replyTimeout, func(_ context.Context, target int) (bool, error) {
+			mutex.Lock()
+			delay := max(time.Until(idleAt), 0) + transmissionTime
+			idleAt = time.Now().Add(delay)
+			mutex.Unlock()
+			if callCounts[target]++; delay >= replyTimeout || target == targetCount-1 && callCounts[target] == 2 {
+				time.Sleep(replyTimeout)
+				return false, nil
+			}
+			time.Sleep(delay)
+			replyCount.Add(1)
+			return true, nil
+		}, func() { time.Sleep(time.Until(idleAt)) })
+		if err != nil || replyCount.Load() != targetCount {
+			t.Errorf("%d replies with error %v, expected %d", replyCount.Load(), err, targetCount)
+		}
+	})
 }

@@ -48,7 +48,7 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 			return false, nil
 		}
 		return err == nil, err
-	})
+	}, func() { a.drainConnections(ctx, sweep.listLeaders()) })
 	for _, group := range sweep.groups {
 		if err == nil && !group.HasMajority {
 			sweep.addGroup(group, nil)
@@ -56,6 +56,16 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 	}
 	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
 	return sweep, err
+}
+
+// listLeaders returns the leader of each group that has answered.
+func (s *groupSweep) listLeaders() (ids []protocol.PeerID) {
+	for _, group := range s.groups {
+		if group.HasMajority {
+			ids = append(ids, *group.Leader)
+		}
+	}
+	return ids
 }
 
 // addGroup includes one group. status is nil if the group has no majority.

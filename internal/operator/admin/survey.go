@@ -265,7 +265,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 		}
 		peers[index] = peer
 		return peer.IsReachable, nil
-	})
+	}, func() {}) // No reply is queued on the connection of a peer that has answered.
 	return peers, err
 }
 
