@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os/exec"
 	"testing"
 
 	"custody/internal/bench/homenet"
@@ -85,5 +87,32 @@ func TestSecondAddressIsWithdrawnWhenItFails(t *testing.T) {
 		waitForRecord(c, peers[0], func(reachability protocol.Reachability) bool {
 			return reachability.SecondAddress == "" && isDialable(reachability)
 		})
+	})
+}
+
+func TestPeerThatHasLostIPv4StaysReachable(t *testing.T) {
+	t.Parallel()
+	homes := homenet.Population{AdjustHome: func(index int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, index > 0 }}
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1}, homes, func(c *testcluster.Cluster) {
+		peer := c.GetPeers()[0]
+		c.WaitUntil("the peer has saved the IPv6 addresses of the others", func(context.Context) error {
+			for _, other := range c.GetPeers()[1:] {
+				if record, _ := readSavedTable(t, peer).GetPeer(other.ID); record.Reachability.SecondAddress == "" {
+					return fmt.Errorf("it lacks that of peer %d", other.Index)
+				}
+			}
+			return nil
+		})
+		peer.Kill()
+		command := exec.CommandContext(t.Context(), "ip", "-4", "route", "delete", "default")
+		peer.Host.Home.WrapCommand(command)
+		testassert.RequireNoError(t, command.Run())
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.AllowsInboundIPv6 = true })
+		peer.Arguments = []string{"--advertise", ""}
+		c.StartPeer(peer)
+		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" })
+		c.UpdateRouter(peer, func(router *homenet.Router) { router.AllowsInboundIPv6 = false })
+		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress == "" })
+		waitForRecord(c, peer, hasAllRelays)
 	})
 }

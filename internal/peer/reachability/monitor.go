@@ -80,13 +80,15 @@ type Monitor struct {
 	demotedCheckCount int
 	observedIPv4      netip.AddrPort // In the last conclusive check.
 	portObservers     map[transport.Family]protocol.PeerID
+	// verifiedHosts has the source that a port observer saw when it last completed a handshake with this peer.
+	verifiedHosts map[transport.Family]string
 }
 
 // NewMonitor returns a Monitor that only answers CollectObservations until Run is called.
 func NewMonitor(config Config) *Monitor {
 	return &Monitor{
 		Config: config, checkRequests: make(chan struct{}, 1), relayRequests: make(chan struct{}, 1),
-		portObservers: map[transport.Family]protocol.PeerID{}, firstCheckDone: make(chan struct{}),
+		portObservers: map[transport.Family]protocol.PeerID{}, verifiedHosts: map[transport.Family]string{}, firstCheckDone: make(chan struct{}),
 	}
 }
 
@@ -179,6 +181,9 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 	m.renewMapping(ctx)
 	found := m.collectFindings(ctx, self.Address)
 	if !found.isConclusive() {
+		if found.ipv6.isObserved() && found.announcesIPv4() && !found.isAnnounced(found.ipv6) {
+			m.publishIPv6Finding(ctx, self, found.ipv6)
+		}
 		return false
 	}
 	// Only a peer that others see behind a NAT sends anything to its local network.
@@ -203,6 +208,25 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 	}
 	m.publishReachability(address, next)
 	return true
+}
+
+// publishIPv6Finding keeps a peer reachable while its IPv4 observers decide nothing. Its IPv4 address stays, but may be dead.
+func (m *Monitor) publishIPv6Finding(ctx context.Context, self protocol.PeerRecord, ipv6 finding) {
+	next := self.Reachability
+	if next.SecondAddress = ""; ipv6.isReached {
+		next.SecondAddress = ipv6.address.String()
+	} else if !next.IsOutboundOnly {
+		announced := summarizeObservations(m.askObservers(ctx, transport.FamilyIPv6, &protocol.DialBack{DialAddress: self.Address}))
+		if announced.isReached {
+			m.failureCount = 0
+		} else if announced.isObserved() {
+			m.failureCount++
+		}
+		if next.IsOutboundOnly = announced.isObserved() && m.failureCount >= demotionFailureCount; next.IsOutboundOnly {
+			m.demotedCheckCount, m.nextMappingAt = 1, time.Time{}
+		}
+	}
+	m.publishReachability(self.Address, next)
 }
 
 func (m *Monitor) collectFindings(ctx context.Context, announced string) findings {

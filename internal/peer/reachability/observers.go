@@ -170,19 +170,38 @@ func (m *Monitor) contradictsRecord(ctx context.Context, address string, family 
 		}
 		m.portObservers[family] = observers[0].ID
 	}
+	reply := m.probeAddress(address, family, isDialable, func(query *protocol.DialBack) *protocol.DialBackResult {
+		return m.callObserver(ctx, m.portObservers[family], query)
+	})
+	isContradicted := reply != nil && (reply.DialError == "") != isDialable
+	if reply == nil || isContradicted {
+		delete(m.portObservers, family)
+	}
+	return isContradicted
+}
+
+// probeAddress omits the handshake with a dialable address only while the observer sees the source of the last successful one.
+// With another source this machine may have lost address, and the open port may be that of its new owner.
+func (m *Monitor) probeAddress(address string, family transport.Family, isDialable bool, call func(*protocol.DialBack) *protocol.DialBackResult) *protocol.DialBackResult {
+	reply := call(&protocol.DialBack{DialAddress: address, SkipsHandshake: isDialable})
+	if isDialable && reply != nil && reply.DialError == "" && reply.Host != m.verifiedHosts[family] {
+		if reply = call(&protocol.DialBack{DialAddress: address}); reply != nil && reply.DialError == "" {
+			m.verifiedHosts[family] = reply.Host
+		}
+	}
+	return reply
+}
+
+// callObserver returns nil if the call fails.
+func (m *Monitor) callObserver(ctx context.Context, observer protocol.PeerID, query *protocol.DialBack) *protocol.DialBackResult {
 	replies := make(chan *protocol.DialBackResult, 1)
 	m.Host.Run(func() {
-		query := &protocol.DialBack{DialAddress: address, SkipsHandshake: isDialable}
-		reactor.Call(m.Host.Reactor, m.portObservers[family], query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
+		reactor.Call(m.Host.Reactor, observer, query, observationTimeout, func(reply *protocol.DialBackResult, _ error) { replies <- reply })
 	})
 	select {
 	case reply := <-replies:
-		isContradicted := reply != nil && (reply.DialError == "") != isDialable
-		if reply == nil || isContradicted {
-			delete(m.portObservers, family)
-		}
-		return isContradicted
+		return reply
 	case <-ctx.Done():
-		return false
+		return nil
 	}
 }
