@@ -339,3 +339,22 @@ func TestPeerWithInconclusiveChecksAttachesToRelays(t *testing.T) {
 		waitForListedPeer(cluster, peer, "the peer answers", func(row admin.Peer) bool { return row.IsReachable && row.Domain == "peer.invalid" })
 	})
 }
+
+// The peer has the record of one behind a NAT with a pool of addresses: it is outbound-only, and its domain is a private address.
+func TestAlertOnAnAddressNamesAHolderWhosePublicAddressIsUnknown(t *testing.T) {
+	t.Parallel()
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, Weight: 7}, homenet.Population{}, func(cluster *testcluster.Cluster) {
+		const publicDomain, privateDomain = "198.51.100.7", "192.168.1.10"
+		var peer *testcluster.Peer
+		for _, domain := range []string{publicDomain, privateDomain} {
+			peer = joinWithInvitation(t, cluster, inviteProfile(t, cluster, "peer", "--domain", domain))
+			testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(cluster.AllocateHome(homenet.Spec{}))))
+			cluster.StartPeer(peer)
+			waitForListedPeer(cluster, peer, "the peer accepts", func(row admin.Peer) bool { return row.IsAccepting })
+		}
+		fillPeer(t, cluster, peer, 1, 100)
+		expectOutputText(t, cluster.RunCommand("alert", "--domain", publicDomain, "--wait").ExpectExitCode(4).Stderr, peer.ID.String(), "public address")
+		cluster.RunCommand("alert", "--domain", privateDomain, "--wait").ExpectExitCode(0)
+		cluster.RunCommand("alert", "--domain", publicDomain, "--wait").ExpectExitCode(0)
+	})
+}

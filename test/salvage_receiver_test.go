@@ -10,8 +10,10 @@ import (
 
 	"custody/client"
 	"custody/internal/core/directory"
+	"custody/internal/core/holder"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 )
@@ -141,4 +143,29 @@ func TestSalvageEndsAfterTheEmptiedPeerHasStopped(t *testing.T) {
 	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
+}
+
+func TestSalvageNeedsTheFinalReportBesideAnAbsentHolderWithAFaultyDisk(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("papers", 1, 8_000_000)
+	cluster.PutDocuments(documents)
+	faulty := cluster.GetHolder(documents.ListNames()[0])
+	faulty.Kill()
+	locked := testassert.RequireValue(testassert.RequireValue(datadir.Open(faulty.DataDirectory)).Lock())
+	testassert.RequireNoError(t, errors.Join(locked.WriteDamageRecord(holder.DamageRecord{FaultCount: 1}), locked.Close()))
+	faulty.Arguments = []string{"--max-upload", "128kbit/s"} // Its handoff outlasts the test.
+	cluster.StartPeer(faulty)
+	cluster.WaitUntil("the other peers know of the fault", func(context.Context) error {
+		for _, peer := range cluster.GetPeers() {
+			if peer != faulty && readSavedTable(t, peer).GetFault(faulty.ID) != protocol.RefusalDamagedDisk {
+				return fmt.Errorf("peer %d does not", peer.Index)
+			}
+		}
+		return nil
+	})
+	faulty.Kill()
+	source := slices.DeleteFunc(listNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == faulty })[0]
+	killAndRevokePeers(cluster, source)
+	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--timeout", "30s").ExpectExitCode(4).Stderr, "on a faulty disk")
 }

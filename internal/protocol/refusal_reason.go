@@ -25,3 +25,8 @@ var faultDescriptions = map[RefusalReason]string{
 
 // DescribeFault returns the symptom and the volunteer's next step, or the empty string if the reason is no fault.
 func (r RefusalReason) DescribeFault() string { return faultDescriptions[r] }
+
+// IsDiskFault includes the faults that a peer announces in preference to RefusalDamagedDisk.
+func (r RefusalReason) IsDiskFault() bool {
+	return r == RefusalDamagedDisk || r == RefusalUnwritableDisk || r == RefusalHungDisk
+}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"testing"
 
 	"custody/internal/protocol"
@@ -90,4 +91,15 @@ func TestClearedPeerObeysTheAlertOfItsNextDomain(t *testing.T) {
 	if table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"}); wasAlerted || !table.IsAlerted(1) {
 		t.Errorf("the cleared peer is alerted before and after its move: %t, %t; expected false, true", wasAlerted, table.IsAlerted(1))
 	}
+}
+
+func TestKnownIssueAlertMissesAnotherAddressOfOneNAT(t *testing.T) {
+	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "192.0.2.1"})
+	// One router has the addresses 192.0.2.1 and 192.0.2.2, and most observers see this peer at the second.
+	table.MergePeer(protocol.PeerRecord{ID: 2, Revision: 2, Address: "192.0.2.2:7100", Domain: "192.0.2.2"})
+	var violation error
+	if !table.IsAlerted(2) {
+		violation = errors.New("a peer behind the alerted router is not alerted")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 
 	"custody/internal/base/concurrency"
@@ -132,6 +133,18 @@ func (a *Admin) listPeersInScope(scope AlertScope) (peers scopePeers) {
 
 func isSameDomain(left, right string) bool {
 	return protocol.GetTextKey(left) == protocol.GetTextKey(right)
+}
+
+// sharedAddressSpace is the inside of carrier-grade NATs.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// mayShareAddress reports whether domain is a public IP address, and the domain of an outbound-only peer is still its address behind a NAT.
+func mayShareAddress(peer protocol.PeerRecord, domain string) bool {
+	isInternal := func(address netip.Addr) bool { return address.IsPrivate() || sharedAddressSpace.Contains(address) }
+	// Any other name gives the zero address, which is in no range.
+	alerted, _ := netip.ParseAddr(domain)
+	own, _ := netip.ParseAddr(peer.Domain)
+	return alerted.IsGlobalUnicast() && !isInternal(alerted) && isInternal(own) && peer.Reachability.IsOutboundOnly
 }
 
 // selectExpiredHolders returns those of the expired peers that hold objects or kept versions, and that no group knows to be outside domain.

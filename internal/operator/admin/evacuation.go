@@ -34,6 +34,8 @@ type Evacuation struct {
 	ExpiredPeerCount int `json:"expired_peer_count"`
 	// UncheckedGroupCount counts the groups that may have objects on peers of the domain that Peers lacks.
 	UncheckedGroupCount int `json:"unchecked_group_count"`
+	// UnlocatedPeers have recorded objects, and may be behind the public address that is the alerted domain.
+	UnlocatedPeers []protocol.PeerID `json:"unlocated_peers,omitempty"`
 }
 
 func (e *Evacuation) checkCompleteness() error {
@@ -44,6 +46,10 @@ func (e *Evacuation) checkCompleteness() error {
 	if e.ExpiredPeerCount > 0 {
 		causes = append(causes, fmt.Sprintf("the failure domain of %d long-absent peers has expired, and their disks may have obsolete copies or a custody log: "+
 			"'custody revoke --absent-for' gives them up", e.ExpiredPeerCount))
+	}
+	if len(e.UnlocatedPeers) > 0 {
+		causes = append(causes, fmt.Sprintf("the peers %v have documents and do not know their public address, so they may be behind this one: "+
+			"'custody alert --peers' evacuates them", e.UnlocatedPeers))
 	}
 	if len(causes) == 0 {
 		return nil
@@ -155,6 +161,11 @@ func (p *evacuationPoller) describeProgress(statuses map[protocol.PeerID]*protoc
 		return p.sweep.loads[id].getCopyCount() == 0 && !slices.Contains(p.scope.Peers, id) && !slices.Contains(tracked, id)
 	})
 	progress.Peers = sortIDs(slices.Concat(peers.active, revoked, holders))
+	for _, id := range subtractIDs(slices.Sorted(maps.Keys(p.sweep.loads)), progress.Peers) {
+		if p.sweep.loads[id].getCopyCount() > 0 && mayShareAddress(p.admin.getPeerRecord(id), p.scope.Domain) {
+			progress.UnlocatedPeers = append(progress.UnlocatedPeers, id)
+		}
+	}
 	for _, id := range progress.Peers {
 		if !p.isEmpty[id] {
 			p.addRemainingPeer(&progress, id, statuses[id])

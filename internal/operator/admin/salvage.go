@@ -97,7 +97,7 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 				if result.LacksFinalReport = !a.mayNeedUnrecordedCopy(sweep); result.LacksFinalReport {
 					return true, nil
 				}
-				obstacle = "is named by no record, but must run to show that it has no copy of a lost document or of a rebuilt group"
+				obstacle = "is named by no record, but must run to show that it has no copy of a document that is lost, on a faulty disk or in a rebuilt group"
 			}
 			if err := checkReceiver(); err != nil {
 				return false, err
@@ -132,10 +132,10 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 	return err
 }
 
-// mayNeedUnrecordedCopy reports whether a copy that no record names may be the spare of a lost document, or have lost its record in a recovery.
+// mayNeedUnrecordedCopy reports whether a copy that no record names may be the spare of a document that is lost or on a faulty disk, or have lost its record in a recovery.
 func (a *Admin) mayNeedUnrecordedCopy(sweep *groupSweep) bool {
 	for id, load := range sweep.loads {
-		if load.getCopyCount() > 0 && a.isRetiredPeer(id) {
+		if load.getCopyCount() > 0 && (a.isRetiredPeer(id) || a.getPeerRecord(id).Fault.IsDiskFault()) {
 			return true
 		}
 	}
