@@ -198,3 +198,4 @@ An independent tester found the changes in this table as strict as before, and a
 | `TestKnownIssueSpareOfAnUnreadCopyOnADamagingDiskIsWiped`, `TestKnownIssueDeposedLeaderDelaysAWipe` | Their bugs are fixed. | Stricter: `TestSpareOfAnUnreadCopyOnADamagingDiskIsRescued` and `TestDeposedLeaderDelaysNoWipe` require the same cases to pass. |
 | `TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage` | It removes `copies/checksum`, which an earlier release lacks. | As strict: that file would let the peer skip the tested path. |
 | `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink` | It passes an empty function for the new parameter `drain`. | As strict: its cases and limits are unchanged. |
+| `TestVersionBeforeALostOverwriteIsRefusedWhileThatIsKept` | It also checks the damage of the listed record. | Stricter: nothing is removed. |

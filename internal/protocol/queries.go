@@ -82,7 +82,8 @@ type ListRecords struct {
 	Shallow bool
 	Holder  PeerID   // If not zero, only this holder's records match.
 	Start   ObjectID // The first ID to consider.
-	// OmitDetails clears Name and Attributes in the reply.
+	// OmitDetails clears Name and Attributes in the reply. Damage then describes only the recorded copy,
+	// and not whether a kept copy makes the group refuse its reads.
 	OmitDetails bool
 	// ListsKept selects the versions that a recovery has kept instead of the recorded ones. Only Start applies to them.
 	ListsKept bool

@@ -586,6 +586,10 @@ func TestVersionBeforeALostOverwriteIsRefusedWhileThatIsKept(t *testing.T) {
 		c.requirePlan().requireFinish()
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.assertTrue(c.isListingIncomplete(), "a complete listing has the version that an acknowledged store has replaced")
+		for omitsDetails, expected := range map[bool]protocol.Code{false: protocol.CodeUnrecovered, true: protocol.CodeOK} {
+			listed := c.getLeader().node.Witness.GetLedger(0).ListRecords(&protocol.ListRecords{OmitDetails: omitsDetails}).Records[0]
+			c.assertTrue(listed.Damage == expected, "with OmitDetails %t, the listed damage is %s, expected %s", omitsDetails, listed.Damage, expected)
+		}
 
 		var outcome *protocol.Outcome
 		command := &protocol.Delete{

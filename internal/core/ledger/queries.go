@@ -168,7 +168,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			}
 			return true
 		}
-		if l.recovery.isClosed {
+		if l.recovery.isClosed || !query.OmitDetails && record.Damage == protocol.CodeOK && l.isVersionUndecided(current.Label.Object) {
 			record.Damage = protocol.CodeUnrecovered
 		}
 		if query.MaxHoldDuration > 0 && l.getMeasuredHoldDuration(l.getHistory(current)) > query.MaxHoldDuration {
