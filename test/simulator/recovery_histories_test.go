@@ -81,6 +81,67 @@ func TestRebuiltGroupWipesADeletedCopyOfTheSurvivingHistory(t *testing.T) {
 	})
 }
 
+// recoverDeleteWithUnknownHistory deletes a document whose holder is off, and rebuilds the group from a survivor without history IDs.
+// dropsWipe replaces the copy in the list of unconfirmed wipes, as an overflow of that list does.
+func (c *cluster) recoverDeleteWithUnknownHistory(isListedFirst, dropsWipe bool) (holder *host) {
+	_, stored := c.storeAfterBackup()
+	holder = c.hostsByID[stored[0].GetHolder()]
+	holder.cutPower()
+	c.assertResult(c.deleteFirstObject(), resultOK)
+	c.RunFor(5 * time.Second)
+	state := c.getLeader().node.Witness.GetLedger(0)
+	c.destroyWitnesses(c.getLeader())
+	if state.ResetLogHistory(); dropsWipe {
+		state.GetUnconfirmedWipes()[0].Copy.Object = protocol.ObjectID{15: 0xff}
+	}
+	c.requirePlan().requireThrough(recovery.StepFinish)
+	c.holdMessages(func(from, to *host, message protocol.Message) bool {
+		return isListedFirst && isGroupRequest[*protocol.CheckCopies](from, to, message)
+	})
+	holder.startPeer()
+	c.RunFor(time.Minute)
+	c.requirePlan().requireFinish()
+	c.passMessages()
+	c.RunFor(time.Minute)
+	return holder
+}
+
+func TestSurvivorWithUnknownHistoryWipesACopyThatItHasDeleted(t *testing.T) {
+	t.Parallel()
+	for _, isListedFirst := range []bool{true, false} {
+		runScript(t, restoreShape, func(c *cluster) {
+			holder := c.recoverDeleteWithUnknownHistory(isListedFirst, false)
+			c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
+			c.assertResult(c.readFirstObject(), resultNotFound)
+			c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after an acknowledged delete")
+		})
+	}
+}
+
+func TestSurvivorWithUnknownHistoryKeepsAForeignCopy(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		holder := c.hostsByID[stored[0].GetHolder()]
+		holder.cutPower()
+		c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
+		c.destroyWitnesses(backups[0].host)
+		backups[0].host.node.Witness.GetLedger(0).ResetLogHistory()
+		c.requirePlan().requireThrough(recovery.StepFinish)
+		holder.startPeer()
+		c.assertLostStoreIsKept(stored)
+	})
+}
+
+func TestKnownIssueSurvivorWithUnknownHistoryKeepsAnUnlistedObsoleteCopy(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, restoreShape, func(c *cluster) {
+		violation = cmp.Or(violation, catchFailure(func() { c.recoverDeleteWithUnknownHistory(false, true) })) // The oracle reports P3.
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestRestoredGroupWipesACopyThatItHasRecordedAndDeleted(t *testing.T) {
 	t.Parallel()
 	for _, checksBeforeDelete := range []bool{true, false} {

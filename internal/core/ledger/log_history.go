@@ -66,14 +66,20 @@ func (l *Ledger) mergeLogHistory(page *protocol.MergeSurvivor) {
 
 // RequiresForkAssumption reports whether a copy is obsolete only because the survivors do not list its version,
 // although their history is not known to include its origin. Such a copy must not be wiped, and is kept after AssumeFork.
-func (l *Ledger) RequiresForkAssumption(ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
+// Where they lack the HistoryID, an unconfirmed wipe of ref on holder shows that their history includes the copy.
+func (l *Ledger) RequiresForkAssumption(holder protocol.PeerID, ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
 	if !l.recovery.isExtended || origin.History == 0 || l.GetHistoryID(origin.Position) == origin.History {
 		return false
 	}
 	known := l.getSource(ref.Object, l.findObject(ref.Object))
 	verdict := known.judgeVersion(ref.Object, ref.Version)
 	known.uncomparedBelow = l.getFirstVersion()
-	return known.judgeVersion(ref.Object, ref.Version) < verdict
+	return known.judgeVersion(ref.Object, ref.Version) < verdict && (!l.isUnidentifiedEntry(origin.Position) || !l.HasCommittedCopy(holder, ref))
+}
+
+// isUnidentifiedEntry reports whether a survivor has applied position, but the ledger lacks its HistoryID.
+func (l *Ledger) isUnidentifiedEntry(position protocol.Position) bool {
+	return position <= findLog(l.recovery.logs, position.GetGeneration()).Applied && l.GetHistoryID(position) == 0
 }
 
 // GetLastCommand returns the point of the last applied command. Its History is zero if it is unknown.

@@ -79,7 +79,7 @@ func (l *Ledger) adoptCopies(now protocol.Timestamp, command *protocol.Adopt) pr
 		damage = protocol.CodeUnrecovered
 	}
 	for index, origin := range command.Origins[:min(len(command.Origins), len(command.Labels))] {
-		if l.RequiresForkAssumption(l.resolveLabel(command.Labels[index]).GetRef(), origin) {
+		if l.RequiresForkAssumption(command.Holder, l.resolveLabel(command.Labels[index]).GetRef(), origin) {
 			l.AssumeFork()
 		}
 	}

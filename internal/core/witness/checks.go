@@ -132,7 +132,7 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuse
 	if len(reply.MarkedIndexes) > 0 {
 		reply.MarkRevision = c.getMarkRevision(check.holder)
 	}
-	foreign.assumesFork = c.retainUncomparedCopies(check.request.Origins, copies, reply.CopyStatuses)
+	foreign.assumesFork = c.retainUncomparedCopies(check.holder, check.request.Origins, copies, reply.CopyStatuses)
 	return reply, foreign
 }
 

@@ -22,7 +22,7 @@ func (f foreignCopies) hasEvidence() bool {
 }
 
 // retainUncomparedCopies withdraws each wipe that requires the survivors of a recovery to have had the copy's origin, and reports whether there was one.
-func (c *copyChecker) retainUncomparedCopies(origins []protocol.TransferOrigin, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (hasRetained bool) {
+func (c *copyChecker) retainUncomparedCopies(holder protocol.PeerID, origins []protocol.TransferOrigin, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (hasRetained bool) {
 	state := c.leader.GetLedger()
 	if !state.HasExtendedEvidence() {
 		return false
@@ -32,7 +32,7 @@ func (c *copyChecker) retainUncomparedCopies(origins []protocol.TransferOrigin, 
 		byTransfer[origin.Transfer] = origin
 	}
 	for index, ref := range copies {
-		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(ref, byTransfer[ref.Transfer].GetVersionOrigin(ref.Version)) {
+		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(holder, ref, byTransfer[ref.Transfer].GetVersionOrigin(ref.Version)) {
 			statuses[index], hasRetained = protocol.CopyStatusUnknown, true
 		}
 	}
