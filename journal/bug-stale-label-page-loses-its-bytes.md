@@ -20,5 +20,14 @@
   A power failure invalidates the checksum, because a synced one would add an fsync to each transfer. The peer then asks every group, 2 a second: `TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup`.
 - **Limit:** No group lists a spare, or a copy whose ledgers are all lost, so a stale page still loses those. A leader of an earlier release confirms nothing to an enrolled peer, which takes its answer and its notifications.
   A checksum that is exactly as stale as the labels passes for a proof, also after a downgrade. Only a notification then keeps the bytes.
+  A fix for each of the three losses was built and dropped, because a healthy peer has the same files:
+
+| Loss and its test | Attempt | Result |
+|---|---|---|
+| A spare: `TestKnownIssueStaleLabelPageLosesASpare` | Set `ChecksSpares` whenever `MayLackLabels` holds. | The spare stayed. After a power failure, a healthy peer was not safe while any document was lost: `TestRebootedPeerIsSafeBesideALostDocument` failed. |
+| No ledger: `TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAStaleLabelPage` | Include `MayLackLabels` in `HasUnclearedLabels`. | The recovery waited for a healthy peer without a checksum, whose check waited for the group: `TestRecoveryWithoutALedgerAcceptsAHolderWithoutAChecksum` failed with exit code 4. |
+| A stale checksum: `TestKnownIssueChecksumAsStaleAsTheLabelsPermitsAnOverwrite` | Accept no checksum as a proof. | The bytes stayed. After an ordinary restart, one missing copy blocked the space of all wiped ones: `TestMissingCopyDoesNotRetainTheSpaceOfWipedCopies` and three other tests failed. |
+
+- **Not tried:** A checksum format that records a clean stop separately. A mismatch would then be evidence of damage, which could prevent the first two losses except after a power failure or a kill.
 - **Test:** `TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy` runs 576 combinations of fault, state, recovery and restart; the previous holder and leader ended the retention in at least 130.
   Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes`, `TestIncompleteNotificationReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.

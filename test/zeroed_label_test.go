@@ -151,3 +151,40 @@ func TestRevokedPeerKeepsTheBytesOfAStaleLabelPage(t *testing.T) {
 	t.Parallel()
 	testassert.RequireNoError(t, findReleaseOfRecordedBytes(t, 10))
 }
+
+func TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAStaleLabelPage(t *testing.T) {
+	t.Parallel()
+	const labelSize = 128
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
+	storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	killAndRevokePeers(cluster, cluster.GetWitnesses(0)...)
+	holder.Kill()
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), bytes.Repeat(labels[len(labels)-labelSize:], len(labels)/labelSize), 0o600))
+	cluster.StartPeer(holder)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	var violation error
+	if runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "90s").ExitCode == 0 {
+		violation = errors.New("the peer has released the bytes of the only copy")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// Only the recovered group can end the retention of this peer, so the recovery must not wait for that.
+func TestRecoveryWithoutALedgerAcceptsAHolderWithoutAChecksum(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	objectsPath := listPeerCopies(t, holder)[0].Path
+	killAndRevokePeers(cluster, cluster.GetWitnesses(0)...)
+	holder.Kill()
+	// A power failure during a transfer leaves bytes without a label, and no valid checksum.
+	objects := testassert.RequireValue(os.ReadFile(objectsPath))
+	testassert.RequireNoError(t, os.WriteFile(objectsPath, append(objects, bytes.Repeat([]byte{1}, 1<<16)...), 0o600))
+	testassert.RequireNoError(t, os.Remove(filepath.Join(filepath.Dir(objectsPath), "checksum")))
+	cluster.StartPeer(holder)
+	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}

@@ -311,7 +311,8 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 	case progress.Obstacle == volunteer.ObstacleRevoked:
 		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", e.directory.Identity.ID)
 	case progress.Obstacle == volunteer.ObstacleUndecided:
-		return "The witnesses cannot yet tell whether some documents are current. Ask the administrator to finish `custody recover-group`."
+		return "The witnesses cannot yet tell whether some documents are current or spare. Ask the administrator to finish `custody recover-group` if a recovery is running, " +
+			"and otherwise to bring back or revoke the holder with a faulty disk, which `custody peers` may list as unreachable."
 	case progress.Obstacle == volunteer.ObstacleStalled && progress.CopyCount == len(progress.Damaged):
 		return "The witness logs are not being taken over: their groups lack a majority or another peer, or this peer cannot reach enough of their witnesses to confirm the takeover. " +
 			"Check the internet connection, and tell the administrator; the peer keeps trying."

@@ -13,3 +13,12 @@ func TestOutlookOfAStalledWitnessNamesItsOwnConnection(t *testing.T) {
 		t.Errorf("the outlook is %q, expected it to contain %q", actual, expected)
 	}
 }
+
+func TestUndecidedOutlookNamesBothRemedies(t *testing.T) {
+	actual := new(evacuation).describeOutlook(volunteer.Progress{IsRunning: true, Obstacle: volunteer.ObstacleUndecided})
+	for _, expected := range []string{"recover-group", "bring back or revoke the holder"} {
+		if !strings.Contains(actual, expected) {
+			t.Errorf("the outlook is %q, expected it to contain %q", actual, expected)
+		}
+	}
+}

@@ -188,6 +188,8 @@ func (s copyStore) HasUnlabelledBytes() bool { return s.peer.disk.store.GetUsage
 
 func (s copyStore) HasUnverifiedSlots() bool { return s.peer.disk.store.GetUsage().HasUnverifiedSlots }
 
+func (s copyStore) GetRetainedBytes() int64 { return s.peer.disk.store.GetRetainedBytes() }
+
 func (s copyStore) MayLackLabels() bool { return s.peer.disk.store.MayLackLabels() }
 
 func (s copyStore) HasZeroedLabels() bool { return s.peer.disk.store.HasZeroedLabels() }

@@ -165,7 +165,7 @@ func (d *disk) GetAvailableBytes() int64 {
 	if d.quota == 0 {
 		return diskCapacity
 	}
-	available := d.quota
+	available := d.quota - d.GetRetainedBytes()
 	for _, stored := range d.copies {
 		available -= stored.label.Size
 	}

@@ -27,6 +27,7 @@ type diskDamage struct {
 	readsStalePage         bool      // They read as slots with a free marker instead.
 	unreadableLabels       []copyKey // Every read of them fails.
 	lacksChecksum          bool      // The disk has the bytes of wiped copies, and no proof that it has read every label.
+	unlabelledByteCount    int64     // Counts against the quota during the retention.
 	retainsUnlabelledSpace bool
 	requiresRetention      bool // The end of the retention fails the run, because a wipe or a transfer could then release the bytes.
 	permitsRelease         bool // Otherwise the release of their bytes fails the run.
@@ -115,6 +116,14 @@ func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 || d.l
 
 // MayLackLabels implements holder.Store.
 func (d *disk) MayLackLabels() bool { return d.HasUnlabelledBytes() }
+
+// GetRetainedBytes implements holder.Store.
+func (d *disk) GetRetainedBytes() int64 {
+	if d.retainsUnlabelledSpace && d.MayLackLabels() {
+		return d.unlabelledByteCount
+	}
+	return 0
+}
 
 // HasUnverifiedSlots implements holder.Store.
 func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 && !d.readsStalePage }

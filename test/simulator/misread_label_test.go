@@ -206,3 +206,66 @@ func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {
 		c.RewriteMessage, victim.disk.zeroedLabels, victim.disk.requiresRetention = nil, nil, false
 	})
 }
+
+func TestEvacuationGetsTheRetainedSpaceOfRebootedReceivers(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.groupCount = 200
+	runPausedScript(t, size, func(c *cluster) {
+		sender := c.getHolder(c.objects[0])
+		for _, h := range c.hosts {
+			h.cutPower()
+			h.disk.lacksChecksum, h.disk.quota, h.disk.unlabelledByteCount = true, 1<<30, 1<<30
+		}
+		for _, h := range c.hosts {
+			h.startPeer()
+		}
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the sender has no copy", func() bool { return len(sender.disk.copies) == 0 })
+	})
+}
+
+// revokeReceiverBeforeWipe returns the stopped peer whose spare is the last copy of the first object.
+func (c *cluster) revokeReceiverBeforeWipe() *host {
+	sender, receiver := c.handOffWithoutWipe()
+	receiver.destroyHost()
+	c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{receiver.record.ID}})
+	c.RunFor(15 * time.Second)
+	return sender
+}
+
+func TestKnownIssueStaleLabelPageLosesASpare(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender := c.revokeReceiverBeforeWipe()
+		for key := range sender.disk.copies {
+			sender.disk.zeroedLabels = append(sender.disk.zeroedLabels, key)
+		}
+		sender.disk.readsStalePage, sender.disk.permitsRelease = true, true
+		sender.startPeer()
+		if c.RunFor(time.Minute); !sender.disk.retainsUnlabelledSpace {
+			violation = errors.New("the peer has released the bytes of the last copy")
+		}
+		sender.disk.zeroedLabels = nil
+		sender.restartPeer()
+		c.waitUntilEmpty(sender)
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// This peer and its group observe the same as those of TestKnownIssueStaleLabelPageLosesASpare.
+func TestRebootedPeerIsSafeBesideALostDocument(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender := c.revokeReceiverBeforeWipe()
+		rebooted := c.findRunningHost(sender)
+		rebooted.cutPower()
+		rebooted.disk.lacksChecksum = true
+		rebooted.startPeer()
+		c.RunFor(time.Minute)
+		c.assertTrue(!rebooted.disk.retainsUnlabelledSpace, "a healthy peer retains the bytes of its wiped copies")
+		sender.startPeer()
+		c.waitUntilEmpty(sender)
+	})
+}

@@ -33,6 +33,9 @@ const maxStartQueryCount = 32
 // startQueryInterval paces those queries unless isCheckUrgent, because every peer sends them after a common power failure.
 const startQueryInterval = 500 * time.Millisecond
 
+// minAvailableToRetainedRatio ends that pacing once the retained space is a large part of the free space, which another peer's evacuation may need.
+const minAvailableToRetainedRatio = 10
+
 // damageState follows the copies and labels that the disk could not read.
 type damageState struct {
 	record     DamageRecord
@@ -83,8 +86,10 @@ type startCheck struct {
 	passCount           int
 }
 
-// isCheckUrgent reports whether an evacuation or a sign of damage justifies the load of asking all groups at once.
-func (h *Holder) isCheckUrgent() bool { return h.isEvacuating() || h.store.HasUnverifiedSlots() }
+// isCheckUrgent reports whether an evacuation, a sign of damage or the retained space justifies the load of asking all groups at once.
+func (h *Holder) isCheckUrgent() bool {
+	return h.isEvacuating() || h.store.HasUnverifiedSlots() || h.store.GetRetainedBytes() > h.store.GetAvailableBytes()/minAvailableToRetainedRatio
+}
 
 // queryPendingGroups asks the next groups of check for the copies that they record on this peer.
 func (h *Holder) queryPendingGroups(check *startCheck) {

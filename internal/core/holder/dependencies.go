@@ -16,6 +16,8 @@ type Store interface {
 	// GetAvailableBytes returns how many more object bytes fit within the quota and the file system.
 	// The whole size of a stream counts as used from the start of its ReceiveBytes.
 	GetAvailableBytes() int64
+	// GetRetainedBytes returns the disk space that GetAvailableBytes excludes because of RetainUnlabelledSpace.
+	GetRetainedBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.
 	Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error))
 	// FindReadable reads every byte of the copies from the device, and passes those that match their digest to done.

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -121,4 +122,27 @@ func TestPowerFailureInTheFirstTransferLeavesNoUnverifiedSlot(t *testing.T) {
 	restarted, _ := openTestStore(t, createDirectory(t, durable[labelFileName], durable[objectFileName]), Options{})
 	requireEqual(t, "HasUnlabelledBytes", restarted.GetUsage().HasUnlabelledBytes, true)
 	requireEqual(t, "HasUnverifiedSlots", restarted.GetUsage().HasUnverifiedSlots, false)
+}
+
+// A kill between the bytes and the labels of the second batch leaves the same files.
+func TestKnownIssueChecksumAsStaleAsTheLabelsPermitsAnOverwrite(t *testing.T) {
+	const quotaBytes = 4 << 20
+	directory := t.TempDir()
+	store, _ := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+	storeObjects(t, store, 1, 100)
+	staleFiles := map[string][]byte{labelFileName: readFile(t, directory, labelFileName), checksumFileName: readFile(t, directory, checksumFileName)}
+	storeObjects(t, store, 2, quotaBytes/2)
+	testassert.RequireNoError(t, store.Close())
+	for name, contents := range staleFiles {
+		testassert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), contents, 0o600))
+	}
+	store, _ = openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+	store.RetainUnlabelledSpace(true)
+	var violation error
+	if err := writeBatch(store, createLabels(6, quotaBytes*3/4)); err == nil {
+		violation = errors.New("a batch has overwritten the retained bytes of a stored copy")
+	} else {
+		testassert.RequireErrorIs(t, err, ErrFull)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

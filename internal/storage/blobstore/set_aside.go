@@ -72,6 +72,14 @@ func (s *Store) ReloadLabels() []Batch {
 // A batch that needs the space still gets it, unless MayLackLabels holds.
 func (s *Store) RetainUnlabelledSpace(isRetained bool) { s.retainsUnlabelledSpace.Store(isRetained) }
 
+// GetRetainedBytes returns the disk space that no batch gets because of RetainUnlabelledSpace. It makes no system call.
+func (s *Store) GetRetainedBytes() int64 {
+	if s.mayReclaimUnlabelledSpace() {
+		return 0
+	}
+	return s.allocator.releasableBytes.Load()
+}
+
 // ReleaseUnlabelledSpace frees the space that is set aside, unless it is retained, or one of its slots is in use or damaged.
 func (s *Store) ReleaseUnlabelledSpace() {
 	s.allocator.mutex.Lock()

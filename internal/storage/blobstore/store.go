@@ -115,9 +115,7 @@ type Store struct {
 func (s *Store) GetAvailableBytes() int64 {
 	const smallObjectSize = 4096
 	diskBytes := max(s.allocator.getAvailableBytes()-2*fsutil.PageSize, 0)
-	if !s.mayReclaimUnlabelledSpace() {
-		diskBytes = max(diskBytes-s.allocator.releasableBytes.Load(), 0)
-	}
+	diskBytes = max(diskBytes-s.GetRetainedBytes(), 0)
 	return diskBytes / (smallObjectSize + tagSize + slotSize) * smallObjectSize
 }
 
