@@ -11,4 +11,4 @@
   Sending to a witness would close both, and break the requirement that witnesses hold no data of their group.
   A leader does not release itself, so a holder that reaches only the leader waits. A holder that the leader cannot ask gets the first follower, as before.
 - **Cost:** Up to one probe for each follower every 10 s, in a group with an evacuating holder and fewer than two eligible non-witnesses. After a release, a group of five survives one failure instead of two. The evacuation first waits until the peer that is off is listed as absent: it took 13 s in all, and 9 s under the alert.
-- **Test:** `TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation`, `TestGroupReleasesAWitnessForALeavingHolder`, `TestGroupReleasesAWitnessThatTheHolderReaches`, `TestGroupReleasesAWitnessIfTheOnlyReceiverIsUnreachableFromTheHolder`, `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`, `TestKnownIssueEvacuationWaitsBesideThreeWitnesses`, `TestKnownIssueEvacuationWaitsIfTheHolderReachesOnlyTheLeader`.
+- **Test:** `TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation`, `TestGroupReleasesAWitnessForALeavingHolder`, `TestGroupReleasesAWitnessThatTheHolderReaches`, `TestGroupReleasesAWitnessIfTheOnlyReceiverIsUnreachableFromTheHolder`, `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`, `TestKnownIssueEvacuationWaitsBesideThreeWitnesses`, `TestKnownIssueEvacuationWaitsIfTheHolderReachesOnlyTheLeader`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness`.

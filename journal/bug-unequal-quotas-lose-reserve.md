@@ -40,4 +40,4 @@
 - **Still open:** At 67%, with two large quotas and rotation paused, one large peer in danger kept 1 or 2 documents in 2 of 6 runs. In the one examined, its evacuation had filled every small peer, and the other large one witnessed that document's group.
   That is [the wait beside witnesses](bug-evacuation-waits-beside-witnesses.md). With rotation, every run became safe within 20 s.
 - **Cost:** Three appended fields. In an archive that is over 55% full, a peer that is offered stores sends up to 64 offers at once and then one a second, and delays its answer by up to 1 s. After many refused stores, it can therefore take a minute to notice a delete. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import: 100 simulated peers with 8 large quotas fill 73%. Peers and leaders of an earlier release do not contribute to it.
-- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`, `TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit`.
+- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`, `TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness`.

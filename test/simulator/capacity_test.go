@@ -361,3 +361,34 @@ func TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueEvacuationFillsEveryPeerButAWitness(t *testing.T) {
+	t.Parallel()
+	const documentSize, largeQuota = 200_000, 30e6
+	size := spareShape
+	size.objectCount = 60
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.storeLargeDocuments(c.objects, documentSize)
+		holder := c.findFullestHolder()
+		_, followers := c.getRoles()
+		for _, h := range c.hosts {
+			h.disk.quota = h.node.Holder.GetStatus().ByteCount + 3*documentSize/2
+		}
+		holder.disk.quota, followers[0].disk.quota = largeQuota, largeQuota
+		receivers := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
+		holder.setState(protocol.PeerDanger)
+		if violation = c.waitForEmptyHolder(holder); violation == nil {
+			return
+		}
+		for _, h := range receivers {
+			freeByteCount := h.disk.quota - h.node.Holder.GetStatus().ByteCount
+			c.assertTrue(freeByteCount < documentSize, "peer %s has %d free bytes, expected fewer than %d", h, freeByteCount, documentSize)
+		}
+		// The same quota on a non-witness completes the evacuation.
+		receivers[0].disk.quota = largeQuota
+		c.assertNoError(c.waitForEmptyHolder(holder))
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
