@@ -31,6 +31,7 @@ type upload struct {
 
 func (u uploader) SendObjects(receiver PeerID, header *protocol.StreamHeader, bodies []io.WriterTo, done func(*protocol.Outcome, error)) operation.Upload {
 	started := &upload{exchangeHandle: newExchangeHandle(u.client.lifetime), objectStates: make([]atomic.Uint32, len(bodies))}
+	header.AcceptsProgressReports = true
 	go func() {
 		defer started.Cancel()
 		outcome, err := u.client.sendBatch(started.ctx, receiver, &started.pacer, stream.Batch{
@@ -48,8 +49,8 @@ func (u uploader) SendObjects(receiver PeerID, header *protocol.StreamHeader, bo
 	return started
 }
 
-// GetByteCount counts acknowledged bytes, because on a slow path a write can block for many seconds.
-func (u *upload) GetByteCount() int64 { return u.pacer.GetDelivery().ByteCount }
+// GetByteCount counts acknowledged bytes and the receiver's progress reports, because on a slow path a write can block for many seconds.
+func (u *upload) GetByteCount() int64 { return u.pacer.GetActivityCount() }
 
 func (u *upload) WithholdObject(index int) bool {
 	u.objectStates[index].CompareAndSwap(objectUnsent, objectWithheld)

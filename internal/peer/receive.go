@@ -46,6 +46,9 @@ type incomingTransfer struct {
 }
 
 func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.StreamHeader) {
+	if header.AcceptsProgressReports {
+		exchange.EnableProgressReports()
+	}
 	t := &incomingTransfer{peer: p, header: header, exchange: &interruptibleExchange{Stream: exchange}, steps: make(chan func(), 1)}
 	t.input = stream.ReceiveBatch(t.exchange, header)
 	defer t.discardBytes()

@@ -15183,8 +15183,8 @@ func (z *StoreItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -15199,6 +15199,7 @@ func (z *StreamHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Leader))
 	o = msgp.AppendInt64(o, z.PaddingSize)
 	o = msgp.AppendBool(o, z.MayDecline)
+	o = msgp.AppendBool(o, z.AcceptsProgressReports)
 	return
 }
 
@@ -15296,6 +15297,14 @@ func (z *StreamHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsProgressReports, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsProgressReports")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15314,7 +15323,7 @@ func (z *StreamHeader) Msgsize() (s int) {
 	for za0001 := range z.Labels {
 		s += z.Labels[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

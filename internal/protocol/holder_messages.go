@@ -89,6 +89,8 @@ type StreamHeader struct {
 	PaddingSize int64
 	// MayDecline tells that the client of a store has time to try another receiver.
 	MayDecline bool
+	// AcceptsProgressReports tells that the sender can read progress frames before the reply.
+	AcceptsProgressReports bool
 }
 
 // ReadRequest opens a read on a data connection. The reply is ReadHeader, or an Error.

@@ -31,6 +31,8 @@ const (
 	frameGoAway
 	// frameProbe precedes an exchange on a data connection. The acceptor echoes it at once.
 	frameProbe
+	// frameProgress tells the sender of a relayed upload that its receiver has read further bytes.
+	frameProgress
 	// frameVersion is the only answer to a caller of another wire version, and is the same in every release.
 	// Its length field holds the sender's wire version.
 	frameVersion frameKind = 254
@@ -78,7 +80,7 @@ func readFrameWith(reader io.Reader, decode func(body []byte) error) (frameKind,
 	switch {
 	case kind == frameVersion:
 		return 0, newWireVersionError(length)
-	case kind > frameProbe || kind != frameMessage && length > 0:
+	case kind > frameProgress || kind != frameMessage && length > 0:
 		return 0, protocol.NewError(protocol.CodeInvalid, "invalid frame of kind %d and length %d", kind, length)
 	case kind != frameMessage:
 		return kind, nil

@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // Pacer limits and observes the output of one Stream. It is safe for concurrent use, also before and after that stream.
 type Pacer struct {
@@ -13,6 +16,8 @@ type Pacer struct {
 	writtenCount, deliveredBase int64
 	isWriting                   bool
 	lastDelivery                *Delivery // Nil unless the kernel has reported one.
+
+	reportCount atomic.Int64 // Of the progress reports that the stream has read.
 }
 
 // Delivery is the progress of a stream's output.

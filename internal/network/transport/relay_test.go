@@ -176,3 +176,48 @@ func TestRelayRefusesAttachmentsBeyondItsLimit(t *testing.T) {
 	_, err := archive.startPeer(2, Options{}).AttachRelay(t.Context(), relay.id, protocol.AttachRelay{})
 	testassert.RequireErrorText(t, err, "limit of 64 peers")
 }
+
+func TestSenderSeesProgressAfterTheRelayHasAcknowledgedAllBytes(t *testing.T) {
+	t.Parallel()
+	const bodySize = 2
+	archive := newTestArchive(t)
+	relay, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
+	requests, readPermits := make(chan struct{}, 1), make(chan struct{}, bodySize)
+	defer close(readPermits)
+	receiver := archive.createEndpoint(2, protocol.RolePeer, Options{}).startServing(func(stream *Stream, _ protocol.Message) {
+		stream.EnableProgressReports()
+		requests <- struct{}{}
+		for range bodySize {
+			<-readPermits
+			time.Sleep(2 * minReportInterval)
+			_, _ = stream.Read(make([]byte, 1)) // The sender reports a failure.
+		}
+		_ = stream.WriteMessage(&protocol.Done{})
+		stream.Release()
+	})
+	testassert.RequireValue(receiver.AttachRelay(t.Context(), relay.id, protocol.AttachRelay{}))
+	reachability := protocol.Reachability{IsOutboundOnly: true}
+	reachability.Relays[0] = relay.id
+	archive.addresses.Delete(receiver.id)
+	archive.reachabilities.Store(receiver.id, reachability)
+
+	var pacer Pacer
+	stream := testassert.RequireValue(client.OpenStream(t.Context(), receiver.id))
+	defer stream.Close()
+	stream.SetPacer(&pacer)
+	testassert.RequireNoError(t, stream.WriteMessage(&protocol.StreamHeader{}))
+	testassert.RequireValue(stream.Write(make([]byte, bodySize)))
+	testassert.RequireNoError(t, stream.Flush())
+	results := make(chan error, 1)
+	go func() {
+		_, err := protocol.CastReply[*protocol.Done](stream.ReadMessage())
+		results <- err
+	}()
+	receiveValue(t, requests)
+	for range bodySize {
+		previousCount := pacer.GetActivityCount()
+		readPermits <- struct{}{}
+		waitUntil(t, "the activity count has grown", func() bool { return pacer.GetActivityCount() > previousCount })
+	}
+	testassert.RequireNoError(t, receiveValue(t, results))
+}
