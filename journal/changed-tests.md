@@ -199,3 +199,9 @@ An independent tester found the changes in this table as strict as before, and a
 | `TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage` | It removes `copies/checksum`, which an earlier release lacks. | As strict: that file would let the peer skip the tested path. |
 | `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink` | It passes an empty function for the new parameter `drain`. | As strict: its cases and limits are unchanged. |
 | `TestVersionBeforeALostOverwriteIsRefusedWhileThatIsKept` | It also checks the damage of the listed record. | Stricter: nothing is removed. |
+
+
+## Changed with the guard after a cancelled HeadObject
+
+`TestCancelledHeadCausesNoRefusal` required [a behaviour that lost a document](bug-s3-timed-out-head-sets-no-guard.md). Its case is now `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother`, on real processes.
+An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` stricter about a later HeadObject, and weaker by design: it requires one refusal instead of two.

@@ -460,3 +460,10 @@ With `-links` a gateway now lives three times as long. The check is unchanged. I
 
 Those objects arrived at 224.6 s. The checker paused rotation at about 246 s, and they left at 295.9 s, as a witness's copies do after 50 s of a pause. P5 does not apply in a pause,
 so a hold now ends where the checker begins that command. The 21 s before the pause are within the limit, and their cause was not looked for.
+
+## With history IDs and the label checksum
+
+| Seed | Product | Links, peers | Operations | Faults | Known | Result |
+|---|---|---|---|---|---|---|
+| 748186771 | 0967cd9 | home, 70% outbound-only, 36 | 97,469 | 64 | 2, 0 | pass; longest hold 31.3 s |
+| 1 | 3f93a2c | small | 195,290 | 26 | 4, 0 | **[Two revoked peers did not become safe](bug-revoked-peer-waits-for-a-recovery.md)** |

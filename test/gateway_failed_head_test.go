@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -38,9 +40,44 @@ func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
 			sendHead("failed", "If-Match: other", http.StatusPreconditionFailed)
 			gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
 			endGuard()
-			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, status, "")
+			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, status, map[string]string{http.MethodGet: "hello"}[method])
 		}
 	}
+}
+
+// startGatewayAfterCancelledHead returns a gateway to which rclone has closed its connection during a HeadObject of "/bucket/key".
+func startGatewayAfterCancelledHead(t *testing.T) *s3Gateway {
+	t.Helper()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello")
+	gateway.listPage(t, "/bucket?list-type=2", rcloneUserAgent)
+	cluster.PausePeers(cluster.GetPeers()...)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if response, err := gateway.openResponse(ctx, http.MethodHead, "/bucket/key", "", rcloneUserAgent); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the HeadObject returns %+v, expected a timeout", readResponse(response, err))
+	}
+	time.Sleep(2 * time.Second) // The gateway must notice the closed connection before it gets an answer.
+	for _, peer := range cluster.GetPeers() {
+		cluster.ResumePeer(peer)
+	}
+	return gateway
+}
+
+func TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete(t *testing.T) {
+	t.Parallel()
+	gateway := startGatewayAfterCancelledHead(t)
+	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
+}
+
+func TestKnownIssueInterruptedRcloneFailsOneReadOfAnother(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if response := startGatewayAfterCancelledHead(t).repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent); response.status == http.StatusConflict {
+		violation = fmt.Errorf("the read of an intact document gets %s", response.body)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestKnownIssueRcloneDiscardsANewerFileAfterAFailedHead(t *testing.T) {

@@ -15,9 +15,9 @@ type failedHeadTable struct {
 	invocationIDs recentMap[comparedObject, uint64] // The hash of that of the first failed call.
 }
 
-// recordLookup follows each call. It ignores one that the caller has cancelled.
-func (t *failedHeadTable) recordLookup(ctx context.Context, current *call, status int) {
-	if current.operation != headObject || !current.caller.isRclone() || ctx.Err() != nil {
+// recordLookup follows each call. A cancelled one counts, because the caller may have timed out and continued.
+func (t *failedHeadTable) recordLookup(current *call, status int) {
+	if current.operation != headObject || !current.caller.isRclone() {
 		return
 	}
 	t.mutex.Lock()
@@ -44,8 +44,11 @@ func (t *failedHeadTable) removeFailure(caller callerID, name string) (exists bo
 }
 
 // takeRefusal returns an error for the first read or delete after a failure. rclone then repeats its comparison.
-func (t *failedHeadTable) takeRefusal(caller callerID, name string) error {
-	if t.removeFailure(caller, name) {
+func (t *failedHeadTable) takeRefusal(ctx context.Context, name string) error {
+	if err := ctx.Err(); err != nil { // The caller would miss the refusal, and repeat the call.
+		return err
+	}
+	if t.removeFailure(getCall(ctx).caller, name) {
 		return gofakes3.ErrorMessage(errOperationAborted, "a HeadObject of the object by this client has failed: repeat the command")
 	}
 	return nil

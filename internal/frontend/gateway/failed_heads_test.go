@@ -6,13 +6,16 @@ import (
 	"testing"
 )
 
-func TestCancelledHeadCausesNoRefusal(t *testing.T) {
+func TestCancelledCallLeavesTheRefusalForItsRetry(t *testing.T) {
 	var table failedHeadTable
 	current := &call{caller: callerID{userAgent: "rclone/v1"}, operation: headObject, bucket: "bucket", key: "key"}
-	cancelled, cancel := context.WithCancel(t.Context())
+	table.recordLookup(current, http.StatusServiceUnavailable)
+	active := context.WithValue(t.Context(), callKey{}, current)
+	cancelled, cancel := context.WithCancel(active)
 	cancel()
-	table.recordLookup(cancelled, current, http.StatusServiceUnavailable)
-	if err := table.takeRefusal(current.caller, current.getName()); err != nil {
-		t.Errorf("refusal is %v, expected none", err)
+	for index, ctx := range []context.Context{cancelled, active} {
+		if table.takeRefusal(ctx, current.getName()) == nil {
+			t.Errorf("attempt %d is admitted, expected a refusal", index)
+		}
 	}
 }

@@ -39,7 +39,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		response.writeError(current.convertError(err))
 	}
 	h.backend.failedListings.recordLookup(current, cmp.Or(response.status, http.StatusOK))
-	h.backend.failedHeads.recordLookup(request.Context(), current, cmp.Or(response.status, http.StatusOK))
+	h.backend.failedHeads.recordLookup(current, cmp.Or(response.status, http.StatusOK))
 	h.backend.observedLookups.recordLookup(current, cmp.Or(response.status, http.StatusOK))
 	response.finishResponse()
 	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)

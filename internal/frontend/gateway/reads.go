@@ -145,7 +145,7 @@ func (b *backend) openObject(
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
 	name := joinName(bucket, key)
-	if err := b.failedHeads.takeRefusal(getCall(ctx).caller, name); err != nil {
+	if err := b.failedHeads.takeRefusal(ctx, name); err != nil {
 		return nil, getCall(ctx).convertError(err)
 	}
 	requestReader := func() (*client.Reader, error) {

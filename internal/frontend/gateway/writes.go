@@ -120,7 +120,7 @@ func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes
 		return gofakes3.ObjectDeleteResult{}, current.convertError(gofakes3.ErrorMessagef(errOperationAborted,
 			"this client may have compared the placeholder of an unreadable document: look it up again when it has been readable for %s, or use \"custody rm\"", falseComparisonLifetime))
 	}
-	if err := b.failedHeads.takeRefusal(current.caller, joinName(bucket, key)); err != nil {
+	if err := b.failedHeads.takeRefusal(ctx, joinName(bucket, key)); err != nil {
 		return gofakes3.ObjectDeleteResult{}, current.convertError(err)
 	}
 	options := client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true}
