@@ -205,3 +205,7 @@ An independent tester found the changes in this table as strict as before, and a
 
 `TestCancelledHeadCausesNoRefusal` required [a behaviour that lost a document](bug-s3-timed-out-head-sets-no-guard.md). Its case is now `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother`, on real processes.
 An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` stricter about a later HeadObject, and weaker by design: it requires one refusal instead of two.
+
+## Changed with an undone fix
+
+`TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bug-failing-fast-receivers-hide-a-slow-one.md).

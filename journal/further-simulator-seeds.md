@@ -6,12 +6,12 @@
 
 | Seed | Cause | State |
 |---|---|---|
-| 8002009, 9003545 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Fixed |
+| 8002009, 9003545 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Open |
 | 8010089, 8011445 | The holder's uplink fell to an 80th. A split then cut the receiver of a running stream from its group, and the stream ended 30 s later. | Open |
 | 8014893 | The uplink fell to a 40th. The holder cancelled one stream, and the receiver of the next became a witness after 28 s. | Open |
 | 10001877, 10006593 | The uplink fell to an 80th or a 20th, and streams of about 50 s went to failing receivers. | Open |
 
-The open ones extend `TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate`: the oracle allows the time for sending each copy once, plus 30 s. No fix was built.
+The others extend `TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate`: the oracle allows the time for sending each copy once, plus 30 s. No fix was built.
 A shorter timeout at the receiver would end streams during elections, and would not help the last case.
 
 ## Tests that a change of schedule can fail

@@ -40,7 +40,10 @@ func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
 			sendHead("failed", "If-Match: other", http.StatusPreconditionFailed)
 			gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
 			endGuard()
-			gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, status, map[string]string{http.MethodGet: "hello"}[method])
+			response := gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent)
+			if response.expectResult(t, status, ""); method == http.MethodGet && response.body != "hello" {
+				t.Errorf("the body is %q, expected \"hello\"", response.body)
+			}
 		}
 	}
 }

@@ -102,9 +102,22 @@ func TestBytesOfAZeroedLabelStayWhileItsGroupNeedsASpare(t *testing.T) {
 	}
 }
 
-// A peer has bytes without any label if it is killed after its last wipe, while the space of earlier wipes is still set aside.
 func TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery(t *testing.T) {
 	t.Parallel()
+	evacuateEmptiedRevokedPeer(t, func(cluster *testcluster.Cluster) {
+		cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+	})
+}
+
+func TestEmptiedPeerIsSafeAfterItsRevocationDuringARecovery(t *testing.T) {
+	t.Parallel()
+	evacuateEmptiedRevokedPeer(t, func(cluster *testcluster.Cluster) {
+		expectOutputText(t, cluster.RunCommand("recover-group", "0", "--accept-lost-writes").ExpectExitCode(4).Stderr, "--accept-loss")
+	})
+}
+
+// A peer has bytes without any label if it is killed after its last wipe, while the space of earlier wipes is still set aside.
+func evacuateEmptiedRevokedPeer(t *testing.T, recoverGroup func(*testcluster.Cluster)) {
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 13, GroupCount: 1, PausesRotation: true})
 	storeGeneratedDocuments(cluster, 1)
 	holder, witnesses := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
@@ -118,7 +131,7 @@ func TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery(t *testing.T) {
 	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), freeSlots, 0o600))
 	testassert.RequireNoError(t, os.WriteFile(objectsPath, objects, 0o600))
 	destroyPeers(cluster, witnesses...)
-	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+	recoverGroup(cluster)
 	cluster.StartPeer(holder)
 	runOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "60s").ExpectExitCode(0)
 }

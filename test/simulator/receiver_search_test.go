@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	clientcore "custody/internal/core/operation"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // listReceivers returns the peers that are neither a witness nor the holder of the first object.
@@ -278,8 +280,9 @@ func TestRunningUploadCountsOnceAgainstTheQuota(t *testing.T) {
 	})
 }
 
-func TestSlowReceiverIsChosenIfEveryFastOneFails(t *testing.T) {
+func TestKnownIssueFailingFastReceiversHideASlowOne(t *testing.T) {
 	t.Parallel()
+	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
 		c.storeLargeDocuments(c.objects, 1_000_000)
 		holder, receivers := c.getHolder(c.objects[0]), c.listReceivers()
@@ -289,10 +292,13 @@ func TestSlowReceiverIsChosenIfEveryFastOneFails(t *testing.T) {
 			h.failsStreams, h.rejectedSenders = true, map[*host]bool{}
 		}
 		c.setRotationPaused(false)
-		c.waitForCondition(c.epoch+protocol.GracePeriod, "the slow peer has the object", func() bool { return c.getHolder(c.objects[0]) != holder })
+		if c.RunFor(c.epoch + protocol.GracePeriod); c.getHolder(c.objects[0]) == holder {
+			violation = errors.New("the holder has not tried the only receiver that works")
+		}
 		for _, h := range receivers {
 			h.failsStreams, h.rejectedSenders = false, nil
 		}
 		c.RunFor(time.Minute)
 	})
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -47,8 +47,6 @@ type Search struct {
 	Scale       Scale
 	// IsSlow, if not nil, selects candidates that are asked only after those that declined, as suspect ones are.
 	IsSlow func(protocol.PeerID) bool
-	// HasFailedRepeatedly puts the candidates that IsSlow selects even after those that the transfer would make late.
-	HasFailedRepeatedly bool
 	// Sample, if not nil, records the answers.
 	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
@@ -110,14 +108,6 @@ func (s *runningSearch) mayExtend() bool {
 
 func (s *runningSearch) isSlow(id protocol.PeerID) bool { return s.IsSlow != nil && s.IsSlow(id) }
 
-// getFailurePenalty returns 1 for a peer that follows every other, whatever its load, and otherwise 0.
-func (s *runningSearch) getFailurePenalty(id protocol.PeerID) int {
-	if s.HasFailedRepeatedly && s.isSlow(id) {
-		return 1
-	}
-	return 0
-}
-
 // isDeferred reports whether a handoff's offer to id must wait for pending ones, because a receiver that fails may answer first.
 func (s *runningSearch) isDeferred(id protocol.PeerID) bool {
 	return s.preferredCount > 0 && s.Offer.Purpose != protocol.PurposeStore && s.isSlow(id)
@@ -133,7 +123,7 @@ func (s *runningSearch) isAwaited(id protocol.PeerID) bool {
 // isLimitLifted reports whether the least loaded peer that declined is a better choice than the next candidate.
 func (s *runningSearch) isLimitLifted() bool {
 	switch {
-	case len(s.Candidates) == 0, len(s.declined) > 0 && s.getFailurePenalty(s.Candidates[0]) > 0:
+	case len(s.Candidates) == 0:
 		return true
 	case s.needsFasterPeer():
 		return false
@@ -247,9 +237,7 @@ func (s *runningSearch) recordAnswer(answer Receiver) {
 	}
 	if answer.Load.IsDeclined {
 		s.declined = append(s.declined, answer)
-		slices.SortStableFunc(s.declined, func(left, right Receiver) int {
-			return cmp.Or(s.getFailurePenalty(left.ID)-s.getFailurePenalty(right.ID), s.Scale.compareLoads(left.Load, right.Load))
-		})
+		slices.SortStableFunc(s.declined, func(left, right Receiver) int { return s.Scale.compareLoads(left.Load, right.Load) })
 		return
 	}
 	if s.acceptedCount++; s.acceptedCount == 1 || s.Scale.compareLoads(answer.Load, s.best.Load) < 0 {
