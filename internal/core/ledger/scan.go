@@ -59,11 +59,8 @@ func (l *Ledger) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
 	return recordCount
 }
 
-// MayHoldUnservedCopy reports whether a recovery is running, or has left a kept version or an unrecovered record on holder.
+// MayHoldUnservedCopy reports whether a recovery has left a kept version or an unrecovered record on holder.
 func (l *Ledger) MayHoldUnservedCopy(holder protocol.PeerID) (mayHold bool) {
-	if l.recovery.isActive {
-		return true
-	}
 	for _, versions := range l.recovery.kept {
 		for index := range versions {
 			if kept := &versions[index]; kept.Verdict != protocol.VerdictObsolete && kept.Record.GetHolder() == holder {

@@ -10,7 +10,7 @@ func (l *leadership) checkUnlabelledBytes(holder protocol.PeerID, request *proto
 		switch {
 		case err != nil:
 			reply(err)
-		case state.MayHoldUnservedCopy(holder), request.ChecksSpares && state.MayNeedSpare(l.table.IsRevoked),
+		case state.MayHoldUnservedCopy(holder), !isRevoked && state.IsRecovering(), request.ChecksSpares && state.MayNeedSpare(l.table.IsRevoked),
 			isRevoked && (state.IsAwaitingWitness() || state.MayRecordCopy(holder)): // A revoked peer gets no notification.
 			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
 		case isRevoked:
