@@ -167,6 +167,9 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 	if entries = s.checkEntries(entries); ctx.Err() != nil {
 		return nil, newInterruptedError(group, ctx.Err()) // The interruption is not the holders' fault.
 	}
+	if s.client.lifetime.Err() != nil {
+		return nil, errClosed
+	}
 	select {
 	case s.pages <- entries:
 		return page, nil

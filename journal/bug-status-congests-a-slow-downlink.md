@@ -8,4 +8,5 @@
 - **Second fix:** In further runs at 128 kbit/s, 5 of 7 reported over 800 groups. The replies to calls that had timed out still filled the link, so the repetition got none and ended.
   The sweep now first pings the leaders that have answered, which waits for those replies. It also repeats until a repetition gets no reply. All 8 runs were then healthy, in about a minute each.
 - **Cost:** On such a link a real outage takes further timeouts.
-- **Test:** `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.
+- **Still open:** The second fix fails beside a large outage. With 308 groups down, two runs at 128 kbit/s reported 567 and 854. Silent groups can occupy every call of a repetition, which then ends.
+- **Test:** `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage`, `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.

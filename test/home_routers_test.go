@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os/exec"
+	"slices"
 	"testing"
+	"time"
 
 	"custody/internal/bench/homenet"
 	"custody/internal/peer/control"
@@ -114,5 +117,47 @@ func TestPeerThatHasLostIPv4StaysReachable(t *testing.T) {
 		c.UpdateRouter(peer, func(router *homenet.Router) { router.AllowsInboundIPv6 = false })
 		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress == "" })
 		waitForRecord(c, peer, hasAllRelays)
+	})
+}
+
+func TestOutboundOnlyPeerPrefersRelaysWithIPv4(t *testing.T) {
+	t.Parallel()
+	// The peers without IPv4 are the nearest.
+	homes := homenet.Population{RoundTrip: 40 * time.Millisecond, AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}
+	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 9}, homes, func(c *testcluster.Cluster) {
+		var expected []protocol.PeerID
+		for _, peer := range c.GetPeers() {
+			expected = append(expected, waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" }).ID)
+		}
+		startPeer := func(allowsInbound bool) *testcluster.Peer {
+			peer := joinWithInvitation(t, c, inviteProfile(t, c, "peer"))
+			testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(c.AllocateHome(homenet.Spec{HasIPv6: true, Router: homenet.Router{AllowsInboundIPv6: allowsInbound}}))))
+			if allowsInbound {
+				peer.Arguments = []string{"--advertise", netip.AddrPortFrom(peer.Host.Home.IPv6Address, peer.Host.Listen.Port()).String()}
+			}
+			c.StartPeer(peer)
+			waitForRecord(c, peer, hasAllRelays)
+			return peer
+		}
+		for range 3 {
+			peer := startPeer(true)
+			c.WaitUntil("the peer has saved an IPv6 address", func(context.Context) error {
+				if record, _ := readSavedTable(t, peer).GetPeer(expected[0]); record.Reachability.SecondAddress == "" {
+					return fmt.Errorf("it lacks that of %s", expected[0])
+				}
+				return nil
+			})
+			peer.Kill()
+			command := exec.CommandContext(t.Context(), "ip", "-4", "route", "delete", "default")
+			peer.Host.Home.WrapCommand(command)
+			testassert.RequireNoError(t, command.Run())
+			c.StartPeer(peer)
+			waitForRecord(c, peer, isDialable)
+		}
+		for _, relay := range waitForRecord(c, startPeer(false), hasAllRelays).Reachability.Relays {
+			if !slices.Contains(expected, relay) {
+				t.Errorf("the relay %s has no IPv4", relay)
+			}
+		}
 	})
 }

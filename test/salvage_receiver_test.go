@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/access/profile"
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
@@ -168,4 +170,22 @@ func TestSalvageNeedsTheFinalReportBesideAnAbsentHolderWithAFaultyDisk(t *testin
 	source := slices.DeleteFunc(listNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == faulty })[0]
 	killAndRevokePeers(cluster, source)
 	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--timeout", "30s").ExpectExitCode(4).Stderr, "on a faulty disk")
+}
+
+func TestRevokeEndsAnInterruptedSalvage(t *testing.T) {
+	t.Parallel()
+	cluster, source := startWithEmptyPeer(t)
+	killAndRevokePeers(cluster, source)
+	key := testassert.RequireValue(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())).GetOrderSigningKey())
+	order := directory.SignOrder(key, protocol.Order{Serial: 1, Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source.ID, cluster.GetWitnesses(0)[0].ID}})
+	for _, peer := range cluster.GetPeers() {
+		if peer != source {
+			testassert.RequireValue(session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}))
+		}
+	}
+	receiver := waitForSalvageReceiver(cluster, source, 0)
+	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
+	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
+		t.Errorf("the revoked peer may still contact %s", actual)
+	}
 }

@@ -2,11 +2,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"custody/test/testassert"
 )
 
 func TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink(t *testing.T) {
@@ -74,4 +77,35 @@ func TestSweepCompletesBehindLateAndLostReplies(t *testing.T) {
 			t.Errorf("%d replies with error %v, expected %d", replyCount.Load(), err, targetCount)
 		}
 	})
+}
+
+func TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage(t *testing.T) {
+	const targetCount, silentCount, replyTimeout = 1024, 200, 6 * time.Second
+	var replyCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		targets, link := make([]int, targetCount), make(chan struct{}, 1)
+		for index := range targets {
+			targets[index] = index
+		}
+		testassert.RequireValue(callTargets(t.Context(), targets, groupConcurrency, replyTimeout, func(_ context.Context, target int) (bool, error) {
+			if target < silentCount {
+				time.Sleep(replyTimeout)
+				return false, nil
+			}
+			select {
+			case link <- struct{}{}:
+				time.Sleep(30 * time.Millisecond)
+				<-link
+				replyCount.Add(1)
+				return true, nil
+			case <-time.After(replyTimeout):
+				return false, nil
+			}
+		}, func() {}))
+	})
+	var violation error
+	if replyCount.Load() < targetCount-silentCount {
+		violation = errors.New("live targets count as silent")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -52,6 +52,18 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	return result, a.countRemainingRecords(ctx, &result)
 }
 
+// endSalvages withdraws the access of each of sources whose salvage has outlived its command.
+func (a *Admin) endSalvages(ctx context.Context, sources []protocol.PeerID) error {
+	for _, source := range sources {
+		if readTable(a, func(table *directory.Table) bool { return table.GetSalvage(source).Receiver != 0 }) {
+			if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // countRemainingRecords asks every group, because the peer's own report omits each copy whose label it cannot read.
 func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult) error {
 	a.repairBucketMarkers(ctx)
@@ -128,6 +140,9 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		return protocol.NewError(protocol.CodeNoReceiver, "%s, and peer %s %s: repeat the command for another receiver", receiverFault, result.ID, obstacle)
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		return protocol.NewError(protocol.CodeUnreachable, "peer %s %s: the salvage continues, and repeating the command is safe", result.ID, obstacle)
+	}
+	if errors.Is(err, context.Canceled) {
+		return fmt.Errorf("%w: the salvage continues, and 'custody revoke --force %s' ends it", err, result.ID)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
@@ -110,11 +111,20 @@ func (m *Monitor) repairAttachments(ctx context.Context, attachments *[protocol.
 	return relayReviewInterval
 }
 
-// findRelay attaches to a peer that is not in excluded, or returns the zero value. Only its last draw accepts a slow uplink.
-func (m *Monitor) findRelay(ctx context.Context, excluded []protocol.PeerID) (found attachment) {
+// findRelay attaches to a peer that is not in excluded, or returns the zero value. It prefers IPv4, because many callers have nothing else.
+func (m *Monitor) findRelay(ctx context.Context, excluded []protocol.PeerID) attachment {
+	if found := m.findRelayOfFamily(ctx, excluded, transport.FamilyIPv4); found.relay != 0 {
+		return found
+	}
+	return m.findRelayOfFamily(ctx, excluded, transport.FamilyIPv6)
+}
+
+// findRelayOfFamily accepts a slow uplink only in its last draw.
+func (m *Monitor) findRelayOfFamily(ctx context.Context, excluded []protocol.PeerID, family transport.Family) (found attachment) {
 	for draw := 1; draw <= relayDrawCount && found.relay == 0; draw++ {
 		candidates := m.choosePeers(relayCandidateCount, func(record protocol.PeerRecord) bool {
-			return m.canRelay(record) && !slices.Contains(excluded, record.ID)
+			hasAddress := hasFamily(record.Address, family) || hasFamily(record.Reachability.SecondAddress, family)
+			return hasAddress && m.canRelay(record) && !slices.Contains(excluded, record.ID)
 		})
 		found = m.attachToNearest(ctx, candidates, protocol.AttachRelay{HasAlternative: draw < relayDrawCount})
 	}

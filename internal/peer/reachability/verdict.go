@@ -60,7 +60,9 @@ func (f findings) isConclusive() bool {
 	if f.isFixed {
 		return f.fixed.isObserved()
 	}
-	return f.lookupError == nil && (f.ipv4.isObserved() || f.ipv6.isObserved() && !f.announcesIPv4())
+	// A new peer announces loopback if it finds no route.
+	isLoopback := len(f.resolved) > 0 && f.resolved[0].Addr().IsLoopback()
+	return f.lookupError == nil && (f.ipv4.isObserved() || f.ipv6.isObserved() && (isLoopback || !f.announcesIPv4()))
 }
 
 func (f findings) announcesIPv4() bool {

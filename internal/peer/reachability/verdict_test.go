@@ -88,3 +88,11 @@ func TestPrivateSourceFromAPublicObserverIsAProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestIPv6ObserversReplaceALoopbackAddress(t *testing.T) {
+	const loopback, expected = "127.0.0.1:7", "[2001:db8::1]:7"
+	found := findings{announced: loopback, resolved: []netip.AddrPort{netip.MustParseAddrPort(loopback)}, ipv6: finding{address: netip.MustParseAddrPort(expected), isReached: true}}
+	if address, _ := found.decideReachability(); !found.isConclusive() || address != expected {
+		t.Errorf("the address is %s and isConclusive is %t, expected %s and true", address, found.isConclusive(), expected)
+	}
+}
