@@ -5243,8 +5243,8 @@ func (z HistoryPoint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt(o, z.CopyCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.AvailableByteCount)
@@ -5272,6 +5272,7 @@ func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ReadByteCount)
 	o = msgp.AppendInt(o, z.OverdueCount)
 	o = msgp.AppendInt(o, z.UnreadableCount)
+	o = msgp.AppendInt(o, z.BlockedOverdueCount)
 	return
 }
 
@@ -5489,6 +5490,14 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BlockedOverdueCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BlockedOverdueCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5503,7 +5512,7 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderCounters) Msgsize() (s int) {
-	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize
+	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -72,6 +72,8 @@ type HolderCounters struct {
 	ReadByteCount      uint64 // The bodies of ReadCount.
 	OverdueCount       int    // Copies past the grace period although their groups answer. It is not cumulative.
 	UnreadableCount    int    // Documents outside DamagedCount whose last probe failed with an I/O error. It is not cumulative.
+	// BlockedOverdueCount counts the copies past the grace period whose groups do not answer. It is not cumulative.
+	BlockedOverdueCount int
 }
 
 // WitnessCounters describes a peer's witness replicas.

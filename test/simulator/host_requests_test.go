@@ -86,3 +86,20 @@ func TestVerifyCopiesNamesCopiesThatTheProcessHasHeldForTooLong(t *testing.T) {
 		expectOverdue()
 	})
 }
+
+func TestHolderThatIsCutOffFromItsWitnessesNamesItsOverdueCopy(t *testing.T) {
+	t.Parallel()
+	runScript(t, spareShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			_, isOffer := message.(*protocol.Offer)
+			return isOffer
+		})
+		c.RunFor(protocol.GracePeriod)
+		h, held := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		c.holdMessages(func(source, destination *host, _ protocol.Message) bool { return source == h || destination == h })
+		c.RunFor(c.epoch + 2*protocol.GracePeriod)
+		status := h.node.Holder.GetStatus()
+		c.assertTrue(status.BlockedOverdueCount == 1 && h.node.Holder.IsCopyOverdue(held), "the status is %+v, expected one blocked overdue copy", status)
+	})
+}

@@ -24,6 +24,8 @@ type Status struct {
 	UplinkLimit        int64         // The lower of UploadRate and the volunteer's limit.
 	OldestHoldDuration time.Duration
 
+	BlockedOverdueCount int // Copies that OverdueCount omits only because their groups are blocked.
+
 	SentCount          uint64
 	SentByteCount      uint64
 	ReceivedCount      uint64
@@ -59,6 +61,8 @@ func (h *Holder) GetStatus() Status {
 		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)
 		if h.isOverdue(b) {
 			status.OverdueCount += b.currentCount
+		} else if h.exceedsHoldDuration(b) {
+			status.BlockedOverdueCount += b.currentCount
 		}
 		if b.currentCount == len(b.copies) {
 			continue
@@ -67,6 +71,8 @@ func (h *Holder) GetStatus() Status {
 			switch {
 			case held.state == stateSending && h.isOverdue(b):
 				status.OverdueCount++
+			case held.state == stateSending && h.exceedsHoldDuration(b):
+				status.BlockedOverdueCount++
 			case held.state == stateUnconfirmed:
 				status.UnconfirmedCount++
 			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked || !h.maySend()):
@@ -80,16 +86,18 @@ func (h *Holder) GetStatus() Status {
 	return status
 }
 
-// isOverdue ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
-func (h *Holder) isOverdue(b *batch) bool {
-	isMovable := !b.group.isBlocked && !h.table.GetSettings().RotationPaused && h.maySend()
+func (h *Holder) isOverdue(b *batch) bool { return !b.group.isBlocked && h.exceedsHoldDuration(b) }
+
+// exceedsHoldDuration ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
+func (h *Holder) exceedsHoldDuration(b *batch) bool {
+	isMovable := !h.table.GetSettings().RotationPaused && h.maySend()
 	return isMovable && h.reactor.GetNow()-max(b.acquiredAt, h.scheduler.resumedAt) > h.scheduler.epoch+protocol.GracePeriod
 }
 
-// IsCopyOverdue reports whether this process alone has held a movable copy for too long, so that no wall clock is involved.
+// IsCopyOverdue reports whether this process alone has held a copy for too long, so that no wall clock is involved.
 func (h *Holder) IsCopyOverdue(ref protocol.CopyRef) bool {
 	held := h.findCopy(ref)
-	return held != nil && (held.state == stateCurrent || held.state == stateSending) && h.isOverdue(held.batch) &&
+	return held != nil && (held.state == stateCurrent || held.state == stateSending) && h.exceedsHoldDuration(held.batch) &&
 		h.reactor.GetNow()-h.scheduler.startedAt > h.scheduler.epoch+protocol.GracePeriod
 }
 

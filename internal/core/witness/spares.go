@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
@@ -10,9 +9,6 @@ import (
 
 // verificationLifetime is how long a holder's read permits wipes. The holder of a spare asks several times meanwhile.
 const verificationLifetime = 15 * time.Second
-
-// diskFaults includes those that a peer announces in preference to RefusalDamagedDisk.
-var diskFaults = []protocol.RefusalReason{protocol.RefusalDamagedDisk, protocol.RefusalUnwritableDisk, protocol.RefusalHungDisk}
 
 // retainUnverifiedSpares postpones the wipe of a copy whose version is listed on a faulty disk, until that disk has returned its own copy.
 func (c *copyChecker) retainUnverifiedSpares(check waitingCheck, statuses []protocol.CopyStatus) {
@@ -23,7 +19,7 @@ func (c *copyChecker) retainUnverifiedSpares(check waitingCheck, statuses []prot
 		}
 		listed, holder := state.FindListedCopy(ref.Object, ref.Version)
 		isVerified, isRequested := c.verifications[listed]
-		if holder == 0 || isVerified || !slices.Contains(diskFaults, c.table.GetFault(holder)) {
+		if holder == 0 || isVerified || !c.table.GetFault(holder).IsDiskFault() {
 			continue
 		}
 		if statuses[index] = protocol.CopyStatusUnknown; !isRequested {

@@ -54,7 +54,8 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		if peer.deniesOverdue {
 			peer.OverdueCount -= min(load.unchangedOverdueCount, load.overdueCount)
 		}
-		peer.OverdueCount = max(peer.OverdueCount, min(peer.minOverdueCount, load.objectCount))
+		unrecordedCount := max(peer.reportedCopyCount-(load.objectCount-load.damagedCount), 0)
+		peer.OverdueCount = max(peer.OverdueCount, min(peer.minOverdueCount+max(peer.blockedOverdueCount-unrecordedCount, 0), load.objectCount))
 		s.Status.OverdueCount += peer.OverdueCount - load.overdueCount
 		switch {
 		case peer.IsReachable || peer.isUnpolled:

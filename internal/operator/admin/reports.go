@@ -130,10 +130,12 @@ type Peer struct {
 	reportBasis           ReportBasis
 	name                  string // From the local register. Set only for a peer in danger.
 	uptime                time.Duration
-	unreadableCount       int64  // As in protocol.HolderCounters.
-	hasExpiredCertificate bool   // The peer has presented one.
-	deniesOverdue         bool   // See Settings.deniesOverdue.
-	minOverdueCount       int64  // See Settings.countAdmittedOverdue.
+	unreadableCount       int64 // As in protocol.HolderCounters.
+	hasExpiredCertificate bool  // The peer has presented one.
+	deniesOverdue         bool  // See Settings.deniesOverdue.
+	minOverdueCount       int64 // See Settings.countAdmittedOverdue.
+	blockedOverdueCount   int64 // See Settings.countBlockedOverdue.
+	reportedCopyCount     int64
 	sentCount             uint64 // Copies handed off during uptime.
 	isUnpolled            bool
 	isUplinkMeasured      bool

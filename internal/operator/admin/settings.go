@@ -49,6 +49,11 @@ func (s Settings) countAdmittedOverdue(status *protocol.PeerStatus, uptime time.
 	return int64(countIf(s.isOverdue(uptime)) * status.Holder.OverdueCount)
 }
 
+// countBlockedOverdue is countAdmittedOverdue for the groups that the holder does not reach. Those copies may be obsolete.
+func (s Settings) countBlockedOverdue(status *protocol.PeerStatus, uptime time.Duration) int64 {
+	return int64(countIf(s.isOverdue(uptime)) * status.Holder.BlockedOverdueCount)
+}
+
 // ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".
 func (s *Settings) ApplyAssignment(assignment string) error {
 	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")

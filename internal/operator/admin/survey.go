@@ -253,6 +253,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
 			peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
 			peer.minOverdueCount = a.GetSettings().countAdmittedOverdue(status, peer.uptime)
+			peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount)
 			if peer.HasReportedDanger && status.StateSince != 0 {
 				peer.DangerSince = status.StateSince.GetTime()
 			}

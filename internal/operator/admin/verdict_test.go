@@ -117,3 +117,14 @@ func TestHolderCannotRefuteAnOverdueDocumentThatWasOverwritten(t *testing.T) {
 		t.Errorf("%d documents are overdue, and %d on the holder, expected 2", survey.Status.OverdueCount, survey.Peers[0].OverdueCount)
 	}
 }
+
+func TestCutOffHolderAddsOnlyOverdueCopiesThatMustBeRecorded(t *testing.T) {
+	// The holder has 3 old copies and 2 recent ones. It does not know which have been deleted.
+	for recordedCount, expectedCount := range map[int64]int64{5: 3, 4: 2, 2: 0, 1: 0} {
+		survey := Survey{Peers: []Peer{{ID: 1, IsReachable: true, blockedOverdueCount: 3, reportedCopyCount: 5}}}
+		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: {objectCount: recordedCount}})
+		if count := survey.Status.OverdueCount; count != expectedCount {
+			t.Errorf("%d of %d documents are overdue, expected %d", count, recordedCount, expectedCount)
+		}
+	}
+}
