@@ -117,7 +117,7 @@ func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
 	gateway.repeatRequest(http.MethodPost, uploadPath, completion, s3fsUserAgent).expectResult(t, http.StatusOK, "")
 }
 
-// After truncate(2) or a failed rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
+// After truncate(2) or a rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
 func TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})

@@ -11,7 +11,7 @@ import (
 )
 
 // checkZeroedStore returns an error if a store of contents would replace every remaining byte of name by zero.
-// s3fs 1.90 stores a file that it has not downloaded after truncate(2), and with use_cache after a failed rename.
+// s3fs 1.90 stores a file that it has not downloaded after truncate(2), and with use_cache after a rename.
 // A program that rewrites a file empties it first, and so passes. contents must have been read to the end.
 func (b *backend) checkZeroedStore(ctx context.Context, name string, contents *spooledReader) error {
 	if contents.leadingZeroCount == 0 {
