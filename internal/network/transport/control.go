@@ -23,6 +23,8 @@ type controlConnection struct {
 	*connection
 	startedAt     time.Time
 	lastTrafficAt time.Time // The last arrival or keepalive.
+	// unansweredPingAt is the time of the first Ping call since the last arrival. Zero if there is none.
+	unansweredPingAt time.Time
 
 	queue          sendQueue
 	owedReplyCount int  // Requests that arrived and have no reply yet.
@@ -69,7 +71,7 @@ func (c *controlConnection) readFrames() error {
 func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
 	c.endpoint.mutex.Lock()
 	c.lastUsed = time.Now()
-	c.lastTrafficAt = c.lastUsed
+	c.lastTrafficAt, c.unansweredPingAt = c.lastUsed, time.Time{}
 	for _, envelope := range envelopes {
 		if envelope.IsReply && c.queue.callCount > 0 {
 			c.queue.callCount--

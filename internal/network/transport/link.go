@@ -83,6 +83,9 @@ func (e *Endpoint) RetainConnection(peer protocol.PeerID) {
 }
 
 func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope protocol.Envelope) {
+	if l.current != nil && l.current.isRelayed() {
+		l.current.checkSpliceLocked(envelope)
+	}
 	if l.current != nil {
 		l.current.sendLocked(envelope)
 		return
@@ -92,6 +95,18 @@ func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope prot
 		l.isDialling = true
 		ctx, failure := addDialCause(e.lifetime, envelope.Body.Message), l.failure
 		e.startLocked(func() { e.connectLink(ctx, peer, l, failure) })
+	}
+}
+
+// checkSpliceLocked runs before envelope is sent. It drains c if nothing has arrived for StallTimeout after a Ping call.
+// retransmissionTimeout cannot detect the failure of the remote leg, because the relay acknowledges the bytes.
+func (c *controlConnection) checkSpliceLocked(envelope protocol.Envelope) {
+	if c.unansweredPingAt.IsZero() {
+		if _, isPing := envelope.Body.Message.(*protocol.Ping); isPing && envelope.Call != 0 {
+			c.unansweredPingAt = time.Now()
+		}
+	} else if time.Since(c.unansweredPingAt) >= c.endpoint.config.StallTimeout {
+		c.drainLocked()
 	}
 }
 
