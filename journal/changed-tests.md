@@ -209,3 +209,4 @@ An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` s
 ## Changed with an undone fix
 
 `TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bug-failing-fast-receivers-hide-a-slow-one.md).
+| The mutation that omits the comparison of two survivors | It removes the call of `compareGenerations`, which now contains the loop. | As strict: the same comparison is omitted. |

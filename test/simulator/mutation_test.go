@@ -119,7 +119,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "diverged histories are not compared", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
-		original: "l.compareHistories(history)", replacement: "_ = history",
+		original: "l.compareGenerations(page.Histories)", replacement: "_ = page.Histories",
 	},
 	{
 		name: "copy is wiped before the other history is merged", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",

@@ -84,12 +84,21 @@ func (w *outcomeWindow) describeHistory(applied protocol.Position) protocol.Writ
 	return described
 }
 
+// compareGenerations starts with the latest generation, because two ledgers that agree in one have inherited the same earlier ones.
+func (l *Ledger) compareGenerations(histories []protocol.WriteHistory) {
+	isShared := false
+	for _, history := range slices.SortedFunc(slices.Values(histories), func(left, right protocol.WriteHistory) int { return cmp.Compare(right.Applied, left.Applied) }) {
+		isShared = l.compareHistories(history, isShared)
+	}
+}
+
 // compareHistories limits what each ledger's silence proves, unless both have the same writes at the positions that both have applied.
-func (l *Ledger) compareHistories(merged protocol.WriteHistory) {
+// It reports whether they agree. If no write is comparable, isSuccessorShared decides that.
+func (l *Ledger) compareHistories(merged protocol.WriteHistory, isSuccessorShared bool) (isShared bool) {
 	state, generation := &l.recovery, merged.Applied.GetGeneration()
 	own := l.outcomes.describeHistory(findLog(state.logs, generation).Applied)
 	if own.Applied == 0 || merged.Applied == 0 {
-		return
+		return isSuccessorShared
 	}
 	first, last := max(own.Start, merged.Start), min(own.Applied, merged.Applied)
 	counts := map[protocol.AppliedWrite]int{}
@@ -108,9 +117,10 @@ func (l *Ledger) compareHistories(merged protocol.WriteHistory) {
 	case len(differing) > 0:
 		state.addForks(slices.Min(differing))
 		state.uncomparedBelow = max(state.uncomparedBelow, protocol.Version(last+1))
-	case len(counts) == 0 && first > protocol.NewPosition(generation, 0):
+	case len(counts) == 0 && first > protocol.NewPosition(generation, 0) && !isSuccessorShared:
 		state.uncomparedBelow = max(state.uncomparedBelow, protocol.Version(last+1))
 	}
+	return len(differing) == 0 && (len(counts) > 0 || isSuccessorShared)
 }
 
 // AssumeFork protects the versions of a history that no survivor has. The position of the fork is unknown,

@@ -185,9 +185,7 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*
 
 func (l *Ledger) mergeExtendedEvidence(page *protocol.MergeSurvivor, merged *evidence) {
 	state := &l.recovery
-	for _, history := range page.Histories {
-		l.compareHistories(history)
-	}
+	l.compareGenerations(page.Histories)
 	l.outcomes.addOutcomes(page.Outcomes)
 	l.keys.addOutcomes(page.KeyOutcomes)
 	state.addForks(page.Forks...)

@@ -323,3 +323,49 @@ func TestOpenGroupRefusesALedgerThatItDoesNotAwait(t *testing.T) {
 	f.openGroup()
 	f.expectCodes(f.applyCommand(peerA, page), protocol.CodeNotFound)
 }
+
+// readAfterAbortedOverwrite aborts an overwrite, rebuilds the group recoveryCount times, and displaces every outcome.
+// It then rebuilds the group from two survivors, of which one lacks missedCount writes, offers both copies, and reads the object.
+func readAfterAbortedOverwrite(t *testing.T, recoveryCount, missedCount int) error {
+	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
+	stored := f.storeObjects(peerA, "a")
+	aborted := f.prepareStore(f.newStore(peerB, "a"))
+	f.applyCommand(peerB, &protocol.Abort{Transfer: aborted})
+	f.storeObjects(peerA, "b")
+	for range recoveryCount {
+		f.beginGeneration()
+		f.openGroup()
+	}
+	applyWrites := func(count int) {
+		for range count {
+			token := f.newToken()
+			token.Since = f.applied
+			applyNext(f.Ledger, writer, &protocol.Delete{Token: token, Object: getObjectID("absent")})
+		}
+	}
+	applyWrites(maxOutcomeCount)
+	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
+	applyWrites(missedCount)
+	f.beginGeneration()
+	f.AwaitWitnesses([]protocol.Member{witness})
+	for _, page := range pages {
+		f.applyCommand(witnessPeer, page)
+	}
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", stored, stored)}})
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel("a", aborted, aborted)}})
+	f.openGroup()
+	if _, err := f.GetRecord(getObjectID("a")); err != nil {
+		return err
+	}
+	return nil
+}
+
+func TestSurvivorsWithACommonWriteShareTheirEarlierGenerations(t *testing.T) {
+	for recoveryCount := range 3 {
+		testassert.RequireNoError(t, readAfterAbortedOverwrite(t, recoveryCount, 10))
+	}
+}
+
+func TestKnownIssueOutdatedSurvivorMakesAnAbortedOverwriteBlockItsDocument(t *testing.T) {
+	testassert.ExpectKnownIssue(t, readAfterAbortedOverwrite(t, 0, maxOutcomeCount))
+}
