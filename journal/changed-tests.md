@@ -199,6 +199,7 @@ An independent tester found the changes in this table as strict as before, and a
 | `TestRevokedPeerWithTheFreeSlotsOfAnEarlierReleaseIsSafeAfterItsSalvage` | It removes `copies/checksum`, which an earlier release lacks. | As strict: that file would let the peer skip the tested path. |
 | `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink` | It passes an empty function for the new parameter `drain`. | As strict: its cases and limits are unchanged. |
 | `TestVersionBeforeALostOverwriteIsRefusedWhileThatIsKept` | It also checks the damage of the listed record. | Stricter: nothing is removed. |
+| The mutation that omits the comparison of two survivors | It removes the call of `compareGenerations`, which now contains the loop. | As strict: the same comparison is omitted. |
 
 
 ## Changed with the guard after a cancelled HeadObject
@@ -209,4 +210,3 @@ An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` s
 ## Changed with an undone fix
 
 `TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bug-failing-fast-receivers-hide-a-slow-one.md).
-| The mutation that omits the comparison of two survivors | It removes the call of `compareGenerations`, which now contains the loop. | As strict: the same comparison is omitted. |
