@@ -96,6 +96,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 
 - [Structure, repetition and names](code-structure.md)
 - [Simulator](simulator.md)
+- [What further seeds of the simulator showed](further-simulator-seeds.md)
 - [Fault harness](fault-harness.md)
 - [The emulated home network](home-network.md)
 - [One scheduler for a home link](bandwidth-scheduler.md), superseded by the next
@@ -127,6 +128,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 
 ## Bugs
 
+- [An aborted overwrite made a recovery refuse the intact document](bug-aborted-overwrite-blocks-its-document.md)
 - [`revoke --absent-for 720h` selected a peer that had been off for seconds](bug-absent-for-trusts-local-clock.md)
 - [A kept version without a copy blocked the drain of an empty peer](bug-absent-kept-version-blocks-a-drain.md)
 - [`--accept-stale` started a recovery without `--accept-lost-writes`](bug-accept-stale-skips-consent.md)
@@ -159,6 +161,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --clear` said "back in service" on a drained or revoked peer](bug-clear-claims-return-to-service.md)
 - [Clearing one domain ended another alert on a peer that had moved](bug-clear-ends-alert-of-other-domain.md)
 - [A peer "had left" with documents on its disk](bug-cleared-leave-exits.md)
+- [A running client kept a splice to a holder's former address](bug-client-keeps-a-dead-splice.md)
+- [`Close` during `List` yielded intact documents as stranded](bug-closed-client-lists-intact-as-stranded.md)
 - [A retry in a closed group made a delete apply twice](bug-closed-group-displaces-outcome.md)
 - [A comparison of views gave late contacts too little time, and a store ignored isolation](bug-comparison-too-short.md)
 - [Thousands of concurrent deletes had an unknown outcome for good](bug-concurrent-deletes-stay-unknown.md)
@@ -252,7 +256,10 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An interrupted `get` reported its holder as unreachable](bug-interrupted-get-blames-holder.md)
 - [An empty peer that was killed in a transfer never became safe](bug-interrupted-receive-is-never-safe.md)
 - [An interrupted retry in a closed group made a delete apply twice](bug-interrupted-retry-deletes-twice.md)
+- [An interrupted salvage could not be ended](bug-interrupted-salvage-cannot-be-ended.md)
 - [An interrupted `Stat` called a healthy holder unreachable](bug-interrupted-stat-blames-holder.md)
+- [An IPv6-only joiner announced 127.0.0.1](bug-ipv6-joiner-announces-loopback.md)
+- [Relays without IPv4 hid a holder from IPv4 clients](bug-ipv6-relays-hide-a-holder.md)
 - [A peer that joined an alerted default domain received documents](bug-joiner-receives-under-a-domain-alert.md)
 - [A wipe rewrote a kept backup that had the only label of another copy](bug-kept-backup-rewritten-without-backup.md)
 - [Kept copies never rotated](bug-kept-copies-never-rotate.md)
@@ -345,6 +352,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A recovery that skips an absent holder can answer wrongly (open)](bug-recovery-without-absent-holder.md)
 - [A refused handoff made its holder wipe a foreign copy](bug-refused-handoff-wipes-foreign-copy.md)
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
+- [A store through a relay was cancelled while its bytes were moving](bug-relayed-store-is-cancelled-during-progress.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
 - [Open: a removed witness keeps its log beside two broken links](bug-removed-witness-keeps-its-log.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
