@@ -210,3 +210,8 @@ An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` s
 ## Changed with an undone fix
 
 `TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bug-failing-fast-receivers-hide-a-slow-one.md).
+
+## Mutations that history IDs mask
+
+**After a failure.** History IDs now also prevent the losses of three mutations of the recovery, so `TestMutationsAreCaught` no longer caught those. The mutated rules still protect the copies of earlier releases.
+These three therefore run without the evidence of a fork that history IDs and a stopped group give, and the failing seed must pass with only that removal. Nobody else has judged this change.

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"custody/test/testassert"
 )
 
 var runsMutations = flag.Bool("mutations", false, "run TestMutationsAreCaught, which compiles the simulator once per bug")
@@ -18,6 +20,24 @@ type mutation struct {
 	name, file, original, replacement string
 	// tests selects the tests that must catch the bug. Empty means the random seeds.
 	tests string
+	// ignoresHistoryIDs is set for a rule that only the copies of earlier releases need. The test then runs with withoutHistoryIDs.
+	ignoresHistoryIDs bool
+}
+
+// withoutHistoryIDs removes the evidence of a fork that history IDs give a recovery.
+var withoutHistoryIDs = []mutation{
+	{file: "core/ledger/log_history.go", original: "!l.recovery.isExtended || origin.History == 0 ||", replacement: "true ||"},
+	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
+}
+
+func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
+	var overlay struct{ Replace map[string]string }
+	for _, m := range applied {
+		testassert.RequireNoError(t, json.Unmarshal(testassert.RequireValue(os.ReadFile(m.writeOverlay(t))), &overlay))
+	}
+	path := filepath.Join(t.TempDir(), "overlay.json")
+	testassert.RequireNoError(t, os.WriteFile(path, testassert.RequireValue(json.Marshal(overlay)), 0o600))
+	return path
 }
 
 var mutations = []mutation{
@@ -119,15 +139,15 @@ var mutations = []mutation{
 	},
 	{
 		name: "diverged histories are not compared", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
-		original: "l.compareGenerations(page.Histories)", replacement: "_ = page.Histories",
+		original: "l.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
 	},
 	{
 		name: "copy is wiped before the other history is merged", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
-		original: "return l.IsAwaitingWitness() &&", replacement: "return false &&",
+		original: "return l.IsAwaitingWitness() &&", replacement: "return false &&", ignoresHistoryIDs: true,
 	},
 	{
 		name: "silence of a survivor behind the route wipes", file: "core/recovery/plan.go", tests: "SurvivorBehindTheRoute",
-		original: "|| len(p.survivors) > 0 &&", replacement: "|| false &&",
+		original: "|| len(p.survivors) > 0 &&", replacement: "|| false &&", ignoresHistoryIDs: true,
 	},
 	{
 		name: "displaced wipe notice is not repeated", file: "core/witness/supervision.go", tests: "BulkWriteDisplaced",
@@ -607,14 +627,22 @@ func TestMutationsAreCaught(t *testing.T) {
 			if tests == "" {
 				tests = "TestSeeds"
 			}
+			applied := []mutation{m}
+			if m.ignoresHistoryIDs {
+				applied = append(applied, withoutHistoryIDs...)
+			}
 			output, err := exec.CommandContext(t.Context(),
-				"go", "test", "-overlay", m.writeOverlay(t), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
+				"go", "test", "-overlay", writeCombinedOverlay(t, applied...), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
 			failure := failurePattern.FindSubmatch(output)
 			if err == nil || failure == nil {
 				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
 			}
 			// This executable has no mutation.
 			baseline := exec.CommandContext(t.Context(), os.Args[0], "-test.run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
+			if m.ignoresHistoryIDs {
+				baseline = exec.CommandContext(t.Context(),
+					"go", "test", "-overlay", writeCombinedOverlay(t, withoutHistoryIDs...), "-vet=off", ".", "-run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
+			}
 			if output, err := baseline.CombinedOutput(); err != nil {
 				t.Fatalf("%s fails without the mutation too: exit error %v, output:\n%s", tests, err, output)
 			}
