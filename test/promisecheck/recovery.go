@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -131,7 +132,8 @@ func (p *recoveryPhase) killBusiestHolder(ctx context.Context, names []string, w
 
 // destroyMajority erases the witness logs under load, and keeps the copies. Other groups of those peers may lose their majority too.
 func (p *recoveryPhase) destroyMajority(ctx context.Context, workers []*worker) error {
-	if err := p.setRotation(ctx, "on"); err != nil {
+	// The peers that this phase has killed may be most witnesses of group 0. The setting then applies without a confirmation.
+	if err := p.setRotation(ctx, "on"); err != nil && !strings.Contains(err.Error(), `"code":"incomplete"`) {
 		return err
 	}
 	var steps []func(context.Context)
